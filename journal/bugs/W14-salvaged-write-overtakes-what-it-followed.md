@@ -20,11 +20,12 @@ Where nothing names a gap, it is known to be filled in two other ways (`Salvager
 
 - A peer brings back an own write from behind the gap. Whoever holds a write holds all that its author had logged before it.
 - The replica has caught up, since the damage, with every replica that another's write can have come from. For a train without neighbours those are the depots in its `--peer` list, which it visits in turn (`DepotVisits`). For any other they are all the writers.
+  None of them may have been restoring since the gap was logged (`DiskDoubted`). An attacker showed that without this, a depot that was replaced vouched for a write that it had lost.
 
 ## Test
 
 `SalvageTest.aWriteWaitsForOneThatItsAuthorHadRead…` and `SalvagedLogTest.whatFollowsAGapInTheNewestSegmentWaits…` failed with the test taken out. `salvaged-write-overtakes-what-it-followed` passes, also with `--control`.
-`SalvageTest.whereNothingNamesTheGap…`, `orUntilAPeerBringsBack…` and `orOnADepotUntil…` cover the gap that nothing names. The first form of `older-log-strands-intact-writes`, with a train, passes.
+`SalvageTest.whereNothingNamesTheGap…`, `aDepotThatHasLostItsDiskSinceIsNoWitness`, `orUntilAPeerBringsBack…` and `orOnADepotUntil…` cover the gap that nothing names. The first form of `older-log-strands-intact-writes`, with a train, passes.
 
 ## Attack
 
@@ -32,7 +33,7 @@ Found no way for a salvaged write to overtake another, by reading. It did find t
 
 ## Cost
 
-A gap of which nothing is known is passed later than at 0b2edc2, which guessed. Such a train changes depot once for each that it lists. The rule trusts that no depot was taken off that list meanwhile.
+A gap of which nothing is known is passed later than at 0b2edc2, which guessed. Such a train changes depot once for each that it lists. One that is gone for good must be taken off that list, as the status says. The rule trusts the wall clocks to tell which came first, the gap or a peer's restoring, and takes a peer of an older release to have kept its disk.
 
 **What is left.** A depot, or a train with neighbours, waits for an operator if none of its own writes behind the gap had been sent, and some writer never links to it. `older-log-strands-intact-writes` shows that.
 While any writer is away no rule can be safe, since the gap may have held its write, and nothing on the disk says otherwise. If all are linked to *other* depots, the view of the fleet might prove it; that has not been tried.

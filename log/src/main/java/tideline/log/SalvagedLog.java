@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -174,9 +175,11 @@ public final class SalvagedLog {
         return firstUnplaced(held) != null || (hasStore && !isHeld(held));
     }
 
-    /** Whether the next of those are in a segment whose gaps nothing accounts for. */
-    public boolean waitsBehindUnnamedGap(CausalContext held) {
-        return firstUnplaced(held) instanceof Piece piece && piece.end() == null;
+    /** If the next of those follow a gap that nothing accounts for, about when that was logged. */
+    public OptionalLong unnamedGapMillis(CausalContext held) {
+        return firstUnplaced(held) instanceof Piece piece && piece.end() == null
+                ? OptionalLong.of(piece.remains().gapMillis())
+                : OptionalLong.empty();
     }
 
     /** Every readable block with a write that is not held, whether or not it could follow on. */

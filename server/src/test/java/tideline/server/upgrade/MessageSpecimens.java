@@ -95,6 +95,7 @@ final class MessageSpecimens {
             new Message.Awaiting(List.of(new Message.Awaiting.Run("depot-1", 2))),
             new Message.LetOff(new Message.Awaiting.Run("depot-1", 2)),
             new Message.StoreUnsound(),
+            new Message.DiskDoubted(1),
             new Message.HoldReclaiming(LATE, 2),
             new Message.ResumeHints(1, LATE, true),
             new Message.FleetClock(1, true),

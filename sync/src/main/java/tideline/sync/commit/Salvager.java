@@ -1,6 +1,7 @@
 package tideline.sync.commit;
 
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import tideline.clock.CausalContext;
@@ -27,7 +28,7 @@ public final class Salvager {
             boolean isHeld,
             boolean hasWaiting,
             boolean hasUnprinted,
-            boolean hasUnnamedGap,
+            OptionalLong unnamedGapMillis,
             boolean isSpent) {}
 
     private record Offer(List<Block> blocks, Survey survey) {}
@@ -105,9 +106,9 @@ public final class Salvager {
         return survey.hasUnprinted();
     }
 
-    /** Whether some of them follow a gap of which nothing says what it held. */
-    public boolean waitsBehindUnnamedGap() {
-        return survey.hasUnnamedGap();
+    /** If some of them follow a gap of which nothing says what it held, about when that was logged. */
+    public OptionalLong unnamedGapMillis() {
+        return survey.unnamedGapMillis();
     }
 
     /** For when the new log has every write of another's that such a gap can have held. */
@@ -206,7 +207,9 @@ public final class Salvager {
                 logs.stream().allMatch(log -> log.isHeld(held)),
                 logs.stream().anyMatch(log -> log.hasUnplaced(held)),
                 unprinted.stream().anyMatch(log -> log.hasUnplaced(held)),
-                logs.stream().anyMatch(log -> log.waitsBehindUnnamedGap(held)),
+                logs.stream()
+                        .flatMapToLong(log -> log.unnamedGapMillis(held).stream())
+                        .min(),
                 logs.stream().allMatch(SalvagedLog::isSpent));
     }
 

@@ -11,6 +11,7 @@ import tideline.sync.wire.Message;
 import tideline.sync.wire.Message.AbsentDepots;
 import tideline.sync.wire.Message.Awaiting;
 import tideline.sync.wire.Message.Awaiting.Run;
+import tideline.sync.wire.Message.DiskDoubted;
 import tideline.sync.wire.Message.Fellows;
 import tideline.sync.wire.Message.Heartbeat;
 import tideline.sync.wire.Message.LetOff;
@@ -73,6 +74,10 @@ public final class GapExchange {
             toldFellows = depots;
             send(new Fellows(depots));
         }
+    }
+
+    public void tellDoubted(long wallMillis) {
+        send(new DiskDoubted(wallMillis));
     }
 
     public void tellAwaited(List<Run> runs) {

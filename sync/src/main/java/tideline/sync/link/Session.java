@@ -27,6 +27,7 @@ import tideline.sync.wire.Message.CommonHeads;
 import tideline.sync.wire.Message.CompareWrites;
 import tideline.sync.wire.Message.Comparison;
 import tideline.sync.wire.Message.Continuation;
+import tideline.sync.wire.Message.DiskDoubted;
 import tideline.sync.wire.Message.Fellows;
 import tideline.sync.wire.Message.FleetClock;
 import tideline.sync.wire.Message.FleetNews;
@@ -483,6 +484,7 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
             case MapAtHeartbeat named -> heard.on(named);
             case Overdue overdue -> heard.on(overdue);
             case AbsentDepots absent -> heard.on(absent);
+            case DiskDoubted doubted -> heard.on(doubted);
             case Awaiting awaiting -> gaps.on(awaiting);
             case LetOff letOff -> owner.onLetOff(this, letOff);
             case Fellows fellows -> {

@@ -11,9 +11,15 @@ import tideline.clock.ClockMap;
  * @param spell a random name for the present spell of restoring, or 0 if it has yet to get one
  * @param newFleet whether it was given {@code --new-fleet}, and has yet to found one
  * @param forgiven lost writes that an operator has given up
+ * @param doubtedWallMillis the last start at which it was restoring, or 0. It may have lost what it held before then.
  */
-public record SavedGaps(Doubt doubt, long spell, boolean newFleet, List<Claim> claims, ClockMap forgiven) {
+public record SavedGaps(
+        Doubt doubt, long spell, boolean newFleet, List<Claim> claims, ClockMap forgiven, long doubtedWallMillis) {
     public static final SavedGaps NONE = new SavedGaps(Doubt.NONE, 0, false, List.of(), ClockMap.EMPTY);
+
+    public SavedGaps(Doubt doubt, long spell, boolean newFleet, List<Claim> claims, ClockMap forgiven) {
+        this(doubt, spell, newFleet, claims, forgiven, 0);
+    }
 
     /** Why a disk may lack writes that no claim names. From the least to the worst, and saved by their ordinals. */
     public enum Doubt {
@@ -27,12 +33,18 @@ public record SavedGaps(Doubt doubt, long spell, boolean newFleet, List<Claim> c
     /** Such a disk may be far older than its fleet, so it does not keep the leave to found one. */
     public SavedGaps doubting(Doubt least) {
         return new SavedGaps(
-                least.compareTo(doubt) > 0 ? least : doubt, 0, newFleet && least != Doubt.UNKNOWN, claims, forgiven);
+                least.compareTo(doubt) > 0 ? least : doubt,
+                0,
+                newFleet && least != Doubt.UNKNOWN,
+                claims,
+                forgiven,
+                doubtedWallMillis);
     }
 
     void writeTo(ByteWriter out) {
         out.oneByte(doubt.ordinal()).fixedLong(spell).bool(newFleet).list(claims, Claim::writeTo);
         forgiven.writeTo(out);
+        out.signedLong(doubtedWallMillis);
     }
 
     static SavedGaps readFrom(ByteReader in) {
@@ -41,6 +53,7 @@ public record SavedGaps(Doubt doubt, long spell, boolean newFleet, List<Claim> c
                 in.fixedLong(),
                 in.bool(),
                 in.list(Claim::readFrom),
-                ClockMap.readFrom(in));
+                ClockMap.readFrom(in),
+                in.remaining() == 0 ? 0 : in.signedLong());
     }
 }

@@ -93,6 +93,15 @@ public record Wait(Reason reason, @Nullable String peer, String message) {
         return new Wait(Reason.DEPOT, depot, depot + " is restoring, and its own status says why");
     }
 
+    /** @param peer or its address, if nothing has answered there in this run */
+    public static Wait forWitness(String peer, boolean isAtDepot) {
+        return new Wait(
+                Reason.LOST_WRITES,
+                peer,
+                "intact writes in salvage/ wait until it has caught up with %s, which may have what came before them. If that is gone for good, %s"
+                        .formatted(peer, isAtDepot ? "retire it" : "take it out of this train's peers and restart"));
+    }
+
     public static Wait behindDamagedStore(String peer) {
         return new Wait(
                 Reason.BACKLOG,

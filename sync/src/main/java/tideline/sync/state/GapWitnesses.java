@@ -1,48 +1,66 @@
 package tideline.sync.state;
 
-import java.util.HashSet;
-import java.util.Set;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
 import tideline.sync.host.Environment;
 
 /**
  * Decides when a gap in a set-aside log is filled, though nothing says what it held. Another's write came there from a
- * replica that still has it. So the gap is filled once this one has caught up, since the damage, with all that it can
- * have come from. For a train without neighbours those are its depots. Any other must meet every writer.
+ * replica that still has it, unless that has lost its disk since. So the gap is filled once this one has caught up with
+ * all that it can have come from. For a train without neighbours those are its depots. Any other must meet every writer.
  */
 public final class GapWitnesses {
     private final Environment env;
-    private final Set<String> met = new HashSet<>();
-    private boolean isWanted;
-    private boolean haveAllBeenMet;
+
+    /** Those that it has caught up with since the damage, and when each one's own disk was last in doubt. */
+    private final Map<String, Long> met = new HashMap<>();
+
+    private List<String> awaited = List.of();
 
     GapWitnesses(Environment env) {
         this.env = env;
     }
 
-    public boolean haveAllBeenMet() {
-        return haveAllBeenMet;
-    }
-
     /** Whether this is a train that should seek out that depot. */
     public boolean awaitsDepot(String name) {
-        return isWanted && hearsOnlyFromDepots() && !met.contains(name);
+        return hearsOnlyFromDepots() && awaited.contains(name);
     }
 
-    /** @param hasWaitingWrites whether intact writes lie behind such a gap */
-    void tick(Surroundings around, boolean hasWaitingWrites) {
-        isWanted = hasWaitingWrites && !haveAllBeenMet;
-        if (!isWanted) {
-            return;
+    /** By name, or by address if none has answered there. */
+    List<String> awaited() {
+        return awaited;
+    }
+
+    /**
+     * Returns whether the gap is filled.
+     *
+     * @param gapMillis when it was logged; empty if no intact writes lie behind such a gap
+     */
+    boolean tick(Surroundings around, OptionalLong gapMillis) {
+        if (gapMillis.isEmpty()) {
+            awaited = List.of();
+            return false;
         }
+        // What a peer says of its disk comes before its first heartbeat.
         around.linked().stream()
-                .filter(peer -> peer.heard().deadlines().hasVouched())
-                .forEach(peer -> met.add(peer.holder().name()));
-        haveAllBeenMet = hearsOnlyFromDepots()
-                ? met.containsAll(around.unansweredPeers())
-                        && around.linked().stream()
-                                .allMatch(peer -> met.contains(peer.holder().name()))
-                : env.lineage().writers().stream()
-                        .allMatch(name -> name.equals(env.name()) || met.contains(name) || around.isRetired(name));
+                .filter(peer -> peer.heard().heartbeat() != null
+                        && peer.heard().deadlines().hasVouched())
+                .forEach(peer ->
+                        met.putIfAbsent(peer.holder().name(), peer.heard().doubtedWallMillis()));
+        List<String> sources = sources(around).toList();
+        awaited = sources.stream().filter(name -> !met.containsKey(name)).toList();
+        return sources.stream().allMatch(name -> met.getOrDefault(name, Long.MAX_VALUE) <= gapMillis.getAsLong());
+    }
+
+    private Stream<String> sources(Surroundings around) {
+        return hearsOnlyFromDepots()
+                ? Stream.concat(
+                        around.unansweredPeers().stream(),
+                        around.linked().stream().map(peer -> peer.holder().name()))
+                : env.lineage().writers().stream().filter(name -> !name.equals(env.name()) && !around.isRetired(name));
     }
 
     private boolean hearsOnlyFromDepots() {

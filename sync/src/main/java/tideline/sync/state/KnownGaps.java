@@ -57,6 +57,7 @@ public final class KnownGaps {
     /** One of the kind {@code OWN} stays until restoring ends, since it is also the evidence that the disk is old. */
     private final List<Entry> entries = new ArrayList<>();
 
+    private final long doubtedWallMillis;
     private Doubt doubt;
     private volatile long spell;
     private boolean newFleet;
@@ -74,6 +75,12 @@ public final class KnownGaps {
                 .filter(claim -> !claim.holder().name().equals(env.name()))
                 .forEach(claim -> entries.add(new Entry(claim)));
         crossOff();
+        doubtedWallMillis = needsRestoring() ? env.loop().wallMillis() : saved.doubtedWallMillis();
+    }
+
+    /** See {@link SavedGaps}. */
+    public long doubtedWallMillis() {
+        return doubtedWallMillis;
     }
 
     public SavedGaps saved() {
@@ -82,7 +89,8 @@ public final class KnownGaps {
                 spell,
                 newFleet,
                 entries.stream().map(entry -> entry.claim).toList(),
-                forgiven);
+                forgiven,
+                doubtedWallMillis);
     }
 
     /** Grows with each change that should be saved at once. */

@@ -10,6 +10,7 @@ import tideline.sync.host.Environment;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.Role;
 import tideline.sync.wire.Message.AbsentDepots;
+import tideline.sync.wire.Message.DiskDoubted;
 import tideline.sync.wire.Message.Heartbeat;
 import tideline.sync.wire.Message.MapAnnouncement;
 import tideline.sync.wire.Message.MapAtHeartbeat;
@@ -46,6 +47,7 @@ public final class PeerAnnouncements {
     private @Nullable Heartbeat heartbeat;
     private long heartbeatMillis;
     private long skewMillis;
+    private long doubtedWallMillis;
 
     /** When the first of the heartbeats came since which a lag has been shared without a break. */
     private long sharedSinceMillis = CatchUpDeadlines.NEVER;
@@ -89,6 +91,15 @@ public final class PeerAnnouncements {
 
     public void on(MapAtHeartbeat named) {
         keepIfDue(named.map(), sentMillis + GRACE_MILLIS);
+    }
+
+    public void on(DiskDoubted doubted) {
+        doubtedWallMillis = doubted.wallMillis();
+    }
+
+    /** 0 if it has not said, as an older release does not. */
+    long doubtedWallMillis() {
+        return doubtedWallMillis;
     }
 
     public void on(Overdue overdue) {

@@ -72,7 +72,7 @@ public final class ReplicaStateTracker {
         witnesses = new GapWitnesses(env);
         sleep = new SleepDetector(env.loop());
         waitLog = new WaitLog(env);
-        waits = new Waits(env, gaps, depots, restoration);
+        waits = new Waits(env, gaps, depots, restoration, witnesses);
         if (env.settings().newFleet() && belongsToAFleet(saved)) {
             env.report(new ReplicaEvent.NewFleetIgnored());
         } else if (env.settings().newFleet()) {
@@ -169,8 +169,7 @@ public final class ReplicaStateTracker {
     /** Ends the waits for those who will not come back, and says what is still waited for. */
     public void tick(Surroundings around) {
         sleep.tick();
-        witnesses.tick(around, salvager.waitsBehindUnnamedGap());
-        if (witnesses.haveAllBeenMet()) {
+        if (witnesses.tick(around, salvager.unnamedGapMillis())) {
             salvager.passUnnamedGaps();
         }
         noteSalvage();

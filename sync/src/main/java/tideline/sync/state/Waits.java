@@ -13,11 +13,14 @@ import tideline.sync.state.Surroundings.LinkedPeer;
 import tideline.sync.wire.Message.PeerStatus;
 
 /** Tells an operator what a replica is waiting for. A backlog that is on its way is left to the links' own figures. */
-record Waits(Environment env, KnownGaps gaps, KnownDepots depots, Restoration restoration) {
+record Waits(Environment env, KnownGaps gaps, KnownDepots depots, Restoration restoration, GapWitnesses witnesses) {
     private static final int MOST_LISTED = 20;
 
     List<Wait> list(Surroundings around, boolean isOffline) {
         List<Wait> waits = new ArrayList<>();
+        witnesses.awaited().stream()
+                .limit(MOST_LISTED / 2)
+                .forEach(name -> waits.add(Wait.forWitness(name, env.isDepot())));
         boolean lacksSoundDepot =
                 gaps.needsRestoring() && around.linked().stream().noneMatch(Waits::isSoundDepot);
         if (restoration.knowsOfLoss() && (lacksSoundDepot || isAnyLost())) {

@@ -378,6 +378,9 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
         visits.onUp(session);
         stateTracker.onLinkUp(session, link.isNeighbour(), maps.common().yours());
         gapAnnouncer.onUp(session);
+        if (!link.isNeighbour() && maps.received().restoring()) {
+            session.gaps().tellDoubted(stateTracker.gaps().doubtedWallMillis());
+        }
         // The map that opened the link may have been overtaken by a snapshot, or by the start of restoring.
         MapAnnouncement sent = maps.sent();
         if ((isRestoring() && !sent.restoring()) || env.isBelowCutoff(env.causalContext(sent.newest()))) {

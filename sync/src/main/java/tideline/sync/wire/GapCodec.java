@@ -11,6 +11,7 @@ import tideline.clock.Clock;
 import tideline.clock.ClockMap;
 import tideline.sync.wire.Message.AbsentDepots;
 import tideline.sync.wire.Message.Awaiting;
+import tideline.sync.wire.Message.DiskDoubted;
 import tideline.sync.wire.Message.Fellows;
 import tideline.sync.wire.Message.GapNews;
 import tideline.sync.wire.Message.LetOff;
@@ -30,6 +31,7 @@ final class GapCodec {
             case Fellows(var names) -> writeNames(names, out.oneByte('f'));
             case Awaiting(var runs) ->
                 out.oneByte('w').list(runs, (run, _) -> out.string(run.name()).fixedLong(run.instance()));
+            case DiskDoubted(long wallMillis) -> out.oneByte('d').signedLong(wallMillis);
             case LetOff(var run) -> out.oneByte('l').string(run.name()).fixedLong(run.instance());
         }
     }
@@ -41,6 +43,7 @@ final class GapCodec {
             case 'a' -> new AbsentDepots(readUpTo(UpstreamLag.MOST_IN_A_HEARTBEAT, Clock::readWriter, in));
             case 'f' -> new Fellows(readUpTo(Membership.MOST_DEPOTS, Clock::readWriter, in));
             case 'w' -> new Awaiting(readUpTo(Awaiting.MOST_RUNS, GapCodec::readRun, in));
+            case 'd' -> new DiskDoubted(in.signedLong());
             case 'l' -> new LetOff(readRun(in));
             default -> throw new MalformedException("unknown kind of news");
         };

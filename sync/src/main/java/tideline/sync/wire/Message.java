@@ -134,6 +134,10 @@ public sealed interface Message {
         public record Run(String name, long instance) {}
     }
 
+    /** To a peer that is restoring, as the link comes up: the sender may have lost what it held before this time. */
+    @Since(5)
+    record DiskDoubted(long wallMillis) implements GapNews {}
+
     /** That peer is retired, or has come back and owes this depot nothing. */
     @Since(4)
     record LetOff(Awaiting.Run run) implements GapNews {}

@@ -3,6 +3,7 @@ package tideline.simulator.scripted.recovery;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -12,9 +13,11 @@ import tideline.record.Field;
 import tideline.record.Merge;
 import tideline.record.Op;
 import tideline.simulator.scripted.Script;
+import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Machine;
 import tideline.sync.host.Lane;
 import tideline.sync.model.SyncTuning;
+import tideline.sync.model.Wait;
 import tideline.testkit.MemoryDisk;
 
 /** A train's log is damaged in a tunnel, inside a write of its depot's that its own unsent writes follow. */
@@ -165,10 +168,25 @@ class SalvageTest extends Script {
         leaveTunnel.run();
         fleet.runFor(ofSeconds(90));
         assertNull(read(train, "work"));
+        assertTrue(train.status().waitingFor().contains(Wait.forWitness("depot-1", false)));
 
         fleet.endFaults();
         runUntilCaughtUp(far);
         finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void aDepotThatHasLostItsDiskSinceIsNoWitness() {
+        fleet.network().separate(near, far);
+        fleet.network().separate(near, fleet.at("depot-2"));
+        readClosureAndWriteInTunnel();
+        loseClosureAndSpans();
+        near.restore(DiskImage.blank());
+
+        fleet.endFaults();
+        fleet.runFor(ofSeconds(120));
+        assertNull(read(train, "work"));
+        assertTrue(train.status().salvageWaiting());
     }
 
     @RepeatedTest(SEEDS)
