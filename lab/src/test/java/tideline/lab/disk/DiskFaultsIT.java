@@ -196,27 +196,43 @@ class DiskFaultsIT {
     /** The file system has room, but the device under it has none, so writes succeed and their fsync fails. */
     @Test
     void aFailedFsyncEndsTheProcessBeforeAnyAcknowledgement() throws Exception {
-        try (var device = Mount.tmpfs(dir.resolve("device"), "64m");
-                var depot = replica("depot", Role.DEPOT, dir.resolve("disk"))) {
+        String output = failUnderWrites("1");
+        // If a routine save meets the device first, ext4 turns read-only, and no commit gets as far as its fsync.
+        for (int again = 2;
+                again <= 4 && !output.contains("cannot fsync") && output.contains("Read-only file system");
+                again++) {
+            output = failUnderWrites("" + again);
+        }
+        assertTrue(output.contains("cannot fsync"), output);
+    }
+
+    /** Checks that the process ends and has lost nothing, and returns what it said as it ended. */
+    private String failUnderWrites(String trial) throws Exception {
+        Notes written = new Notes();
+        Path disk = dir.resolve("disk" + trial);
+        String output;
+        try (var device = Mount.tmpfs(dir.resolve("device" + trial), "64m");
+                var depot = replica("depot" + trial, Role.DEPOT, disk)) {
             Path image = device.path().resolve("image");
-            try (var _ = Mount.ext4(dir.resolve("disk"), image)) {
+            try (var _ = Mount.ext4(disk, image)) {
                 depot.start();
-                notes.write(depot.api(), 20, 2_000);
+                written.write(depot.api(), 20, 2_000);
                 device.fill();
-                assertThrows(IOException.class, () -> notes.write(depot.api(), 100, 100_000));
+                assertThrows(IOException.class, () -> written.write(depot.api(), 100, 100_000));
                 while (depot.isRunning()) {
                     Thread.sleep(20);
                 }
-                assertTrue(Files.readString(depot.spec().logFile()).contains("cannot fsync"));
+                output = Files.readString(depot.spec().logFile());
                 device.free();
             }
             // Mounting again forgets the page cache, as a power cut would.
-            try (var _ = Mount.ext4(dir.resolve("disk"), image)) {
+            try (var _ = Mount.ext4(disk, image)) {
                 depot.start();
-                notes.assertAllOn(depot.api());
+                written.assertAllOn(depot.api());
                 depot.kill();
             }
         }
+        return output;
     }
 
     private void writeUntilRefused(Api replica) throws Exception {
