@@ -19,7 +19,7 @@ final class ReclaimExchange {
     /** A map takes tens of kilobytes, which a link that comes and goes has better uses for. */
     private static final long SETTLED_MILLIS = 5_000;
 
-    /** Each depot cuts this down to its own period. */
+    /** For a transfer that has had to begin again, since it stood still for longer than a period. Each depot cuts it down. */
     private static final long LONGEST_HOLD_MILLIS = 1L << 40;
 
     private final Environment env;
@@ -29,6 +29,7 @@ final class ReclaimExchange {
     private long askMillis = Long.MIN_VALUE;
     private final StagedTransfer staged;
     private long entriesAtLastHold;
+    private long generationAtLastHold;
     private long holdMillis = Long.MIN_VALUE;
     private long holdsPassedOn;
 
@@ -76,11 +77,14 @@ final class ReclaimExchange {
 
     private void holdIfAdvancing() {
         if (staged.entries() != entriesAtLastHold
-                && env.nowMillis() >= holdMillis
-                && staged.isOlderThan(reclaimer.renewalMillis())) {
+                && (env.nowMillis() >= holdMillis || staged.generation() != generationAtLastHold)
+                && staged.isOlderThan(staged.hasGoneStale() ? 0 : reclaimer.renewalMillis())) {
             entriesAtLastHold = staged.entries();
+            generationAtLastHold = staged.generation();
             holdMillis = env.nowMillis() + reclaimer.renewalMillis();
-            link.send(new HoldReclaiming(staged.oldestMap().join(env.newest(), env.lineage()), LONGEST_HOLD_MILLIS));
+            link.send(new HoldReclaiming(
+                    staged.oldestMap().join(env.newest(), env.lineage()),
+                    staged.hasGoneStale() ? LONGEST_HOLD_MILLIS : 0));
         }
     }
 }

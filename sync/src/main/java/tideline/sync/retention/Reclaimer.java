@@ -81,7 +81,6 @@ public final class Reclaimer {
         return isOn() ? Math.min(afterMillis / RENEWALS_A_PERIOD, LONGEST_RENEWAL_MILLIS) : LONGEST_RENEWAL_MILLIS;
     }
 
-    /** For one period at most, in which the transfer must advance again. */
     public void on(HoldReclaiming hold) {
         if (isOn() && env.isDepot()) {
             unsaved |= checkpoints
@@ -89,7 +88,11 @@ public final class Reclaimer {
                     .extend(
                             checkpoints.firstBeyond(env.causalContext(hold.map())),
                             hold.map(),
-                            runningMillis() + Math.min(hold.forMillis(), afterMillis),
+                            runningMillis()
+                                    + (hold.forMillis() == 0
+                                            ? afterMillis
+                                            : Math.min(hold.forMillis() / MOST_PERIODS_HELD, afterMillis)
+                                                    * MOST_PERIODS_HELD),
                             afterMillis / RENEWALS_A_PERIOD);
         }
     }

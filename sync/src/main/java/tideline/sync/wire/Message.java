@@ -242,7 +242,11 @@ public sealed interface Message {
     @Since(3)
     record ReclaimedMap(ClockMap map) implements Message {}
 
-    /** To a depot, which tells its fellows: a transfer that is advancing needs the tombstones beyond this map for so long. */
+    /**
+     * To a depot, which tells its fellows: a transfer that is advancing needs the tombstones beyond this map.
+     *
+     * @param forMillis 0 for one of the depot's own periods
+     */
     @Since(5)
     record HoldReclaiming(ClockMap map, long forMillis) implements Message {}
 

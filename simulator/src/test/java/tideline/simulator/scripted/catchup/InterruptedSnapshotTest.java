@@ -3,6 +3,7 @@ package tideline.simulator.scripted.catchup;
 import static java.time.Duration.ofHours;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
+import static java.util.stream.Collectors.joining;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
@@ -87,6 +88,26 @@ class InterruptedSnapshotTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
+    void oneWhoseTunnelsOutlastTheTombstonesBeginsAgainOnlyOnce() {
+        fleet.reclaimAfter(40_000);
+        returnTooLate(2);
+        keepWriting(depots.getFirst());
+        writeEvery(ofSeconds(10));
+
+        for (int stay = 0; snapshotsInstalled() == 0; stay++) {
+            assertTrue(stay < 8, "it never finishes");
+            Runnable reachable = leave(depots.get(stay % 2));
+            int enough = recordsReceived + RECORDS * 2 / 5;
+            fleet.runUntil(() -> recordsReceived >= enough || snapshotsInstalled() > 0);
+            reachable.run();
+            keepInTunnel(ofSeconds(70), train);
+        }
+
+        assertEquals(1, fleet.milestones().of(Milestone.TRANSFER_STALE));
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
     void aSecondPassTakesThePlaceOfATailThatDoesNotFit() {
         returnTooLate(1);
         Machine depot = depots.getFirst();
@@ -95,18 +116,18 @@ class InterruptedSnapshotTest extends Script {
         depot.kill();
         depot.start();
         for (int write = 0; write < 200; write++) {
-            save(
-                    depot,
-                    Op.PUT,
-                    Merge.LATEST,
-                    "busy",
-                    Field.of("v", Long.toString(fleet.random().nextLong())));
+            String noise = fleet.random()
+                    .ints(100, 'a', 'z' + 1)
+                    .mapToObj(Character::toString)
+                    .collect(joining());
+            save(depot, Op.PUT, Merge.LATEST, "busy", Field.of("v", '"' + noise + '"'));
         }
-        train.leaveRoomFor(6_000);
+        train.leaveRoomFor(8_000);
 
         exit.run();
         fleet.runFor(ofSeconds(60));
         assertEquals(1, snapshotsInstalled());
+        assertEquals(1, fleet.milestones().of(Milestone.TAIL_FETCHED));
         assertTrue(recordsReceived < RECORDS * 1.1, recordsReceived + " records");
         finish();
     }

@@ -24,6 +24,7 @@ public final class StagedTransfer {
     private final IdleTime idleTime;
     private TransferPosition position;
     private boolean rewinding;
+    private boolean hasGoneStale;
     private long begunMillis = Long.MIN_VALUE;
 
     /** Whether a tail has not fitted on the disk, so that another pass, which has each record once, must take its place. */
@@ -102,6 +103,11 @@ public final class StagedTransfer {
     /** One that an earlier process began is. */
     public boolean isOlderThan(long millis) {
         return !isEmpty() && begunMillis <= env.nowMillis() - millis;
+    }
+
+    /** Whether one has been overtaken by reclaiming since the last install. */
+    public boolean hasGoneStale() {
+        return hasGoneStale;
     }
 
     /** What its first keys have been brought up to. */
@@ -187,6 +193,7 @@ public final class StagedTransfer {
     public void install(Runnable then) {
         pipeline.install(() -> {
             shortfall.resolve();
+            hasGoneStale = false;
             then.run();
         });
     }
@@ -229,6 +236,7 @@ public final class StagedTransfer {
         }
         env.report(new ReplicaEvent.TransferDiscarded(cause));
         failure = cause;
+        hasGoneStale |= cause == DiscardReason.STALE;
         if (cause == DiscardReason.DISK_FULL) {
             shortfall.note(position.sizeBytes());
             discard(shortfall::noteDiscarded);
