@@ -24,6 +24,7 @@ A flush that begins at a key in the bad block is saved all the same: RocksDB is 
 
 **One case needs an operator, and must.** If no log and no peer has some write of a damaged store, nothing can tell whether that write lay in the bad block. A snapshot without that block would claim the write, and deny its record for good.
 So the store is kept and served, and is refilled if the write's other holder comes back. A peer that needs its snapshot now says so in `waiting_for`, with the way out.
+A refusal is asked for again every two seconds, and forgotten once it is answered. The history check had seen two short faults, 30 s apart, count as one that had lasted (`StoreReplacementTest.twoShortRefusals…`).
 
 ## Test
 

@@ -1,31 +1,44 @@
 package tideline.store.api;
 
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Stored data failed its checksum, or the disk would not give it. The rest of the store may be sound. */
 public final class StoreDamagedException extends RuntimeException {
     private final boolean mayPass;
+    private final transient @Nullable BooleanSupplier readsAgain;
 
     public StoreDamagedException(String message) {
-        this(message, null, false);
+        this(message, null, false, null);
     }
 
     public StoreDamagedException(String message, Throwable cause) {
-        this(message, cause, false);
+        this(message, cause, false, null);
     }
 
-    private StoreDamagedException(String message, @Nullable Throwable cause, boolean mayPass) {
+    private StoreDamagedException(
+            String message, @Nullable Throwable cause, boolean mayPass, @Nullable BooleanSupplier readsAgain) {
         super(message, cause);
+        this.readsAgain = readsAgain;
         this.mayPass = mayPass;
     }
 
     public static StoreDamagedException ofRefusal(Exception cause) {
+        return ofRefusal(cause, null);
+    }
+
+    public static StoreDamagedException ofRefusal(Exception cause, @Nullable BooleanSupplier readsAgain) {
         return new StoreDamagedException(
-                "the disk will not read some of the store: " + cause.getMessage(), cause, true);
+                "the disk will not read some of the store: " + cause.getMessage(), cause, true, readsAgain);
     }
 
     /** Whether it was a refusal, so that trying again may help. */
     public boolean mayPass() {
         return mayPass;
+    }
+
+    /** Asks the disk for the same bytes, blocking, and says whether the refusal has passed. Null if its place is unknown. */
+    public @Nullable BooleanSupplier readsAgain() {
+        return readsAgain;
     }
 }

@@ -2,6 +2,11 @@ package tideline.store.rocks;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
@@ -14,6 +19,9 @@ final class RocksFailures {
     /** RocksDB's own words, which no locale changes. */
     private static final Pattern READ_FAILED = Pattern.compile("While (pread|reading)");
 
+    private static final Pattern PLACE = Pattern.compile("While pread offset ([0-9]+) len ([0-9]+): (.+\\.sst)");
+    private static final int PIECE_BYTES = 256 << 10;
+
     private RocksFailures() {}
 
     static RuntimeException of(RocksDBException failure) {
@@ -24,7 +32,15 @@ final class RocksFailures {
             return new StoreDamagedException("the store is damaged: " + failure.getMessage(), failure);
         }
         if (READ_FAILED.matcher(String.valueOf(failure.getMessage())).find()) {
-            return StoreDamagedException.ofRefusal(failure);
+            Matcher place = PLACE.matcher(String.valueOf(failure.getMessage()));
+            return StoreDamagedException.ofRefusal(
+                    failure,
+                    place.find()
+                            ? () -> answers(
+                                    Path.of(place.group(3)),
+                                    Long.parseLong(place.group(1)),
+                                    Long.parseLong(place.group(2)))
+                            : null);
         }
         // Java has no name for "compaction too large", nor for a dropped column family, which cannot happen here.
         return status != null
@@ -47,5 +63,20 @@ final class RocksFailures {
         return message.contains("No space left") || message.contains("quota exceeded")
                 ? new DiskFullException("no room for the store", failure)
                 : new UncheckedIOException(failure);
+    }
+
+    /** A table that has gone was merged into others, and so was read after all. */
+    private static boolean answers(Path table, long offset, long length) {
+        try (FileChannel file = FileChannel.open(table)) {
+            ByteBuffer piece = ByteBuffer.allocate(PIECE_BYTES);
+            for (long done = 0, count = 0; done < length && count >= 0; done += count) {
+                count = file.read(piece.clear().limit((int) Math.min(PIECE_BYTES, length - done)), offset + done);
+            }
+            return true;
+        } catch (NoSuchFileException _) {
+            return true;
+        } catch (IOException _) {
+            return false;
+        }
     }
 }

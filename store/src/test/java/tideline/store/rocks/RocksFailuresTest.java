@@ -1,8 +1,12 @@
 package tideline.store.rocks;
 
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -12,6 +16,7 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileManager;
 import tideline.base.disk.DiskFullException;
+import tideline.store.api.StoreDamagedException;
 
 class RocksFailuresTest {
     @Test
@@ -26,5 +31,18 @@ class RocksFailuresTest {
             RocksDBException refusal = assertThrows(RocksDBException.class, db::compactRange);
             assertInstanceOf(DiskFullException.class, RocksFailures.of(refusal));
         }
+    }
+
+    @Test
+    void aRefusedPlaceCanBeReadAgain(@TempDir Path folder) throws IOException {
+        // Every read of a folder is refused, as one of a bad sector is.
+        Path table = Files.createDirectory(folder.resolve("000007.sst"));
+        var refusal = (StoreDamagedException) RocksFailures.of(
+                new RocksDBException("While pread offset 10 len 20: " + table + ": Input/output error"));
+        assertFalse(refusal.readsAgain().getAsBoolean());
+
+        Files.delete(table);
+        Files.write(table, new byte[25]);
+        assertTrue(refusal.readsAgain().getAsBoolean());
     }
 }

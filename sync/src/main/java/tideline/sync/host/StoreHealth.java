@@ -26,7 +26,7 @@ public final class StoreHealth {
     }
 
     public synchronized void note(StoreDamagedException found) {
-        if (!isLasting) {
+        if (!isLasting || (!found.mayPass() && damage != null && damage.mayPass())) {
             long nowMillis = loop.nowMillis();
             boolean isNew = damage() == null;
             firstMillis = isNew ? nowMillis : firstMillis;
@@ -34,6 +34,14 @@ public final class StoreHealth {
             lastMillis = nowMillis;
             damage = found;
             isLasting = !found.mayPass() || (times >= LASTING_TIMES && nowMillis - firstMillis >= LASTING_MILLIS);
+        }
+    }
+
+    /** The disk has given what it had refused. Two short faults must not add up to one that has lasted. */
+    public synchronized void notePassed() {
+        if (damage != null && damage.mayPass()) {
+            damage = null;
+            isLasting = false;
         }
     }
 

@@ -5,6 +5,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import tideline.store.api.StoreDamagedException;
@@ -22,6 +23,8 @@ final class StoreReplacement {
     /** Two replicas must not each give up its store on the strength of the other's, so each first says what it has found. */
     private static final long REPLY_MILLIS = 3_000;
 
+    private static final long READ_AGAIN_MILLIS = 2_000;
+
     private enum Phase {
         WAITING,
         /** The store's fault may not be the only one. */
@@ -35,6 +38,7 @@ final class StoreReplacement {
     private final Set<Peer> unsound = new LinkedHashSet<>();
     private Phase phase = Phase.WAITING;
     private boolean isReported;
+    private long readAgainMillis = Long.MIN_VALUE;
 
     StoreReplacement(Environment env) {
         this.env = env;
@@ -50,6 +54,7 @@ final class StoreReplacement {
             isReported = true;
             env.report(new ReplicaEvent.StoreDamaged(problem));
         }
+        readAgainIfDue(damage);
         if (env.storeHealth().isLasting()) {
             linked.get().forEach(this::tell);
             boolean canBeRefilled = env.log().servable().oldest().isEmpty() || holdCutoff.test(this::seemsSound);
@@ -68,6 +73,21 @@ final class StoreReplacement {
     void forget(Peer gone) {
         toldMillis.remove(gone);
         unsound.remove(gone);
+    }
+
+    private void readAgainIfDue(StoreDamagedException refusal) {
+        if (refusal.readsAgain() instanceof BooleanSupplier read && env.nowMillis() >= readAgainMillis) {
+            readAgainMillis = Long.MAX_VALUE;
+            env.offloadOptional(Lane.UPKEEP, "scrubbing", read::getAsBoolean, answered -> {
+                readAgainMillis = env.nowMillis() + READ_AGAIN_MILLIS;
+                if (answered.orElse(false)) {
+                    env.storeHealth().notePassed();
+                    phase = phase == Phase.LOG_CHECKED ? Phase.WAITING : phase;
+                } else {
+                    env.storeHealth().note(refusal);
+                }
+            });
+        }
     }
 
     private void tell(Peer peer) {

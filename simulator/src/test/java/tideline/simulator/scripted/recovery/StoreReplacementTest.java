@@ -74,6 +74,26 @@ class StoreReplacementTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
+    void twoShortRefusalsDoNotAddUpToOneThatHasLasted() {
+        boolean[] answers = {true};
+        var refusal = StoreDamagedException.ofRefusal(new IOException("Input/output error"), () -> answers[0]);
+        for (int fault = 0; fault < 2; fault++) {
+            answers[0] = false;
+            for (int read = 0; read < 3; read++) {
+                train.replica().noteDamage(refusal);
+                fleet.runFor(ofSeconds(1));
+            }
+            answers[0] = true;
+            fleet.runFor(ofSeconds(30));
+        }
+        assertFalse(train.status().scrub().storeDamaged() || wasReported(ReplicaEvent.StoreGivenUp.class));
+
+        answers[0] = false;
+        train.replica().noteDamage(refusal);
+        fleet.runUntil(() -> wasReported(ReplicaEvent.StoreGivenUp.class));
+    }
+
+    @RepeatedTest(SEEDS)
     void peersThatHoldItAllOnlyBetweenThemAreEnough() {
         Machine other = fleet.addTrain("train-2", "depot-1");
         keepWriting();
