@@ -18,7 +18,7 @@ The store's writes mean nothing without the lineage, and the only copy of that w
 `store/lineage` is a second copy (`LineageCopy`), brought up to date before each ingest. So the store is kept, and its unsent writes go by snapshot.
 If a store is set aside all the same, `tideline salvage` reads its tables (`TableRemains`), with no need of the MANIFEST, and steps over bad blocks.
 Before a store is set aside, its labels are read, and its rows too if the log is lost (`UnloggedWrites`). Whatever no log names is awaited, so the store is kept, and the replica is `restoring` and counts its own as unsent.
-Trusting any log that was not empty had let one from an older copy get the store deleted. What is printed has each record's removals, nulls and losing values (`RecordEdits`).
+Trusting any log that was not empty had let one from an older copy get the store deleted. What is printed has each record's removals, nulls and losing values (`SalvagedEdits`).
 
 ## Test
 

@@ -72,7 +72,7 @@ public final class UnplacedWrites {
             for (RowCursor rows = remains.rows(); rows.next(); ) {
                 StoredRecord stored = rows.state() instanceof RecordState small ? small.reduced() : rows.state();
                 if (!stored.isWithin(cached)) {
-                    for (Edit edit : RecordEdits.beyond(held, rows.key(), stored)) {
+                    for (Edit edit : SalvagedEdits.beyond(held, rows.key(), stored)) {
                         print(edit.op(), edit.key(), edit.merge(), edit.fields(), json);
                         count++;
                     }

@@ -21,10 +21,10 @@ import tideline.record.entry.StoredRecord;
 import tideline.record.merge.RecordState;
 
 /** A store has no writes, only what they add up to. These are edits that would do again what some of them did to a record. */
-final class RecordEdits {
+final class SalvagedEdits {
     private static final byte[] NULL = "null".getBytes(UTF_8);
 
-    private RecordEdits() {}
+    private SalvagedEdits() {}
 
     /** Values that lost a conflict come first, so that the winners are what is left. */
     static List<Edit> beyond(CausalContext held, Key key, StoredRecord stored) {
