@@ -1,5 +1,6 @@
 package tideline.clock;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.regex.Pattern;
 import tideline.base.bytes.ByteReader;
@@ -21,6 +22,15 @@ public record Clock(long id, String writer, List<Tag> parents) {
 
     public static boolean isWriterName(String name) {
         return WRITER.matcher(name).matches();
+    }
+
+    /** Whether whoever holds the parents that the other names may still lack some that this one does. */
+    public boolean hasParentsBeyond(Clock other) {
+        return !parents.equals(other.parents) && !new HashSet<>(other.parents).containsAll(parents);
+    }
+
+    public Clock withoutParents() {
+        return new Clock(id, writer, List.of());
     }
 
     public void writeTo(ByteWriter out) {

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
 import tideline.base.bytes.MalformedException;
@@ -99,6 +100,11 @@ public final class ClockMap {
     /** The heads that are held. */
     public ClockMap headsIn(CausalContext held) {
         return keep(i -> held.covers(clocks[i], ticks[i]));
+    }
+
+    /** The heads that pass a test. */
+    public ClockMap where(Predicate<Tag> isKept) {
+        return keep(i -> isKept.test(new Tag(clocks[i], ticks[i])));
     }
 
     public int size() {
@@ -216,7 +222,7 @@ public final class ClockMap {
     }
 
     /** The entries of both, whether or not they are all still heads. */
-    ClockMap union(ClockMap other) {
+    public ClockMap union(ClockMap other) {
         if (isEmpty() || other.isEmpty()) {
             return isEmpty() ? other : this;
         }

@@ -1,6 +1,7 @@
 package tideline.clock;
 
 import java.nio.LongBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -8,6 +9,7 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.function.IntFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -17,14 +19,18 @@ import tideline.base.bytes.MalformedException;
 /**
  * Every clock that this replica has heard of, parents before children. Knowing a clock is not holding its writes.
  *
- * <p>Thread-safe and append-only. It grows by a clock for each restart anywhere in the fleet, so clocks are packed
- * into pages of longs, which need not be on the heap: writer and depth, how many writes its ancestors made, the tick
- * at which a successor took over, then a clock and a tick for each parent.
+ * <p>An id is random, so a thief can define one clock in two ways at two replicas. Each then keeps a definition of its
+ * own: see {@link #fitted}. All that matters is that it holds the parents of every clock that it holds.
+ *
+ * <p>Thread-safe, and append-only but for {@link #disown}. It grows by a clock for each restart anywhere in the fleet, so
+ * clocks are packed into pages of longs, which need not be on the heap: writer and depth, how many writes its ancestors
+ * made, the tick at which a successor took over, its fingerprint, then a clock and a tick for each parent.
  */
 public final class Lineage {
     private static final Pattern TAG_TEXT = Pattern.compile("[^:]+:([0-9a-f]{16}):([1-9][0-9]{0,17})");
 
-    private static final int HEAD_LONGS = 3;
+    private static final int HEAD_LONGS = 4;
+    private static final long NOT_COUNTED = -1;
     private static final long MOST_WRITES = (1L << 62) - 1;
 
     private final ClockIndex index;
@@ -34,6 +40,15 @@ public final class Lineage {
     private final Map<String, Integer> writerNumbers = new HashMap<>();
     private final BitSet succeeded = new BitSet();
     private final BitSet forkedWriters = new BitSet();
+    private final BitSet disowned = new BitSet();
+    private final List<Long> disownedInOrder = new ArrayList<>();
+
+    /** Those with a clock that has been disowned, whose descendants' counts of earlier writes are out of date. */
+    private final BitSet miscountedWriters = new BitSet();
+
+    private final BitSet doubted = new BitSet();
+    private final Fingerprinter fingerprinter = new Fingerprinter();
+    private boolean hasMetOtherDefinitions;
 
     /** On the heap. */
     public Lineage() {
@@ -64,6 +79,103 @@ public final class Lineage {
             depth = Math.max(depth, depthOf(parent.clock()) + 1);
         }
         append(clock, depth);
+    }
+
+    /** As {@link #add}, for a saved lineage, in which a clock that was disowned comes again with no parents. */
+    public synchronized void restore(Clock clock) {
+        if (!(find(clock.id()) instanceof Clock known && known.writer().equals(clock.writer()))) {
+            add(clock);
+        } else if (clock.parents().isEmpty()) {
+            disown(clock.id());
+        } else if (!known.parents().isEmpty()) {
+            add(clock);
+        }
+    }
+
+    /**
+     * How a peer's clocks are defined here, or would be if they were added in this order. One that is known stays as it
+     * is, and a new one loses any parent that is another writer's. In an honest fleet they come back unchanged.
+     *
+     * @throws MalformedException if a parent is unknown
+     */
+    public synchronized List<Clock> fitted(List<Clock> theirs) {
+        Map<Long, String> newWriters = new HashMap<>();
+        List<Clock> own = new ArrayList<>();
+        for (Clock clock : theirs) {
+            List<Tag> parents = new ArrayList<>();
+            for (Tag parent : clock.parents()) {
+                String writer = newWriters.getOrDefault(parent.clock(), writerOf(parent.clock()));
+                MalformedException.unless(writer != null, "a clock's parent is unknown");
+                if (clock.writer().equals(writer)) {
+                    parents.add(parent);
+                }
+            }
+            Clock known = find(clock.id());
+            own.add(known != null ? known : new Clock(clock.id(), clock.writer(), parents));
+            hasMetOtherDefinitions |= !own.getLast().parents().equals(clock.parents());
+            newWriters.putIfAbsent(clock.id(), own.getLast().writer());
+        }
+        return own;
+    }
+
+    /** Whether {@link #fitted} has changed any clock's parents, in this run. */
+    public synchronized boolean hasMetOtherDefinitions() {
+        return hasMetOtherDefinitions;
+    }
+
+    /**
+     * Forgets a clock's parents. Only for one of which no write is held, and only on the thread that logs writes, or else
+     * this replica's own maps would come to stand for less than it holds.
+     */
+    public synchronized void disown(long clock) {
+        int ordinal = ordinalOf(clock);
+        if (!get(ordinal).parents().isEmpty()) {
+            disowned.set(ordinal);
+            disownedInOrder.add(clock);
+            forkedWriters.set(writerNumberAt(ordinal));
+            miscountedWriters.set(writerNumberAt(ordinal));
+            packed.set(startOf(ordinal) + 3, fingerprinter.of(get(ordinal), this::fingerprintOf));
+        }
+    }
+
+    /** The clocks that have been disowned, from the {@code first}th on. */
+    public synchronized List<Long> disownedFrom(int first) {
+        return List.copyOf(disownedInOrder.subList(first, disownedInOrder.size()));
+    }
+
+    public synchronized boolean isDisowned(long clock) {
+        return knows(clock) && disowned.get(ordinalOf(clock));
+    }
+
+    /** Asks, from a thread that may not do it, for a known clock to be disowned unless it is held. */
+    public synchronized void doubt(long clock) {
+        doubted.set(ordinalOf(clock));
+    }
+
+    public synchronized List<Long> takeDoubted() {
+        List<Long> clocks = doubted.stream().mapToObj(index::id).toList();
+        doubted.clear();
+        return clocks;
+    }
+
+    /** Of a known clock. It is the same at two replicas if holding the clock means holding the same ancestors at both. */
+    public synchronized long fingerprintOf(long clock) {
+        return packed.get(startOf(ordinalOf(clock)) + 3);
+    }
+
+    /** Names the nearest ancestors of some known clocks one by one, for a reader who may have defined them otherwise. */
+    public ClockMap ancestorsOf(List<Long> clocks, int most) {
+        List<Tag> found = new ArrayList<>();
+        LongTable seen = new LongTable(clocks.size());
+        for (Queue<Long> left = new ArrayDeque<>(clocks); !left.isEmpty() && found.size() < most; ) {
+            for (Tag parent : require(left.remove()).parents()) {
+                found.add(parent);
+                if (seen.raise(parent.clock(), 1) == 0) {
+                    left.add(parent.clock());
+                }
+            }
+        }
+        return ClockMap.of(found.subList(0, Math.min(most, found.size())));
     }
 
     public synchronized boolean knows(long clock) {
@@ -127,7 +239,7 @@ public final class Lineage {
     public synchronized Clock get(int ordinal) {
         int first = startOf(ordinal) + HEAD_LONGS;
         int end = ordinal + 1 < size() ? startOf(ordinal + 1) : packed.size();
-        Tag[] parents = new Tag[(end - first) / 2];
+        Tag[] parents = new Tag[disowned.get(ordinal) ? 0 : (end - first) / 2];
         Arrays.setAll(parents, i -> new Tag(packed.get(first + 2 * i), packed.get(first + 2 * i + 1)));
         return new Clock(index.id(ordinal), writerAt(ordinal), List.of(parents));
     }
@@ -148,12 +260,20 @@ public final class Lineage {
                 : null;
     }
 
-    /** How many writes some known heads stand for. One head takes one step, however many ancestors it has. */
+    /** How many writes some known heads stand for. One head usually takes one step, however many ancestors it has. */
     synchronized long countWrites(List<Tag> heads) {
-        if (heads.size() == 1) {
-            Tag head = heads.getFirst();
-            return sum(packed.get(startOf(ordinalOf(head.clock())) + 1), head.tick());
+        if (heads.size() != 1) {
+            return countByWalking(heads);
         }
+        int ordinal = ordinalOf(heads.getFirst().clock());
+        int place = startOf(ordinal) + 1;
+        if (packed.get(place) == NOT_COUNTED || miscountedWriters.get(writerNumberAt(ordinal))) {
+            packed.set(place, countByWalking(get(ordinal).parents()));
+        }
+        return sum(packed.get(place), heads.getFirst().tick());
+    }
+
+    private long countByWalking(List<Tag> heads) {
         // The branches of a fork share ancestors, which must count once.
         long count = 0;
         LongTable counted = new LongTable(heads.size());
@@ -199,7 +319,22 @@ public final class Lineage {
     }
 
     private String writerAt(int ordinal) {
-        return writers.get((int) (packed.get(startOf(ordinal)) >>> 32));
+        return writers.get(writerNumberAt(ordinal));
+    }
+
+    private int writerNumberAt(int ordinal) {
+        return (int) (packed.get(startOf(ordinal)) >>> 32);
+    }
+
+    /** Any other count waits until it is asked for. A walk for each clock that is added would let a thief hang every start. */
+    private long countInOneStep(List<Tag> parents) {
+        if (parents.size() != 1) {
+            return parents.isEmpty() ? 0 : NOT_COUNTED;
+        }
+        long earlier = packed.get(startOf(ordinalOf(parents.getFirst().clock())) + 1);
+        return earlier == NOT_COUNTED
+                ? NOT_COUNTED
+                : sum(earlier, parents.getFirst().tick());
     }
 
     private int startOf(int ordinal) {
@@ -218,11 +353,13 @@ public final class Lineage {
         if (!extendsTheLine) {
             forkedWriters.set(writer);
         }
-        long earlierWrites = countWrites(clock.parents());
+        long earlierWrites = countInOneStep(clock.parents());
+        long fingerprint = fingerprinter.of(clock, this::fingerprintOf);
         starts.add(packed.size());
         packed.add((long) writer << 32 | depth);
         packed.add(earlierWrites);
         packed.add(0);
+        packed.add(fingerprint);
         for (Tag parent : clock.parents()) {
             packed.add(parent.clock());
             packed.add(parent.tick());

@@ -1,9 +1,13 @@
 package tideline.log;
 
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
 import tideline.base.disk.Disk;
@@ -27,6 +31,7 @@ final class LineageFile implements AutoCloseable {
     private final CommitFile file;
     private final Lineage lineage;
     private int savedClocks;
+    private int savedDisowned;
     private volatile long savedBytes;
 
     private LineageFile(CommitFile file, Lineage lineage, int savedClocks) {
@@ -67,26 +72,40 @@ final class LineageFile implements AutoCloseable {
     static LineageFile recover(Disk.File file, Lineage lineage, SectorCopy copy) {
         // The lineage may have been filled from another file first, and in another order.
         int[] saved = {0};
+        Set<Long> disowned = new HashSet<>();
         Consumer<Clock> learn = clock -> {
-            lineage.add(clock);
+            lineage.restore(clock);
+            if (clock.parents().isEmpty() && lineage.isDisowned(clock.id())) {
+                disowned.add(clock.id());
+            }
             saved[0] += saved[0] < lineage.size() && lineage.get(saved[0]).id() == clock.id() ? 1 : 0;
         };
         var commits = new CommitFile(file, NAME, SALT, afterHead(file), copy);
         commits.recover(into(learn), () -> {});
-        return new LineageFile(commits, lineage, saved[0]);
+        var recovered = new LineageFile(commits, lineage, saved[0]);
+        recovered.savedDisowned = (int)
+                lineage.disownedFrom(0).stream().takeWhile(disowned::contains).count();
+        return recovered;
     }
 
     /** Fills the lineage and changes nothing on disk. Returns how many bytes of the file count. */
     static long load(Disk.File file, Lineage lineage) {
-        return CommitFile.replay(file, SALT, afterHead(file), into(lineage::add));
+        return CommitFile.replay(file, SALT, afterHead(file), into(lineage::restore));
     }
 
+    /** A clock that has been disowned is saved again, with no parents. */
     void save() {
+        List<Long> disowned = lineage.disownedFrom(savedDisowned);
         for (int known = lineage.size(); savedClocks < known; ) {
             int upTo = Math.min(known, savedClocks + CLOCKS_PER_COMMIT);
-            file.commit(List.of(encode(savedClocks, upTo)), NOTHING);
+            commit(IntStream.range(savedClocks, upTo).mapToObj(lineage::get));
             savedClocks = upTo;
-            savedBytes = file.end();
+            file.trim();
+        }
+        for (int from = 0; from < disowned.size(); from += CLOCKS_PER_COMMIT) {
+            List<Long> some = disowned.subList(from, Math.min(disowned.size(), from + CLOCKS_PER_COMMIT));
+            commit(some.stream().map(lineage::require));
+            savedDisowned += some.size();
             file.trim();
         }
     }
@@ -106,6 +125,11 @@ final class LineageFile implements AutoCloseable {
         file.close();
     }
 
+    private void commit(Stream<Clock> clocks) {
+        file.commit(List.of(encode(clocks)), NOTHING);
+        savedBytes = file.end();
+    }
+
     private static long afterHead(Disk.File file) {
         LogFrameReader frames = new LogFrameReader(file, SALT, 0);
         frames.head(NAME).expectEnd();
@@ -117,14 +141,13 @@ final class LineageFile implements AutoCloseable {
     }
 
     /** Names each writer once, as there may be a thousand clocks to a name. */
-    private byte[] encode(int from, int upTo) {
+    private static byte[] encode(Stream<Clock> some) {
         Map<String, Integer> writers = new LinkedHashMap<>();
         ByteWriter clocks = new ByteWriter();
-        for (int ordinal = from; ordinal < upTo; ordinal++) {
-            Clock clock = lineage.get(ordinal);
+        some.forEachOrdered(clock -> {
             int writer = writers.computeIfAbsent(clock.writer(), _ -> writers.size());
             clocks.fixedLong(clock.id()).varLong(writer).list(clock.parents(), Tag::writeTo);
-        }
+        });
         return new ByteWriter()
                 .list(writers.keySet(), (writer, out) -> out.string(writer))
                 .raw(clocks.buffer(), 0, clocks.size())

@@ -38,11 +38,15 @@ final class Forger implements AutoCloseable {
 
     /** @param claimed the map that it says it holds */
     Forger(TestServer victim, ClockMap claimed) throws IOException {
+        this(victim, claimed, Role.TRAIN);
+    }
+
+    Forger(TestServer victim, ClockMap claimed, Role role) throws IOException {
         socket.connect(Address.parse(victim.listenAddress()).resolve());
         socket.setSoTimeout(60_000);
         Message.Hello hello = next(Message.Hello.class);
         codec.agreeOn(3);
-        send(new Message.Hello(3, "stolen", Role.TRAIN, socket.getLocalPort(), hello.membership()));
+        send(new Message.Hello(3, "stolen", role, socket.getLocalPort(), hello.membership()));
         send(new Message.MapAnnouncement(claimed, false, true, false));
         victimsMap = next(Message.MapAnnouncement.class).newest();
         send(new Message.CommonHeads(ClockMap.EMPTY, ClockMap.EMPTY));
@@ -68,6 +72,36 @@ final class Forger implements AutoCloseable {
     Block blockOf(List<Write> writes) {
         writes.forEach(write -> lineage.add(new Clock(write.tag().clock(), "stolen", List.of())));
         return Blocks.encode(writes, lineage).getFirst();
+    }
+
+    /** The first write of a clock that is defined so, whatever it has been before. Its parents are of the same writer. */
+    static byte[] opening(Clock clock, String id) {
+        Lineage own = new Lineage();
+        clock.parents().forEach(parent -> own.add(new Clock(parent.clock(), clock.writer(), List.of())));
+        own.add(clock);
+        return Blocks.encode(List.of(put(clock.id(), 1, 1, id)), own).getFirst().bytes();
+    }
+
+    /** Begins a snapshot that has these clocks, and never ends it. */
+    void plant(Clock... clocks) throws IOException {
+        ClockMap map = ClockMap.of(
+                Stream.of(clocks).map(clock -> new Tag(clock.id(), 1)).toList());
+        answer(Verdict.Kind.BELOW_CUTOFF);
+        send(new Message.Offer(stream, 1, ClockMap.EMPTY, map, 0));
+        var start = new ByteWriter().fixedLong(1);
+        map.writeTo(start);
+        send(new Message.Chunk(stream, 9, chunk(0, 0, start)));
+        send(new Message.Chunk(stream, 9, chunk(1, 1, new ByteWriter().list(List.of(clocks), Clock::writeTo))));
+        beat();
+    }
+
+    /** Asks for writes with a map that has these clocks, and defines them when it is asked to. */
+    void explain(List<Clock> clocks) throws IOException {
+        ClockMap map = ClockMap.of(List.of(new Tag(clocks.getLast().id(), 1)));
+        send(new Message.Request(1, map, map, 0, 0));
+        next(Message.AncestryWanted.class);
+        send(new Message.Ancestry(1, clocks, true));
+        next(Message.VerdictReply.class);
     }
 
     /** Whether the victim logged it. If not, it has ended the link. */
@@ -103,6 +137,20 @@ final class Forger implements AutoCloseable {
         send(new Message.Chunk(stream, 3, chunk(0, 0, start)));
         send(new Message.Chunk(stream, 3, chunk(9, 1, reclaimed.oneByte(0))));
         send(new Message.Chunk(stream, 3, chunk(5, 2, new ByteWriter())));
+        send(new Message.SnapshotSent(stream));
+        while (next(Message.MapAnnouncement.class).newest().equals(victimsMap)) {
+            beat();
+        }
+    }
+
+    /** By a snapshot that removes nothing. */
+    void raiseCutoffTo(ClockMap map) throws IOException {
+        answer(Verdict.Kind.BELOW_CUTOFF);
+        send(new Message.Offer(stream, 2, ClockMap.EMPTY, map, 0));
+        var start = new ByteWriter().fixedLong(1);
+        map.writeTo(start);
+        send(new Message.Chunk(stream, 2, chunk(0, 0, start)));
+        send(new Message.Chunk(stream, 2, chunk(5, 1, new ByteWriter())));
         send(new Message.SnapshotSent(stream));
         while (next(Message.MapAnnouncement.class).newest().equals(victimsMap)) {
             beat();

@@ -76,6 +76,22 @@ public final class Blocks {
         return repack(needed, missing, held::tickOf);
     }
 
+    /** The same writes, with other definitions of the clocks that they open. */
+    public static List<Block> withOpenings(Block block, List<Clock> openings) {
+        Map<Long, Clock> byId = new HashMap<>();
+        openings.forEach(opening -> byId.put(opening.id(), opening));
+        DecodedBlock decoded = block.decoded();
+        List<Block> packed = new ArrayList<>();
+        for (int row = 0; row < decoded.size(); ) {
+            BlockBuilder part = new BlockBuilder(decoded.size() - row);
+            while (row < decoded.size() && part.offer(decoded, row)) {
+                row++;
+            }
+            pack(part.build(clock -> Objects.requireNonNull(byId.get(clock))), packed);
+        }
+        return packed;
+    }
+
     /** So many of a block's writes, from the first that is not held. It must have that many. */
     public static List<Block> firstMissing(Block block, CausalContext held, long writes) {
         return repack(List.of(block), writes, held::tickOf);

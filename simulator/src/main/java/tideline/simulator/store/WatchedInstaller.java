@@ -45,6 +45,11 @@ public final class WatchedInstaller implements SnapshotInstaller {
     }
 
     @Override
+    public ClockMap impliedAtSource() {
+        return installer.impliedAtSource();
+    }
+
+    @Override
     public ClockMap joinedBelow() {
         return installer.joinedBelow();
     }

@@ -40,6 +40,14 @@ public interface SnapshotInstaller extends AutoCloseable {
      */
     ClockMap joinedBelow();
 
+    /**
+     * Writes that the latest snapshot's map stands for at its source, and may not here, where a thief has had some of its
+     * clocks defined otherwise. Empty in an honest fleet.
+     */
+    default ClockMap impliedAtSource() {
+        return ClockMap.EMPTY;
+    }
+
     /** Passes on the {@link SnapshotChunk#completeBefore} of the chunk just added. The next snapshot starts there. */
     void reach(byte[] key);
 

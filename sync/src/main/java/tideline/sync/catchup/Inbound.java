@@ -309,6 +309,7 @@ public final class Inbound implements CatchUpPermit.Holder {
     private void review(StreamReceiver receiver) {
         claim.measure();
         if (receiver.isOver() && staged.failure() == DiscardReason.MALFORMED) {
+            link.onRefused(ClockMap.EMPTY);
             peer.drop("bad snapshot");
         } else if (receiver.isOver() || (holdsPermit() && installation.isUnderWay())) {
             close();

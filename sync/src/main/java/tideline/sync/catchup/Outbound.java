@@ -7,9 +7,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.MalformedException;
 import tideline.clock.CausalContext;
-import tideline.clock.Clock;
 import tideline.clock.ClockMap;
-import tideline.clock.Lineage;
 import tideline.clock.Tag;
 import tideline.clock.TickRanges;
 import tideline.clock.Verdict;
@@ -80,6 +78,7 @@ public final class Outbound {
 
     private ClockMap superseded = ClockMap.EMPTY;
 
+    private final MapFootnotes footnotes;
     private Phase phase = new Idle();
     private long stream;
 
@@ -110,6 +109,7 @@ public final class Outbound {
         this.methodRule = methodRule;
         this.confirmations = confirmations;
         frontier = new PeerFrontier(env);
+        footnotes = new MapFootnotes(env.lineage());
     }
 
     /** Version 2 would add a whole snapshot to what it has, and so keep the records that were deleted meanwhile. */
@@ -146,7 +146,8 @@ public final class Outbound {
                 if (!(phase instanceof Judging judging) || judging.inquiry() != Inquiry.WAITING) {
                     throw new MalformedException("lineage that nobody asked for");
                 }
-                learn(ancestry.clocks());
+                footnotes.noteAncestry(ancestry.clocks());
+                judging.held().add(footnotes.safePartOf(footnotes.alsoHeld()));
                 phase = ancestry.last() ? judging.with(Inquiry.ANSWERED) : phase;
                 pump();
             }
@@ -164,11 +165,28 @@ public final class Outbound {
 
     /** All that the peer is known to hold, given its newest map. */
     public CausalContext heldBy(ClockMap newest) {
-        CausalContext held = env.causalContext(newest);
-        held.add(common.heads());
-        held.add(common.yours());
-        held.add(superseded);
+        CausalContext held = env.causalContext(footnotes.safePartOf(newest));
+        for (ClockMap more : List.of(common.heads(), common.yours(), superseded, footnotes.alsoHeld())) {
+            held.add(footnotes.safePartOf(more));
+        }
         return held;
+    }
+
+    /** The peer holds these writes, though its maps may not say so here. */
+    public void noteAncestors(ClockMap writes) {
+        footnotes.noteAncestors(writes);
+    }
+
+    /** If the peer's map seemed to have some of these, the stream has passed them by, and must begin again. */
+    public void noteLacking(ClockMap writes) {
+        footnotes.noteLacking(writes.headsIn(env.logged()));
+        if (!(phase instanceof Idle) && footnotes.isAnyMisleading(lastMap)) {
+            end();
+        }
+    }
+
+    public boolean hasJudgedBelowCutoff() {
+        return verdict != null && verdict.kind() == Verdict.Kind.BELOW_CUTOFF;
     }
 
     /** The peer has sent these writes, so it must not be sent them back. */
@@ -176,7 +194,9 @@ public final class Outbound {
         if (tracksFrontier()) {
             frontier.peerUploaded(ranges);
         }
-        notePeerHolds(held -> held.add(ranges));
+        if (!footnotes.hasDoubts() || !footnotes.isAnyMisleading(ClockMap.of(ranges.lastTags()))) {
+            notePeerHolds(held -> held.add(ranges));
+        }
     }
 
     public void notePeerHolds(ClockMap map) {
@@ -184,7 +204,8 @@ public final class Outbound {
         if (tracksFrontier()) {
             frontier.peerHolds(map);
         }
-        notePeerHolds(held -> held.add(map));
+        ClockMap safe = footnotes.safePartOf(map);
+        notePeerHolds(held -> held.add(safe));
     }
 
     /** The peer will not upload what a map says that this replica has, so it may hold any of that unannounced. */
@@ -236,6 +257,8 @@ public final class Outbound {
     public void close() {
         if (phase instanceof Sending(var sender)) {
             sender.close();
+        } else if (phase instanceof Judging judging && judging.inquiry() == Inquiry.WAITING) {
+            footnotes.forgetInquiry();
         }
         phase = new Idle();
     }
@@ -306,7 +329,7 @@ public final class Outbound {
         CausalContext held = judging.held();
         LogExtent extent = env.log().servable();
         if (judging.inquiry() == Inquiry.NOT_MADE) {
-            List<Tag> doubtful = doubtfulHeads(request, held, extent.newest());
+            List<Tag> doubtful = footnotes.toAskAbout(doubtfulHeads(request, held, extent.newest()));
             if (!doubtful.isEmpty()) {
                 phase = judging.with(Inquiry.WAITING);
                 peer.send(new AncestryWanted(stream, doubtful));
@@ -349,15 +372,6 @@ public final class Outbound {
         // A whole yard's only copies may be in this stream, and are not held up for the sake of a few others.
         long atOtherDepots = Math.min(relayed, held.countMissing(confirmations.heldByDepots()));
         return atOtherDepots > env.tuning().liveWrites() ? atOtherDepots : 0;
-    }
-
-    /** A clock matters only if it descends from one that is known here, and a thief could make up writers without end. */
-    private void learn(List<Clock> clocks) {
-        Lineage lineage = env.lineage();
-        clocks.stream()
-                .filter(clock -> clock.parents().stream().allMatch(parent -> lineage.knows(parent.clock())))
-                .filter(clock -> lineage.knowsWriter(clock.writer()))
-                .forEach(lineage::add);
     }
 
     private boolean tracksFrontier() {

@@ -282,16 +282,18 @@ final class LogWriter {
                 throw new MalformedException("it has writes of this replica's running clock that were not made here");
             }
             long held = logged.overlap(ranges);
-            for (Block part : held == 0 ? List.of(block) : Blocks.without(List.of(block), logged)) {
-                if (batch.origin().sender() instanceof Sender sender) {
-                    requireBearable(part, sender, () -> newestAfter(before, fresh));
+            for (Block unheld : held == 0 ? List.of(block) : Blocks.without(List.of(block), logged)) {
+                for (Block part : Openings.fit(unheld, env.lineage())) {
+                    if (batch.origin().sender() instanceof Sender sender) {
+                        requireBearable(part, sender, () -> newestAfter(before, fresh));
+                    }
+                    Openings.learn(part, env.lineage());
+                    fresh.add(part);
                 }
-                part.ranges().openings().forEach(env.lineage()::add);
-                fresh.add(part);
             }
             // Blocks that are cut are packed again, perhaps far worse. The next stream will leave out what is held.
             MalformedException.unless(
-                    held == 0
+                    (held == 0 && block.equals(fresh.getLast()))
                             || batch.origin().sender() == null
                             || Blocks.sizeBytes(fresh) < 2L * Message.MAX_FRAME_BYTES,
                     "it overlaps too much");

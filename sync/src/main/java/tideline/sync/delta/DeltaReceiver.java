@@ -5,8 +5,10 @@ import java.util.Deque;
 import java.util.List;
 import java.util.OptionalDouble;
 import org.jspecify.annotations.Nullable;
+import tideline.clock.ClockMap;
 import tideline.clock.Stamps;
 import tideline.clock.TickRanges;
+import tideline.log.MissingWrites;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
 import tideline.sync.commit.Confirmations;
@@ -51,6 +53,9 @@ public final class DeltaReceiver implements StreamReceiver, RemoteBatch.Origin {
         void onLogged(long through, long logEnd);
 
         void onCounted(long freshWrites, long duplicates);
+
+        /** Blocks or a snapshot have been refused. If that is for want of earlier writes, these are they. */
+        void onRefused(ClockMap missing);
     }
 
     private static final class Arrival {
@@ -245,7 +250,12 @@ public final class DeltaReceiver implements StreamReceiver, RemoteBatch.Origin {
 
     private void onLogged(Arrival arrival, List<Block> blocks, RemoteBatch.Outcome outcome) {
         switch (outcome) {
-            case RemoteBatch.Rejected(var reason) -> peer.drop(reason);
+            case RemoteBatch.Rejected(var reason) -> {
+                var missing = new MissingWrites(env.causalContext(env.newest()));
+                blocks.forEach(block -> missing.pass(block.ranges()));
+                link.onRefused(missing.upTo(ClockMap.EMPTY));
+                peer.drop(reason);
+            }
             case RemoteBatch.Logged(var fresh, long duplicates, long logEnd) -> {
                 unloggedSinceMillis.remove();
                 movedMillis = env.nowMillis();

@@ -6,6 +6,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.MalformedException;
 import tideline.clock.CausalContext;
+import tideline.clock.ClockMap;
 import tideline.clock.TickRanges;
 import tideline.sync.catchup.Inbound;
 import tideline.sync.catchup.Outbound;
@@ -27,6 +28,7 @@ import tideline.sync.wire.Message.CommonHeads;
 import tideline.sync.wire.Message.CompareWrites;
 import tideline.sync.wire.Message.Comparison;
 import tideline.sync.wire.Message.Continuation;
+import tideline.sync.wire.Message.DefinitionNews;
 import tideline.sync.wire.Message.DiskDoubted;
 import tideline.sync.wire.Message.Fellows;
 import tideline.sync.wire.Message.FleetClock;
@@ -108,6 +110,7 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
     private final ReclaimExchange reclaiming;
     private final NeighbourExchange neighbouring;
     private final GapExchange gaps;
+    private final DefinitionExchange definitions;
     private final TimeExchange time;
     private final TagCheck tagCheck;
     private final TagWitness witness;
@@ -131,6 +134,7 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
             PeerAnnouncements heard,
             Function<Inbound.Listener, Inbound> inboundFor,
             Outbound outbound,
+            DefinitionExchange definitions,
             Confirmations confirmations,
             Applier applier,
             Reclaimer reclaimer) {
@@ -139,6 +143,7 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
         this.link = link;
         this.heard = heard;
         this.outbound = outbound;
+        this.definitions = definitions;
         this.confirmations = confirmations;
         this.applier = applier;
         time = new TimeExchange(env, link);
@@ -308,6 +313,7 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
                 }
             }
             case GapNews news -> on(news);
+            case DefinitionNews news -> definitions.on(news);
             case FleetNews news -> owner.onFleetNews(this, news);
             case Revoked revoked -> revocations.on(revoked);
             case CompareWrites question -> witness.on(question);
@@ -369,6 +375,7 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
             }
         }
         revocations.pump();
+        definitions.pump();
         tagCheck.pump();
         boolean isHeldBack = tagCheck.holdsBackStreams();
         inbound.pump(isStreaming() && !isHeldBack && !confirmations.disputes().holdBackPeersWrites());
@@ -461,6 +468,11 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
     @Override
     public void onLogged(long through, long logEnd) {
         heard.deadlines().logged(through, logEnd);
+    }
+
+    @Override
+    public void onRefused(ClockMap missing) {
+        definitions.onRefused(missing);
     }
 
     @Override

@@ -1,6 +1,9 @@
 package tideline.sync.link;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.BiFunction;
+import tideline.clock.ClockMap;
 import tideline.sync.catchup.Inbound;
 import tideline.sync.catchup.Outbound;
 import tideline.sync.commit.Applier;
@@ -22,6 +25,7 @@ public final class SessionFactory {
     private final Reclaimer reclaimer;
     private final TrackedMap logged;
     private final TrackedMap readable;
+    private final Map<String, ClockMap> holes = new HashMap<>();
 
     public SessionFactory(
             Environment env,
@@ -42,6 +46,7 @@ public final class SessionFactory {
     }
 
     public Session start(Link link, Handshake.Maps maps, Session.Owner owner) {
+        Outbound outbound = outbounds.apply(link, maps.common());
         return new Session(
                 env,
                 owner,
@@ -49,7 +54,8 @@ public final class SessionFactory {
                 maps.sent(),
                 new PeerAnnouncements(env, link.role(), maps.received(), logged, readable, applier),
                 listener -> inbounds.apply(link, listener),
-                outbounds.apply(link, maps.common()),
+                outbound,
+                new DefinitionExchange(env, link, outbound, holes),
                 confirmations,
                 applier,
                 reclaimer);

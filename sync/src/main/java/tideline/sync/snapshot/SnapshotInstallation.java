@@ -7,6 +7,7 @@ import tideline.log.LogExtent;
 import tideline.sync.commit.Applier;
 import tideline.sync.commit.Confirmations;
 import tideline.sync.commit.GroupCommitter;
+import tideline.sync.commit.Openings;
 import tideline.sync.commit.VisibleMap;
 import tideline.sync.host.Environment;
 import tideline.sync.host.MapGrowth;
@@ -148,6 +149,9 @@ public final class SnapshotInstallation {
     /** Frees the space of a transfer that will never be finished, or that clients' writes need. */
     public void tick(boolean isFetching) {
         staged.saveIdleTime();
+        if (!isUnderWay()) {
+            Openings.settleDoubts(env);
+        }
         if (isUnderWay() || staged.isEmpty()) {
             return;
         }

@@ -29,6 +29,7 @@ import tideline.sync.wire.Message.CommonHeads;
 import tideline.sync.wire.Message.CompareWrites;
 import tideline.sync.wire.Message.Comparison;
 import tideline.sync.wire.Message.Continuation;
+import tideline.sync.wire.Message.DefinitionNews;
 import tideline.sync.wire.Message.End;
 import tideline.sync.wire.Message.Estimate;
 import tideline.sync.wire.Message.EstimateWanted;
@@ -229,6 +230,7 @@ public final class Codec {
             case WritesCompared m -> m.writeTo(out.oneByte('}'));
             case Comparison m -> ComparisonCodec.write(m, sent.last, out.oneByte('x'));
             case GapNews m -> GapCodec.write(m, sent.last, out.oneByte('G'));
+            case DefinitionNews m -> DefinitionCodec.write(m, out.oneByte('Y'));
             case End m -> out.oneByte('E').varLong(m.stream());
         }
         List<byte[]> parts = new ArrayList<>(payload);
@@ -289,6 +291,7 @@ public final class Codec {
             case '}' -> WritesCompared.readFrom(in);
             case 'x' -> ComparisonCodec.read(in, () -> readMap(received.last, in));
             case 'G' -> GapCodec.read(received.last, in);
+            case 'Y' -> DefinitionCodec.read(in);
             case 'E' -> new End(count(in));
             default -> throw new MalformedException("unknown kind of message");
         };

@@ -187,6 +187,33 @@ public sealed interface Message {
         }
     }
 
+    /** About clocks that a thief has had defined in two ways, so that one map stands for different writes at the two ends. */
+    sealed interface DefinitionNews extends Message {}
+
+    /** Of the sender's heads. See {@link tideline.clock.Lineage#fingerprintOf}. */
+    @Since(5)
+    record Fingerprints(List<Fingerprint> heads) implements DefinitionNews {
+        public static final int MOST_HEADS = 200_000;
+
+        public record Fingerprint(long clock, long hash) {}
+    }
+
+    /**
+     * The writes that the sender takes some clocks to descend from, each of which it holds.
+     *
+     * @param clocks those whose fingerprints differ, for which the receiver answers in kind. Empty in that answer.
+     */
+    @Since(5)
+    record Ancestors(List<Long> clocks, ClockMap writes) implements DefinitionNews {
+        public static final int MOST_WRITES = 20_000;
+    }
+
+    /** Until it says otherwise, the sender lacks these writes, whatever its maps seem to say. */
+    @Since(5)
+    record Lacking(ClockMap writes) implements DefinitionNews {
+        public static final int MOST_WRITES = 100;
+    }
+
     /** Part of a check that two replicas show the same records. A link has one at a time in each direction. */
     sealed interface Comparison extends Message {}
 

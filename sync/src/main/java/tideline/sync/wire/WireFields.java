@@ -9,8 +9,11 @@ import tideline.clock.ClockMap;
 
 /** Reads the kinds of field that several messages share, trusting none of them. */
 final class WireFields {
-    /** Forty times the fleet that this was built for. It bounds what a peer can make a link remember. */
-    private static final int MAX_MAP_ENTRIES = 100_000;
+    /**
+     * As many as fit in a message, whatever their ticks. Maps that were each taken at some depot come together into one, and
+     * if that were refused, nothing would link again.
+     */
+    private static final int MAX_MAP_ENTRIES = 450_000;
 
     private WireFields() {}
 

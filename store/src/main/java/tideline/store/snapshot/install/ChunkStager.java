@@ -31,6 +31,7 @@ final class ChunkStager {
     private final ClockMap map;
     private final NumberedHeads heads;
     private final Lineage lineage;
+    private final SnapshotClocks clocks;
     private final StagedTables tables;
     private final Supplier<RowSource> store;
     private final TableJobs jobs;
@@ -47,7 +48,6 @@ final class ChunkStager {
     private long chunks;
     private long pagesTaken;
     private long highestStamp;
-    private int newWriters;
     private boolean started;
     private boolean ended;
 
@@ -55,11 +55,12 @@ final class ChunkStager {
         this.map = map;
         this.heads = new NumberedHeads(map);
         this.lineage = tables.lineage();
+        this.clocks = new SnapshotClocks(map, lineage, tables.held());
         this.tables = tables;
         this.store = store;
         this.jobs = jobs;
         this.incomplete = new IncompletePages(tables.staging(), jobs);
-        this.shards = new ShardMerger(map, tables, jobs, mergeBytes);
+        this.shards = new ShardMerger(clocks::claimed, tables, jobs, mergeBytes);
     }
 
     void add(byte[] bytes) {
@@ -79,6 +80,10 @@ final class ChunkStager {
 
     long highestStamp() {
         return highestStamp;
+    }
+
+    ClockMap impliedAtSource() {
+        return clocks.implied();
     }
 
     boolean hasEnded() {
@@ -133,7 +138,7 @@ final class ChunkStager {
         // A snapshot's id and a place in it stand for the same rows for ever.
         String name = "%016x-%d-%d-%x".formatted(snapshot, place, packed.size(), Arrays.hashCode(until));
         tables.write(name, () -> {
-            RowCursor rows = rowsOf(packed, tables.contextFor(map, highestStamp));
+            RowCursor rows = rowsOf(packed, tables.contextFor(clocks.claimed(), highestStamp));
             return until == null ? rows : new BoundedCursor(rows, until);
         });
     }
@@ -142,7 +147,7 @@ final class ChunkStager {
         MalformedException.unless(started != (kind == Kind.START), "chunk is out of place");
         switch (kind) {
             case START -> start(new ByteReader(payload));
-            case CLOCKS -> new ByteReader(payload).list(Clock::readFrom).forEach(this::learn);
+            case CLOCKS -> clocks.learn(new ByteReader(payload).list(Clock::readFrom));
             case RECLAIMED -> beginJoin(new ByteReader(payload));
             case ROWS, MORE_OF_A_ROW -> addPage(kind, payload);
             case PAGE_MAP -> shards.addPageMap(payload);
@@ -153,18 +158,12 @@ final class ChunkStager {
         }
     }
 
-    private void learn(Clock clock) {
-        newWriters += lineage.knowsWriter(clock.writer()) ? 0 : 1;
-        MalformedException.unless(newWriters <= map.size(), "more writers than its map has heads");
-        lineage.add(clock);
-    }
-
     private void beginJoin(ByteReader in) {
         ClockMap theirs = ClockMap.readFrom(in);
         // A record that the pages lack is taken to be deleted, so where they start must be the source's own word.
         byte[] fromKey = in.sized();
         MalformedException.unless(
-                pagesTaken == 0 && joiner == null && new CausalContext(lineage, map).covers(theirs),
+                pagesTaken == 0 && joiner == null && new CausalContext(lineage, clocks.claimed()).covers(theirs),
                 "a reclaimed map is out of place");
         if (!new CausalContext(lineage, tables.held()).covers(theirs)) {
             reclaimed = theirs;
@@ -213,13 +212,13 @@ final class ChunkStager {
     /** Only once the snapshot's clocks have come, since its writes cannot be counted without them. */
     private void requireReachableStamp() {
         if (Stamps.isReserved(highestStamp)) {
-            long writes = new CausalContext(lineage, ClockMap.EMPTY).countMissing(map);
+            long writes = new CausalContext(lineage, ClockMap.EMPTY).countMissing(clocks.claimed());
             MalformedException.unless(Stamps.isReachable(highestStamp, writes), "illegal stamp");
         }
     }
 
     private RowCursor allRowsOf(byte[] page) {
-        return rowsOf(List.of(page), new PageContext(new CausalContext(lineage, map), highestStamp));
+        return rowsOf(List.of(page), new PageContext(new CausalContext(lineage, clocks.claimed()), highestStamp));
     }
 
     private RowCursor rowsOf(List<byte[]> packed, PageContext context) {

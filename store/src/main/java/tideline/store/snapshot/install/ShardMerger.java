@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
 import tideline.base.bytes.MalformedException;
@@ -31,7 +32,7 @@ public final class ShardMerger {
 
     private record Page(NumberedHeads heads, int number) {}
 
-    private final ClockMap snapshotMap;
+    private final Supplier<ClockMap> snapshotMap;
     private final StagedTables tables;
     private final TableJobs jobs;
     private final long mergeBytes;
@@ -43,7 +44,7 @@ public final class ShardMerger {
     private int pages;
 
     /** @param mergeBytes how much of the heap one merge may take */
-    ShardMerger(ClockMap snapshotMap, StagedTables tables, TableJobs jobs, long mergeBytes) {
+    ShardMerger(Supplier<ClockMap> snapshotMap, StagedTables tables, TableJobs jobs, long mergeBytes) {
         this.snapshotMap = snapshotMap;
         this.tables = tables;
         this.jobs = jobs;
@@ -71,7 +72,8 @@ public final class ShardMerger {
         in.expectEnd();
         // A page's reader takes the word of its map for which writes the snapshot has.
         MalformedException.unless(
-                new CausalContext(tables.lineage(), snapshotMap).covers(map), "a page's map is beyond the snapshot's");
+                new CausalContext(tables.lineage(), snapshotMap.get()).covers(map),
+                "a page's map is beyond the snapshot's");
         MalformedException.unless(
                 headsByNumber.put(number, new NumberedHeads(map)) == null && headsByNumber.size() <= MAX_PAGE_MAPS,
                 "too many maps");
@@ -119,7 +121,7 @@ public final class ShardMerger {
 
     /** Pages that do not fit the heap together make several files, and the merge operator finishes the job. */
     private void merge(List<Page> taken, List<byte[]> packed, long snapshot, long highestStamp) {
-        PageContext context = tables.contextFor(snapshotMap, highestStamp);
+        PageContext context = tables.contextFor(snapshotMap.get(), highestStamp);
         List<RowCursor> open = new ArrayList<>();
         long heapBytes = 0;
         for (int i = 0; i < taken.size(); i++) {

@@ -92,6 +92,11 @@ public final class SnapshotStager implements SnapshotInstaller {
     }
 
     @Override
+    public ClockMap impliedAtSource() {
+        return snapshot == null ? ClockMap.EMPTY : snapshot.impliedAtSource();
+    }
+
+    @Override
     public void reach(byte[] key) {
         Objects.requireNonNull(snapshot, "no snapshot has begun").reach(key);
     }

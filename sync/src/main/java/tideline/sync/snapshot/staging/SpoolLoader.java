@@ -109,6 +109,10 @@ final class SpoolLoader {
     private void loadChunk(byte[] chunk) {
         boolean wasJoined = !installer().joinedBelow().isEmpty();
         installer().add(chunk);
+        if (!passMaps.isEmpty()) {
+            passMaps.set(
+                    passMaps.size() - 1, passMaps.getLast().union(installer().impliedAtSource()));
+        }
         if (!wasJoined && !installer().joinedBelow().isEmpty()) {
             if (!floor.isEmpty()) {
                 throw new StaleSnapshotException("a join would not see the values that the first pass staged");

@@ -117,6 +117,10 @@ public final class StagedTransfer {
 
     /** Those heads of its snapshots whose lineage has arrived. */
     public ClockMap knownClocks() {
+        if (env.lineage().hasMetOtherDefinitions()) {
+            // Each piece must then say what its own map stands for.
+            return ClockMap.EMPTY;
+        }
         return ClockMap.of(position.ceiling().heads().stream()
                 .filter(head -> env.lineage().knows(head.clock()))
                 .toList());
@@ -156,7 +160,8 @@ public final class StagedTransfer {
 
     /** Whether the replica has come by all its writes in some other way. */
     public boolean isOvertaken() {
-        return !isEmpty() && env.causalContext(env.newest()).covers(position.ceiling());
+        return !isEmpty()
+                && env.causalContext(env.newest()).covers(position.ceiling().union(map()));
     }
 
     public void saveIdleTime() {
