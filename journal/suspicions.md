@@ -43,12 +43,13 @@ though its request had arrived. That is mended (`HttpConnectionTest`), and is th
 **A depot stayed `catching-up` for 110 s with nothing to fetch** (seed 304 of the history check). The simulator shows a way to that, in half of its seeds: a position is met by the stream or by a later map, and once writes stopped no later map came.
 A depot whose stream lags now sends one (`BacklogTest.aDepotThatHoldsAllOfAFellowsWrites…`). The storm itself was not run again.
 
+**`Ancestry` lets a member grow the lineage without bound.** True: [S20](bugs/S20-tangled-lineage-hangs-the-fleet.md).
+
 ## Not settled yet
 
 From 0b2edc2:
 
 - One of three chaos runs with a 3 MB log, chains of snapshots and busy cores was not current 90 s after healing.
-- `Ancestry` now adds only the clocks of known writers, but a member can still grow the lineage with those.
 
 Seen while the mends were being made. A seed replays only on the build that it ran on.
 

@@ -1,26 +1,39 @@
 # S15. One clock that is defined twice parts two depots for good
 
-Status: open
+Status: mended
 
 Scripts: `one-clock-defined-twice-parts-two-depots`
 
 ## How it showed
 
-Found by going through the fields of the link messages. A stolen train gives two depots the same made-up clock under two writers' names, and one of them a clock that descends from it.
-The other drops the link with "a clock's parent is unknown" at every attempt. Thirty seconds after the revocation it still lacked its fellow's later write.
+Found by going through the fields of the link messages. A stolen train gave two depots the same made-up clock under two writers' names, and one of them a clock that descends from it.
+The other dropped the link with "a clock's parent is unknown" at every attempt. Thirty seconds after the revocation it still lacked its fellow's later write.
 
 ## Cause
 
-A clock's id is random, so nothing ties it to its writer and parents, and the lineage believes the first definition that it is given. `Ancestry` and an unfinished snapshot can plant one too, with no write at all.
+A clock's id is random, so nothing ties it to its writer and parents, and a second definition was refused. `Ancestry` and an unfinished snapshot could plant the first with no write at all.
+If the two differ in their parents, one map also stands for different writes at the two ends, so a source leaves out writes that the requester lacks.
 
 ## Mend
 
-Not tried. Taking the block under the other definition would leave two replicas disagreeing on what a map stands for.
-The likely mend is to derive new clocks' ids from their definitions, which earlier releases' clocks do not allow, so it needs a design for mixed fleets.
+Each replica keeps a definition of its own, and all that is asked of it is that it holds the parents of what it holds.
+
+- A block is logged with the local definitions (`Openings`). A new clock loses any parent that is another writer's here.
+- A snapshot's map gains the parents that its source gives such a clock (`SnapshotClocks`), so that it means the same at both ends.
+- A planted clock, of which no write is held, loses its parents when a peer defines it otherwise. `Ancestry` plants nothing any more.
+- Peers compare fingerprints of their heads, and a requester can say what it lacks whatever its map seems to say (`DefinitionExchange`). [The protocol](../../docs/protocol.md#clocks-that-are-defined-twice) has the steps.
+
+| what lost | why |
+|---|---|
+| Ids that are hashes of definitions | An id has 64 bits, so a thief finds two definitions with one id in 2^32 tries. And earlier releases' random ids must be taken anyway. |
+| One definition wins everywhere | A thief could then redefine any honest clock, and every saved map that has it. |
+
+What remains is in [the limits](../../docs/security.md#limits): the writer's name in such a clock's tags can differ between replicas. A fingerprint has 64 bits too, and `Ancestors` names at most 20,000 writes,
+so a thief who works for it can hide a difference until a block or a snapshot runs into it. It can hide as much by giving two depots different writes under one tag.
 
 ## Test
 
-None but its script.
+`DefinedTwiceTest` has six ways of doing it, most both by delta and by snapshot, with a restart and a new train afterwards. FAILS The script passes.
 
 ## Attack
 
@@ -28,4 +41,5 @@ None yet.
 
 ## Cost
 
-None yet.
+Three messages in version 5. Depots send each other 16 bytes for each head seven times in a link's first ten minutes, and then every ten. The lineage takes 8 more bytes for each clock, and a hash of each at every start.
+A source asks again about unknown clocks on each link. An earlier release cannot open a folder in which a planted clock has lost its parents, and stays parted as before.

@@ -16,7 +16,7 @@ As above, from reading the source at 0b2edc2.
 ## Mend
 
 `MapGrowth` lets callers add 1,000 heads a day to a replica's map, by deltas or snapshots, and always up to 3,000, or 10,000 if it was nearly empty. After that each name may add 100, so a thief keeps no honest writer out. Peers that the operator named are not counted.
-A thief can give each of 60 depots different clocks at one moment, and honest depots must then pass them on to a hub that they dial. So for an hour after a revocation the limit is 80,000, and each start gives the room afresh.
+A thief can give each of 60 depots different clocks at one moment, and honest depots must then pass them on to a hub that they dial. So for an hour after a revocation known depots have room for 80,000 more ([S19](S19-made-up-clocks-after-a-revocation.md)), and each start gives the room afresh.
 The names of writers that a snapshot or an `Ancestry` brings into the lineage are bounded too.
 
 ## Test

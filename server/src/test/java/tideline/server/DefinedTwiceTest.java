@@ -94,10 +94,13 @@ class DefinedTwiceTest {
     @ValueSource(booleans = {false, true})
     void anHonestClockIsPlantedWithAParentThatWillNeverCome(boolean bySnapshot) throws Exception {
         Tag honest = Lineage.parse(one.put(note("honest"), "{}").tag());
+        two.put(note("own"), "{}").expect(200);
         long sizeBytes = lineageBytes("depot-2");
         try (var thief = new Forger(two, ClockMap.EMPTY, Role.DEPOT)) {
             thief.plant(new Clock(6, "x", List.of()), new Clock(honest.clock(), "x", List.of(new Tag(6, 9))));
-            eventually("it is saved", () -> lineageBytes("depot-2") > sizeBytes);
+            eventually(
+                    "it is saved",
+                    () -> two.put(note("own"), "{}").status() == 200 && lineageBytes("depot-2") > sizeBytes);
         }
 
         requireConvergence(bySnapshot);

@@ -86,7 +86,11 @@ final class Forger implements AutoCloseable {
     void plant(Clock... clocks) throws IOException {
         ClockMap map = ClockMap.of(
                 Stream.of(clocks).map(clock -> new Tag(clock.id(), 1)).toList());
-        answer(Verdict.Kind.BELOW_CUTOFF);
+        // A depot turns a snapshot down at first, while its fellow may yet answer.
+        do {
+            beat();
+            answer(Verdict.Kind.BELOW_CUTOFF);
+        } while (!(next(Message.ToSource.class) instanceof Message.Ack));
         send(new Message.Offer(stream, 1, ClockMap.EMPTY, map, 0));
         var start = new ByteWriter().fixedLong(1);
         map.writeTo(start);

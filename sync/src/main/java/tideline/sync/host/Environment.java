@@ -47,7 +47,10 @@ public record Environment(
                         host.random().nextLong(),
                         wallLeadMillis(host),
                         host.revocations().digest()),
-                new MapGrowth(host, storage.log().extent().newest()),
+                new MapGrowth(
+                        host.loop()::nowMillis,
+                        host.revocations()::digest,
+                        storage.log().extent().newest()),
                 new FleetTime(host.loop()),
                 new LastContext(),
                 new StoreHealth(host.loop()),

@@ -30,7 +30,7 @@ public final class SnapshotReceiver implements StreamReceiver {
     private final StagedTransfer staged;
     private final VerdictReply reply;
     private final boolean continues;
-    private final boolean isCaller;
+    private final Peer peer;
     private final ReceiveWindow window;
     private Phase phase = Phase.AWAITING_OFFER;
     private long generation;
@@ -45,7 +45,7 @@ public final class SnapshotReceiver implements StreamReceiver {
         this.staged = installation.staged();
         this.reply = reply;
         this.continues = continues;
-        isCaller = peer.isCaller();
+        this.peer = peer;
         generation = staged.generation();
         window = new ReceiveWindow(peer, reply.stream());
         eta = new EtaEstimator(env.nowMillis(), 0);
@@ -57,9 +57,10 @@ public final class SnapshotReceiver implements StreamReceiver {
         }
         if (offer.firstChunk() == 0) {
             MalformedException.unless(
-                    !isCaller
+                    !peer.isCaller()
                             || env.mapGrowth()
                                     .allowsSnapshot(
+                                            peer.name(),
                                             env.newest(),
                                             offer.map(),
                                             env.lineage().writerCount()),

@@ -159,7 +159,7 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
         table.sessions().forEach(Session::tickReclaiming);
         depotSwitch.tick();
         visits.tick(table.withoutNeighbours());
-        env.mapGrowth().review(env.newest());
+        env.mapGrowth().review(env.newest(), knownDepots.names());
         if (env.isDepot()) {
             env.fleetTime().countVotes();
         }

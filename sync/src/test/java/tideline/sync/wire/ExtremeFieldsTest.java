@@ -1,5 +1,6 @@
 package tideline.sync.wire;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -10,8 +11,10 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
 import tideline.base.bytes.MalformedException;
+import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.clock.Tag;
 import tideline.clock.Verdict;
@@ -29,6 +32,15 @@ class ExtremeFieldsTest {
     void aCountOfForgedWritesEndsNoHonestLink(long writes) {
         var reply = new Message.VerdictReply(1, new Verdict(Verdict.Kind.BELOW_CUTOFF, writes), writes, 0, false);
         assertTrue(((Message.VerdictReply) sent(reply)).verdict().missingWrites() > 0);
+    }
+
+    @Test
+    void theMapsThatAThiefHasLeftAtSeveralDepotsCanBeSentAsOne() {
+        ClockMap union = ClockMap.of(LongStream.range(0, 450_000)
+                .mapToObj(clock -> new Tag(clock, ByteReader.MAX_TICK))
+                .toList());
+        var announcement = new Message.MapAnnouncement(union, false, true, false);
+        assertEquals(announcement, sent(announcement));
     }
 
     @Test

@@ -1,0 +1,33 @@
+# S19. Made-up clocks end all linking again, after any revocation
+
+Status: mended
+
+Scripts: `made-up-clocks-after-a-revocation`
+
+## How it showed
+
+At 85565ec, in the hour after a depot had been revoked to be replaced, a stolen train gave two depots 60,000 made-up writers each. Their union was "too large" for every link, for good.
+
+## Cause
+
+The mend of [S3](S3-made-up-clocks-end-all-links-for-ever.md) gave every caller room for 80,000 heads in that hour, and each depot 1,000 more every day. Nothing bounded the union of maps that had each passed, but a link took only 100,000.
+
+## Mend
+
+That room is now only for depots that were known before the revocation. Other callers get 4,000, which at 60 depots makes 240,000. The daily room ends at 20,000 heads, after which each name has its 100.
+A link takes 450,000, which is all that fits in a message.
+
+The union is still not bounded in every case. A thief gets there if it has passed for a depot at six depots before somebody else is revoked, or if it visits all 60 every day for two months.
+The first shows in the view of the fleet, and the second in `clock_map_entries`. No depot can do better alone, since it cannot tell an honest depot that passes on a thief's heads from the thief.
+
+## Test
+
+`MapGrowthTest`, and `ExtremeFieldsTest.theMapsThatAThief…`. FAILS The script passes.
+
+## Attack
+
+None yet.
+
+## Cost
+
+A link may have to remember maps of 7 MB, where it was 1.6. A depot that first links within the hour after a revocation, and brings over 4,000 of a thief's heads, is refused until the next revocation or until it is listed with `--peer`.

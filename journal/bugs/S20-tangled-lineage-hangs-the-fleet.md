@@ -1,0 +1,32 @@
+# S20. A thief's tangled or endless lineage hangs every replica for good
+
+Status: mended
+
+Scripts: `tangled-lineage-hangs-the-fleet`, `ancestry-fills-a-depot`
+
+## How it showed
+
+At 85565ec a stolen train uploaded 2.4 MB of blocks, with one line of 60,000 clocks that each name two parents. The depot took no write for over 400 s, and did the same work again at each start.
+Another answered one `AncestryWanted` for ever. 400 MB of that took 2.4 GB of memory, in no budget and for good.
+
+## Cause
+
+Adding a clock with several parents walked all its ancestors to count their writes, under the lineage's lock. And every clock in an `Ancestry` of a known writer went into the lineage.
+
+## Mend
+
+Such a count is made only when it is asked for, which is for heads alone. An `Ancestry` adds nothing to the lineage: the link keeps up to 20,000 of the parents that it names (`MapFootnotes`).
+
+Clocks that come with writes, or in a snapshot, are still kept without limit, as forged writes are. [security.md](../../docs/security.md#limits) says so.
+
+## Test
+
+`LineageTest.aLongLineOfClocks…` and `DefinedTwiceTest.whatAPeerSaysOfItsAncestryIsNotKept`. FAILS Both scripts pass: the depot took a write in 0.1 s, and started in 5 s on a busy machine.
+
+## Attack
+
+None yet.
+
+## Cost
+
+A source asks again about unknown clocks on each link.
