@@ -131,6 +131,7 @@ BBR keeps at least four packets in flight, so 39 connections overrun any queue t
 The last train had the burst after 38.5, 39.9 and 39.3 s without the bound, and after 43.8, 38.7 and **64.9** with it. A starved connection is no longer replaced by a fresh one, which may be the reason.
 
 We had meant to let lagging streams through a few at a time, and did not build it. Those that had their turn would go on taking live writes, so by calculation the last would lag for 48 s in place of 37. Shorter turns would leave nothing for the estimator to measure.
+The kernel's pacing mended it in the end: see [C33](bugs/C33-full-link-falls-silent.md).
 
 ### The yard
 

@@ -1,25 +1,29 @@
 # C33. Healthy links fall silent on a full link with a short queue
 
-Status: open
+Status: mended
 
 Scripts: `full-link-falls-silent`
 
 ## How it showed
 
-Healthy links fall silent on a full link with a short queue. `full-link-falls-silent`. It costs only time.
+120 connected trains shared 200 Mbit/s, through a router whose queue held six packets, and the depot took one burst of writes. 90 of the links fell silent and were dialled again. It cost only time.
 
 ## Cause
 
-As above, from reading the source at 0b2edc2.
+TCP cannot go below a packet on the way, so the queue was always full, and a few sockets took the whole link. The others had lost their packets at the same moment. So their timers fired together, once a second,
+into a queue with room for six, and the same ones lost each time. `ss` showed sockets with eight tries and no byte delivered, while the link was a third full.
 
 ## Mend
 
-Not tried. It still shows with the other mends of the depot's link: 90 of 120 links fell silent. The way on is to let only some lagging live streams have a message under way at a time.
-A fixed number would make a healthy train wait behind weak ones, which is C3 again, so it needs turns that end by time, and a memory of which links are slow.
+A crowd of sockets that are losing packets is paced by the kernel, to about an equal share of what gets through (`CrowdPace`). While it is, each one's longest wait to retransmit is drawn afresh, from 1 to 1.5 s.
+Neither was enough alone. Nothing waits for a turn, and a socket that loses little is never paced, so this cannot bring back [C3](C3-eight-weak-trains-starve-a-healthy-one.md).
+
+Turns for lagging streams were the other design. They need a memory of which links are slow, and cannot call back what is already in the sockets when the trouble shows.
 
 ## Test
 
-None yet but its scripts.
+`FullLinkTest` has the same link in network namespaces. Without the mend 81 of 120 readers fell silent. With it none did, in 18 runs on a busy machine that allowed only 7 s of silence.
+`CrowdPaceTest` has the cases in which pacing would do harm. The script passed three times of three.
 
 ## Attack
 
@@ -27,4 +31,4 @@ None yet.
 
 ## Cost
 
-None yet.
+On such a link the burst took 53 to 62 s, where the link needs 38. Eight or more trains whose own radios lose over 15% of their packets may get half their rate. Each socket costs two system calls a second.

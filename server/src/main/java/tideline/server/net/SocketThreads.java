@@ -51,10 +51,14 @@ public final class SocketThreads implements AutoCloseable {
     /** By epoll where there is one, since only that can keep the kernel's queue short and choose congestion control. */
     static SocketThreads forLinks(CongestionControl congestionControl) {
         int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+        var pace = new CrowdPace(PacedSocket.nowMillis());
         return new SocketThreads("links", threadCount, Epoll.isAvailable(), channel -> {
             channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_KERNEL_BYTES);
             congestionControl.applyTo(channel);
-            limitBackoff(channel);
+            limitBackoff(channel, 0);
+            if (Epoll.isAvailable()) {
+                PacedSocket.watch(channel, pace);
+            }
         });
     }
 
@@ -105,9 +109,9 @@ public final class SocketThreads implements AutoCloseable {
         threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(5, TimeUnit.SECONDS);
     }
 
-    private static void limitBackoff(Channel channel) {
+    static void limitBackoff(Channel channel, int extraMillis) {
         try {
-            channel.config().setOption(TCP_RTO_MAX_MS, LONGEST_RETRANSMIT_MILLIS);
+            channel.config().setOption(TCP_RTO_MAX_MS, LONGEST_RETRANSMIT_MILLIS + extraMillis);
         } catch (ChannelException _) {
             // Linux before 6.15 has no such option. A link that then falls silent is dialled again.
         }
