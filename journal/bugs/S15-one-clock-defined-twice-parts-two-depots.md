@@ -1,8 +1,8 @@
 # S15. One clock that is defined twice parts two depots for good
 
-Status: mended
+Status: partly mended
 
-Scripts: `one-clock-defined-twice-parts-two-depots`
+Scripts: `one-clock-defined-twice-parts-two-depots`, `one-clock-has-two-names`
 
 ## How it showed
 
@@ -28,12 +28,13 @@ Each replica keeps a definition of its own, and all that is asked of it is that 
 | Ids that are hashes of definitions | An id has 64 bits, so a thief finds two definitions with one id in 2^32 tries. And earlier releases' random ids must be taken anyway. |
 | One definition wins everywhere | A thief could then redefine any honest clock, and every saved map that has it. |
 
-What remains is in [the limits](../../docs/security.md#limits): the writer's name in such a clock's tags can differ between replicas. A fingerprint has 64 bits too, and `Ancestors` names at most 20,000 writes,
-so a thief who works for it can hide a difference until a block or a snapshot runs into it. It can hide as much by giving two depots different writes under one tag.
+**Still open.** The writer's name in such a clock's tags can differ between replicas, and so then do their exports and digests, until those records are overwritten (`one-clock-has-two-names`).
+Any rule that made the names agree would let a thief rename every honest clock. Leaving names out of the digest would hide it, but the digest is promised to be that of the export.
+A fingerprint has 64 bits too, and `Ancestors` names at most 20,000 writes, so a thief who works for it can hide a difference until a block or a snapshot runs into it. It can hide as much by giving two depots different writes under one tag.
 
 ## Test
 
-`DefinedTwiceTest` has six ways of doing it, most both by delta and by snapshot, with a restart and a new train afterwards. FAILS The script passes.
+`DefinedTwiceTest` has five ways of doing it, most both by delta and by snapshot, with a restart and a new train afterwards. `one-clock-defined-twice-parts-two-depots` passes.
 
 ## Attack
 

@@ -1,8 +1,8 @@
 # S19. Made-up clocks end all linking again, after any revocation
 
-Status: mended
+Status: partly mended
 
-Scripts: `made-up-clocks-after-a-revocation`
+Scripts: `made-up-clocks-after-a-revocation`, `false-depot-overfills-the-map`
 
 ## How it showed
 
@@ -17,12 +17,12 @@ The mend of [S3](S3-made-up-clocks-end-all-links-for-ever.md) gave every caller 
 That room is now only for depots that were known before the revocation. Other callers get 4,000, which at 60 depots makes 240,000. The daily room ends at 20,000 heads, after which each name has its 100.
 A link takes 450,000, which is all that fits in a message.
 
-The union is still not bounded in every case. A thief gets there if it has passed for a depot at six depots before somebody else is revoked, or if it visits all 60 every day for two months.
+**Still open.** The union is not bounded in every case (`false-depot-overfills-the-map`). A thief gets there if it has passed for a depot at six depots before somebody else is revoked, or if it visits all 60 every day for two months.
 The first shows in the view of the fleet, and the second in `clock_map_entries`. No depot can do better alone, since it cannot tell an honest depot that passes on a thief's heads from the thief.
 
 ## Test
 
-`MapGrowthTest`, and `ExtremeFieldsTest.theMapsThatAThief…`. FAILS The script passes.
+`ExtremeFieldsTest.theMapsThatAThief…` fails without the mend. `MapGrowthTest` needs the new methods, so it could not be run without it. `made-up-clocks-after-a-revocation` passes.
 
 ## Attack
 
