@@ -24,6 +24,7 @@ With the oldest evicted, as before, the test fails.
 ## Attack
 
 A train linked beside a stranger with 2,000 addresses and 13,500 connections a second. Beside one with 250 addresses, 100 stand-ins behind one address all kept a connection for a round trip of 600 ms within 45 s. By reading, such a stranger leaves a shared address only a few handshakes at a time, which slows a large yard.
+A stranger who sent each greeting as 10,000 TLS records of one byte kept all trains out with 120 Mbit/s. `HandshakeRecords` now closes a handshake at 64 records, on both ports (`SecurityTest.aGreetingThatComesInTinyRecords…`).
 
 ## Cost
 

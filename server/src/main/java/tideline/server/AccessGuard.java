@@ -16,6 +16,7 @@ import tideline.server.api.auth.Tokens;
 import tideline.server.certs.Credentials;
 import tideline.server.certs.RevocationStore;
 import tideline.server.net.Address;
+import tideline.server.net.HandshakeRecords;
 import tideline.sync.host.Revocations;
 import tideline.sync.model.ReplicaSettings;
 
@@ -83,6 +84,7 @@ final class AccessGuard {
     void secureClient(Channel channel) {
         if (httpTls && credentials != null) {
             channel.pipeline().addFirst(credentials.get().https().newHandler(channel.alloc()));
+            HandshakeRecords.guard(channel);
         }
     }
 

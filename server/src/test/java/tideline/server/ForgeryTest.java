@@ -19,6 +19,10 @@ import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.clock.Tag;
 import tideline.record.Field;
+import tideline.record.Key;
+import tideline.record.Merge;
+import tideline.record.Op;
+import tideline.record.Replaced;
 import tideline.record.Write;
 import tideline.record.block.Blocks;
 
@@ -92,6 +96,26 @@ class ForgeryTest {
             assertNotEquals(
                     first.clock(),
                     Lineage.parse(depot.put(note("c"), "{}").tag()).clock());
+        }
+    }
+
+    @Test
+    void aDeleteThatNamesUnusedTicksKillsNoLaterWrite() throws Exception {
+        try (var train = TestServer.train(dir, "train-1", depot.listenAddress())) {
+            eventually("the train links", () -> isCurrent(train));
+            Tag honest =
+                    Lineage.parse(train.put(note("a") + "?wait_for=peer", "{}").tag());
+            var future = new Replaced(new Tag(honest.clock(), 1L << 43), List.of(), true);
+            var delete = new Write(
+                    new Tag(7, 1), 1, Op.DELETE, Merge.KEEP, new Key("notes", "a"), List.of(), List.of(future));
+            try (var thief = new Forger(depot, ClockMap.EMPTY)) {
+                assertTrue(thief.upload(thief.blockOf(List.of(delete)).bytes()));
+            }
+            eventually("the train shows it", () -> train.get(note("a")).status() == 404);
+
+            train.put(note("a") + "?merge=latest&wait_for=peer", "{}").expect(200);
+
+            train.get(note("a")).expect(200);
         }
     }
 

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static tideline.server.TestServer.eventually;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.Socket;
@@ -20,6 +21,7 @@ import java.nio.file.StandardCopyOption;
 import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -31,6 +33,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tideline.server.Config.Security;
 import tideline.server.certs.CertificateAuthority;
 import tideline.server.certs.Credentials;
+import tideline.server.net.Address;
 import tideline.server.net.LinkMemory;
 import tideline.server.net.SocketNetwork;
 import tideline.server.net.ThreadedLoop;
@@ -239,6 +242,25 @@ class SecurityTest {
             assertEquals(
                     200, https.send(request.build(), BodyHandlers.ofString()).statusCode());
             assertThrows(IOException.class, () -> depot.get("/v1/status"));
+        }
+    }
+
+    @Test
+    void aGreetingThatComesInTinyRecordsIsCutShortOnBothPorts() throws Exception {
+        var security = new Security(issue(fleet, "depot-1"), true, null, false);
+        var records = new ByteArrayOutputStream();
+        for (byte each : Arrays.copyOf(new byte[] {1, 0, 0x3f, 0}, 100)) {
+            records.writeBytes(new byte[] {0x16, 3, 1, 0, 1, each});
+        }
+        try (var depot = new TestServer(TestServer.config(dir, "depot-1", Role.DEPOT, security))) {
+            for (Address port : List.of(Address.parse(depot.listenAddress()), depot.httpAddress())) {
+                try (var stranger = new Socket(port.host(), port.port())) {
+                    // Less than a handshake is given.
+                    stranger.setSoTimeout(8_000);
+                    stranger.getOutputStream().write(records.toByteArray());
+                    assertEquals(-1, stranger.getInputStream().read());
+                }
+            }
         }
     }
 

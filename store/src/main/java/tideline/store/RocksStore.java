@@ -23,6 +23,7 @@ import tideline.clock.WallTime;
 import tideline.record.Edit;
 import tideline.record.Write;
 import tideline.record.block.Block;
+import tideline.record.entry.TombstoneWatch;
 import tideline.store.api.Draft;
 import tideline.store.api.PreparedSnapshot;
 import tideline.store.api.SnapshotCost;
@@ -98,7 +99,8 @@ public final class RocksStore implements Store {
         this.workers = host.workers("store", budget.foldThreads());
         this.hot = new HotRecordCache(budget.cacheBytes() / 3);
         this.liveValueCache = new LiveValueCache(lineage, budget.cacheBytes() * 2 / 3, COMMIT_WORK_BYTES);
-        this.parallelBlockSorter = new ParallelBlockSorter(workers, budget.backlogBytes() * 2 / 3);
+        this.parallelBlockSorter =
+                new ParallelBlockSorter(workers, budget.backlogBytes() * 2 / 3, liveValueCache.tombstones());
         // RocksDB starts its compaction threads here, and they inherit the worker's low priority.
         this.memtables = new MemtableSet(
                 WorkerPool.await(workers.supply(() -> RocksDatabase.open(folder, host))), lineage, workers, host);
@@ -163,8 +165,8 @@ public final class RocksStore implements Store {
     }
 
     @Override
-    public boolean isSpent(long clock) {
-        return liveValueCache.isSpent(clock);
+    public boolean isSpent(Tag first) {
+        return liveValueCache.isSpent(first);
     }
 
     @Override
@@ -247,6 +249,11 @@ public final class RocksStore implements Store {
                                 staging, new AppliedMaps(map, highestStamp, new ReclaimProgress(reclaimed, false)));
                         sweeper.request();
                         memtables.listener().afterInstall();
+                    }
+
+                    @Override
+                    public TombstoneWatch watch() {
+                        return liveValueCache.tombstones();
                     }
 
                     @Override

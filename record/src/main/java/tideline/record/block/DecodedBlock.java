@@ -100,6 +100,11 @@ public final class DecodedBlock {
         return replacements.of(row);
     }
 
+    /** Of every row. */
+    public List<Replaced> allReplaced() {
+        return Arrays.asList(replacements.entries());
+    }
+
     public Write write(int row) {
         WriteShape shape = shape(row);
         Field[] fields = new Field[shape.names().size()];

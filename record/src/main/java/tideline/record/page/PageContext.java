@@ -4,6 +4,7 @@ import org.jspecify.annotations.Nullable;
 import tideline.clock.CachedCausalContext;
 import tideline.clock.CausalContext;
 import tideline.record.column.TextBuffer;
+import tideline.record.entry.TombstoneWatch;
 
 /**
  * What the {@link PageReader}s of one snapshot share on one thread.
@@ -13,13 +14,21 @@ import tideline.record.column.TextBuffer;
  * @param leftOut the entries of these writes are checked, and then passed over
  */
 public record PageContext(
-        CausalContext claimed, long highestStamp, @Nullable CachedCausalContext leftOut, TextBuffer buffer) {
+        CausalContext claimed,
+        long highestStamp,
+        @Nullable CachedCausalContext leftOut,
+        TombstoneWatch watch,
+        TextBuffer buffer) {
     public PageContext(CausalContext claimed, long highestStamp) {
-        this(claimed, highestStamp, null, new TextBuffer());
+        this(claimed, highestStamp, new TombstoneWatch());
+    }
+
+    public PageContext(CausalContext claimed, long highestStamp, TombstoneWatch watch) {
+        this(claimed, highestStamp, null, watch, new TextBuffer());
     }
 
     public PageContext leavingOut(CachedCausalContext held) {
-        return new PageContext(claimed, highestStamp, held, buffer);
+        return new PageContext(claimed, highestStamp, held, watch, buffer);
     }
 
     boolean wants(long clock, long tick) {

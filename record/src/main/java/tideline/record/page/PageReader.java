@@ -135,6 +135,7 @@ public final class PageReader {
         reached.take();
         long removerClock = claimedClock(remover);
         if (context.wants(removerClock, remover.tick)) {
+            context.watch().note(clocks.id(reached.clock), reached.tick);
             for (EntrySlice field : fields) {
                 new Tombstone(clocks.id(reached.clock), reached.tick, removerClock, remover.tick, field).writeTo(out);
             }

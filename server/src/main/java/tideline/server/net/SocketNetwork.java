@@ -62,6 +62,7 @@ public final class SocketNetwork implements Network, AutoCloseable {
             var connection = new SocketConnection(loop, memory);
             meetStranger(channel);
             setUp(channel, connection, Credentials::accepting, () -> connection.reportTo(acceptor.apply(connection)));
+            HandshakeRecords.guard(channel);
         });
     }
 

@@ -50,8 +50,8 @@ final class CheckedWritePreparer {
         return writes;
     }
 
-    boolean isSpent(long clock) {
-        return liveValueCache.isSpent(clock);
+    boolean isSpent(Tag first) {
+        return liveValueCache.isSpent(first);
     }
 
     private final class Records implements LiveValueCache.Records {

@@ -118,8 +118,8 @@ public final class MemoryStore implements AuditedStore {
     }
 
     @Override
-    public boolean isSpent(long clock) {
-        return standings.isSpent(clock);
+    public boolean isSpent(Tag first) {
+        return standings.isSpent(first);
     }
 
     @Override

@@ -198,8 +198,8 @@ final class ShippedStore implements AuditedStore {
     }
 
     @Override
-    public boolean isSpent(long clock) {
-        return store.isSpent(clock);
+    public boolean isSpent(Tag first) {
+        return store.isSpent(first);
     }
 
     @Override

@@ -60,8 +60,11 @@ public interface Store extends AutoCloseable {
      */
     Draft draft(Function<View, List<Edit>> choose, String writer, long clock);
 
-    /** Whether it takes too much memory to remember the stamps that this clock has given. On the local thread. */
-    boolean isSpent(long clock);
+    /**
+     * Whether the writer must take another clock, in place of going on from this tag: a forged tombstone lies in wait for
+     * it, or its stamps take too much memory to remember. On the local thread.
+     */
+    boolean isSpent(Tag first);
 
     /** Shows prepared writes, now logged, at one instant. On the local thread, before the next {@link #prepare}. */
     void applyLocal(List<Write> writes, List<TickRanges> spans);

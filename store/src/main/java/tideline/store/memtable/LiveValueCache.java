@@ -22,6 +22,7 @@ import tideline.record.Edit;
 import tideline.record.Key;
 import tideline.record.Write;
 import tideline.record.entry.StoredRecord;
+import tideline.record.entry.TombstoneWatch;
 import tideline.record.merge.RecordState;
 import tideline.record.origin.LiveValueIndex;
 import tideline.record.origin.RecordEdits;
@@ -78,6 +79,7 @@ public final class LiveValueCache {
     /** Hashes of recent keys. Most records are written once in a long while, and are not worth keeping. */
     private final int[] seen = new int[SEEN_KEYS];
 
+    private final TombstoneWatch tombstones = new TombstoneWatch();
     private @Nullable Tag next;
     private StampChooser stamps = new StampChooser();
     private long stampedClock;
@@ -117,14 +119,20 @@ public final class LiveValueCache {
     }
 
     /** As {@code Store#isSpent}. */
-    public boolean isSpent(long clock) {
-        return clock == stampedClock && stamps.isSpent();
+    public boolean isSpent(Tag first) {
+        return (first.clock() == stampedClock && stamps.isSpent()) || tombstones.reaches(first);
+    }
+
+    /** To be shown all that comes from peers, on any thread. */
+    public TombstoneWatch tombstones() {
+        return tombstones;
     }
 
     long[] stampsFor(Records view, List<Edit> edits, long clock, WallTime now) {
         next = null;
         stamps = clock == stampedClock ? stamps : new StampChooser();
         stampedClock = clock;
+        tombstones.watch(clock);
         if (!now.isFarBehind(view.highestStamp())) {
             return stamps.outrankingAll(edits.size(), view.highestStamp(), now.millis());
         }

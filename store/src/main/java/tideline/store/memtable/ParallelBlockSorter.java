@@ -7,6 +7,7 @@ import java.util.WeakHashMap;
 import org.jspecify.annotations.Nullable;
 import tideline.base.budget.Thresholds;
 import tideline.record.block.Block;
+import tideline.record.entry.TombstoneWatch;
 import tideline.store.row.SortedRun;
 import tideline.store.row.WriteSorter;
 import tideline.store.work.WorkerPool;
@@ -21,11 +22,13 @@ public final class ParallelBlockSorter {
 
     private final WorkerPool workers;
     private final long maxPutByBytes;
+    private final TombstoneWatch watch;
 
     /** Weak, since a block may yet be dropped as a duplicate or with its link. */
     private final Map<Block, SortedRun> putBy = new WeakHashMap<>();
 
-    public ParallelBlockSorter(WorkerPool workers, long maxPutByBytes) {
+    public ParallelBlockSorter(WorkerPool workers, long maxPutByBytes, TombstoneWatch watch) {
+        this.watch = watch;
         this.workers = workers;
         this.maxPutByBytes = maxPutByBytes;
     }
@@ -42,7 +45,7 @@ public final class ParallelBlockSorter {
         workers.forEach(large, block -> {
             if (hasRoom()) {
                 // Folding decodes the block, and that verifies it.
-                put(block, WriteSorter.blocks(List.of(block)));
+                put(block, WriteSorter.blocks(List.of(block), watch));
             } else {
                 block.verify();
             }
@@ -67,8 +70,8 @@ public final class ParallelBlockSorter {
         }
         runs.addAll(
                 shares.size() == 1
-                        ? List.of(WriteSorter.blocks(shares.getFirst()))
-                        : workers.map(shares, WriteSorter::blocks));
+                        ? List.of(WriteSorter.blocks(shares.getFirst(), watch))
+                        : workers.map(shares, share -> WriteSorter.blocks(share, watch)));
         return runs;
     }
 

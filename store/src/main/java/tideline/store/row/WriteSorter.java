@@ -5,6 +5,7 @@ import tideline.base.budget.HeapShare;
 import tideline.record.Write;
 import tideline.record.block.Block;
 import tideline.record.block.DecodedBlock;
+import tideline.record.entry.TombstoneWatch;
 import tideline.record.merge.BlockEntries;
 import tideline.record.merge.Entries;
 
@@ -26,10 +27,14 @@ public final class WriteSorter {
     }
 
     public static SortedRun blocks(List<Block> blocks) {
+        return blocks(blocks, new TombstoneWatch());
+    }
+
+    public static SortedRun blocks(List<Block> blocks, TombstoneWatch watch) {
         SortBuffer sortBuffer = SPARE_PILE.get();
         // It is put back only once it is empty again.
         SPARE_PILE.remove();
-        blocks.forEach(block -> add(block.decoded(), sortBuffer));
+        blocks.forEach(block -> add(block.decoded(), sortBuffer, watch));
         SortedRun run = sortBuffer.fold();
         if (sortBuffer.capacityBytes() <= MAX_KEPT_PILE_BYTES) {
             SPARE_PILE.set(sortBuffer);
@@ -37,8 +42,9 @@ public final class WriteSorter {
         return run;
     }
 
-    private static void add(DecodedBlock decoded, SortBuffer sortBuffer) {
+    private static void add(DecodedBlock decoded, SortBuffer sortBuffer, TombstoneWatch watch) {
         BlockEntries entries = new BlockEntries(decoded);
+        watch.note(decoded.allReplaced());
         byte[][] prefixes = decoded.shapes().stream()
                 .map(shape -> RowKeys.of(shape.collection(), ""))
                 .toArray(byte[][]::new);

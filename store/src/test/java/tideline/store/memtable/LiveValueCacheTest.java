@@ -1,6 +1,7 @@
 package tideline.store.memtable;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static tideline.store.TestReplica.key;
 import static tideline.store.TestReplica.put;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tideline.clock.Clock;
 import tideline.clock.Stamps;
 import tideline.clock.Tag;
 import tideline.record.Edit;
@@ -21,6 +23,7 @@ import tideline.record.Field;
 import tideline.record.Merge;
 import tideline.record.Merged;
 import tideline.record.Op;
+import tideline.record.Replaced;
 import tideline.record.Write;
 import tideline.store.TestReplica;
 
@@ -97,9 +100,37 @@ class LiveValueCacheTest {
                 .mapToObj(n -> new Edit(Op.PUT, Merge.LATEST, key("k" + n), List.of(), List.of()))
                 .toList();
         ann.receive(bob.write(many, 1L << 40), bob.lineage);
-        long clock = ann.write(many, 5).getLast().tag().clock();
+        Tag last = ann.write(many, 5).getLast().tag();
 
-        assertTrue(ann.store.isSpent(clock));
+        assertTrue(ann.store.isSpent(new Tag(last.clock(), last.tick() + 1)));
         assertEquals(6, Stamps.millis(ann.write(DELETE, 6).getFirst().stamp()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aClockIsSpentOnceATombstoneReachesItsNextTick(boolean comesBySnapshot) {
+        Tag last = ann.log.getLast().tag();
+        Tag next = new Tag(last.clock(), last.tick() + 1);
+        bob.receive(ann.log, ann.lineage);
+        ann.receive(bob.write(DELETE, 2), bob.lineage);
+        assertFalse(ann.store.isSpent(next));
+
+        bob.lineage.add(new Clock(7, "stolen", List.of()));
+        var forged = new Write(
+                new Tag(7, 1),
+                3,
+                Op.DELETE,
+                Merge.KEEP,
+                key("hot"),
+                List.of(),
+                List.of(new Replaced(next, List.of("status"), false)));
+        bob.receive(List.of(forged), bob.lineage);
+        if (comesBySnapshot) {
+            ann.installFrom(bob, ann.store.applied());
+        } else {
+            ann.receive(List.of(forged), bob.lineage);
+        }
+
+        assertTrue(ann.store.isSpent(next));
     }
 }

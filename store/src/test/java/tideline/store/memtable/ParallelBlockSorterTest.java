@@ -17,6 +17,7 @@ import tideline.record.Op;
 import tideline.record.Write;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
+import tideline.record.entry.TombstoneWatch;
 import tideline.store.work.WorkerPool;
 
 class ParallelBlockSorterTest {
@@ -32,7 +33,9 @@ class ParallelBlockSorterTest {
         ByteBuffer.wrap(bytes).putInt(end, Checksums.of(bytes, 0, end));
         List<Block> hostile = List.of(Block.parse(bytes));
         try (WorkerPool workers = new WorkerPool("test", 1)) {
-            assertThrows(MalformedException.class, () -> new ParallelBlockSorter(workers, roomBytes).verify(hostile));
+            assertThrows(
+                    MalformedException.class,
+                    () -> new ParallelBlockSorter(workers, roomBytes, new TombstoneWatch()).verify(hostile));
         }
     }
 }

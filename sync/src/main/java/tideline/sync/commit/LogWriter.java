@@ -225,7 +225,7 @@ final class LogWriter {
     private void leaveClockIfStampsMustFall(Moment now) {
         boolean hasFallen = now.stampTime().isFarBehind(Stamps.next(0, lastStampMillis));
         lastStampMillis = now.stampTime().millis();
-        if (lastTick > 0 && (hasFallen || env.store().isSpent(running.id()))) {
+        if (lastTick > 0 && (hasFallen || env.store().isSpent(new Tag(running.id(), lastTick + 1)))) {
             leaveClock(now);
         }
     }

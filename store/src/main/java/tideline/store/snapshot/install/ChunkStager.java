@@ -218,7 +218,9 @@ final class ChunkStager {
     }
 
     private RowCursor allRowsOf(byte[] page) {
-        return rowsOf(List.of(page), new PageContext(new CausalContext(lineage, clocks.claimed()), highestStamp));
+        return rowsOf(
+                List.of(page),
+                new PageContext(new CausalContext(lineage, clocks.claimed()), highestStamp, tables.watch()));
     }
 
     private RowCursor rowsOf(List<byte[]> packed, PageContext context) {

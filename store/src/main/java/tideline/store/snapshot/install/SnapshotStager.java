@@ -9,6 +9,7 @@ import tideline.base.bytes.MalformedException;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.record.block.Block;
+import tideline.record.entry.TombstoneWatch;
 import tideline.store.api.SnapshotInstaller;
 import tideline.store.rocks.StagedFiles;
 import tideline.store.row.KeyRange;
@@ -29,6 +30,8 @@ public final class SnapshotStager implements SnapshotInstaller {
         RowSource view();
 
         StoreListener listener();
+
+        TombstoneWatch watch();
 
         /** @param reclaimed the sources' reclaimed maps, which the store inherits */
         void install(StagedFiles staging, ClockMap map, long highestStamp, ClockMap reclaimed);
@@ -73,7 +76,8 @@ public final class SnapshotStager implements SnapshotInstaller {
             snapshot.breakOff();
             reclaimed = reclaimed.join(snapshot.reclaimed(), lineage);
         }
-        StagedTables tables = new StagedTables(staging, lineage, held.join(floor, lineage), target.listener());
+        StagedTables tables =
+                new StagedTables(staging, lineage, held.join(floor, lineage), target.listener(), target.watch());
         snapshot = new ChunkStager(map, tables, jobs, target::view, mergeBytes);
     }
 
@@ -150,7 +154,7 @@ public final class SnapshotStager implements SnapshotInstaller {
         blocksBytes = 0;
         jobs.start(() -> {
             List<SortedRun> runs = taken.stream()
-                    .map(block -> WriteSorter.blocks(List.of(block)))
+                    .map(block -> WriteSorter.blocks(List.of(block), target.watch()))
                     .toList();
             staging.write(new KeyRange(RowKeys.first(), null).of(runs));
         });
