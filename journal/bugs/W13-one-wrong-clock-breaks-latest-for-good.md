@@ -19,7 +19,8 @@ As above, from reading the source at 0b2edc2.
 A clock must remember the stamps that it gave in such records. After 65,536 of them the writer opens another clock.
 
 **That record is not spoilt for good either.** Counting on from such a stamp lets the replica that wrote most win. So a write takes the next stamp whose low 31 bits are its own time in milliseconds (`Stamps.nextAfterFarAhead`),
-and all who have seen it are ranked by time again. That is a step of at most 33 s, which is all the harm that it can do if it is the writer's clock that is wrong.
+and all who have seen it are ranked by time again. That is a step of up to 33 s, which from an honest stamp would put the whole fleet ahead. So it is taken only if another clock has agreed with the writer's since it started,
+or the stamp is five years ahead of a possible time, or the step is under a quarter of a second. Otherwise the write counts on, and may lose to an older one: alone, it cannot tell a stamp that is ahead from a clock that is slow.
 Those bits wrap every 25 days, so two writes that are an hour apart are still ranked wrongly one time in 600, if the record has had no such write for that long. Each further write in one millisecond counts as a millisecond later.
 A wider span was tried first. It did not wrap, but its step was of hours, and so could not be taken for a stamp that was under a day ahead, or by a train that had restarted in a tunnel.
 
@@ -43,6 +44,7 @@ The script as it was, with a depot ten years ahead and two trains, passes with a
 
 Of the first mends: random writes of every kind, with one clock ten years ahead, ended the same on this build, 0b2edc2 and 0.1.0, by delta and by snapshot. One mend made a slow train lose to an older reading, and the next let a depot that is ahead spoil its trains' stamps. The vote answers both.
 The votes held with a depot an hour and ten years ahead, and with its clock put right in place. The first ranking by time failed in the two cases named above, which are mended.
+The second let any clock take the step, and the history check found a slow one putting the fleet 16 s ahead (`WrongWallClockTest.aClockThatIsSetBackPushesNoStampAhead`, which fails on it).
 
 ## Cost
 

@@ -25,6 +25,9 @@ public final class Stamps {
     /** A writer that is no further behind the last one in a record counts on, and opens no new span. */
     private static final long MOST_LAG_MILLIS = 300_000;
 
+    /** A quarter of a second's worth of stamps, which is no more than sound clocks differ by. */
+    private static final long HARMLESS_STEP = 250L << COUNTER_BITS;
+
     private Stamps() {}
 
     /** The stamp for a new write, which outranks {@code highestSeen} whatever the wall clock says. */
@@ -35,12 +38,15 @@ public final class Stamps {
     /**
      * The stamp for a write that must outrank one from far ahead. If each just counted on from it, the replica that wrote
      * most would win, until the wall clocks got there. So it is the next stamp whose low bits are the time, and all who have
-     * seen that stamp, or one made from it, are ranked by time again. The step is small, in case it is this clock that is wrong.
+     * seen that stamp, or one made from it, are ranked by time again.
+     *
+     * <p>If it is this clock that is wrong, a whole step would put an honest stamp seconds ahead, and all would take that up.
      */
     public static long nextAfterFarAhead(long ahead, WallTime now) {
         long step = Math.floorMod(now.millis() - ahead, SPAN);
         boolean countsOn = step == 0 || step >= SPAN - MOST_LAG_MILLIS || isReserved(plus(ahead, step));
-        return plus(ahead, countsOn ? 1 : step);
+        boolean isSafe = step < HARMLESS_STEP || millis(ahead) - now.millis() > now.mostSlowMillis();
+        return plus(ahead, isSafe && !countsOn ? step : 1);
     }
 
     /** Always legal, so that no stamp can make a later write fail. */

@@ -79,7 +79,8 @@ public final class StampAudit {
             return Stamps.next(Math.max(last, held), now.millis());
         }
         long timed = Math.ceilDiv(held - 5 * MINUTE_MILLIS - now.millis(), SPAN) * SPAN + now.millis();
-        return timed > held && !Stamps.isReserved(timed) ? timed : Stamps.plus(held, 1);
+        boolean mayStep = Stamps.millis(held) - now.millis() > now.mostSlowMillis() || timed - held < 250 * 65_536;
+        return mayStep && timed > held && !Stamps.isReserved(timed) ? timed : Stamps.plus(held, 1);
     }
 
     private static boolean isFarAhead(long stamp, WallTime now) {

@@ -26,6 +26,9 @@ public final class FleetTime {
     /** 2025 began. This program needs a Java that is younger, so a clock that says less has lost its battery. */
     private static final long EARLIEST_MILLIS = 1_735_689_600_000L;
 
+    /** Five years. A clock that has lost more has most likely lost all, and says less than that. */
+    private static final long MOST_SLOW_MILLIS = 5 * 365 * 86_400_000L;
+
     /** A train's clock still counts while it is in a tunnel. */
     private static final long VOTE_LASTS_MILLIS = 3_600_000;
 
@@ -89,11 +92,20 @@ public final class FleetTime {
     /** @param highestStamp of the writes that have come. One clock's word moves nothing that no stamp bears out. */
     public WallTime stampTime(LongSupplier highestStamp) {
         if (reading == null || !reading.wasAhead() || leadOf(reading) < AGREE_WITHIN_MILLIS) {
-            return new WallTime(loop.wallMillis());
+            return judged(loop.wallMillis());
         }
         long millis = loop.nowMillis() + reading.offsetMillis();
         long borneOut = reading.isAgreed() ? millis : Math.min(millis, Stamps.millis(highestStamp.getAsLong()));
-        return new WallTime(Math.max(loop.wallMillis(), borneOut));
+        return judged(Math.max(loop.wallMillis(), borneOut));
+    }
+
+    private WallTime judged(long millis) {
+        if (millis < EARLIEST_MILLIS) {
+            return new WallTime(millis);
+        }
+        boolean isWitnessed =
+                reading != null && Math.abs(offsetOf(millis) - reading.offsetMillis()) < AGREE_WITHIN_MILLIS;
+        return new WallTime(millis, isWitnessed ? 0 : MOST_SLOW_MILLIS);
     }
 
     /** With no one largest group, only a depot whose own clock is impossible takes another's, and then the earliest. */

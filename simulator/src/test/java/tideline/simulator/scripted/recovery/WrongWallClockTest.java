@@ -160,14 +160,27 @@ class WrongWallClockTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
-    void soItDoesIfThatWasAnHourAheadAndTheNewerWriterHasRestartedInATunnel() {
+    void soItDoesIfThatWasAnHourAhead() {
         train.jumpWallClock(3_600_000);
         save(train, Op.PUT, Merge.LATEST, "spoilt", Field.of("um", "1"));
         train.jumpWallClock(-3_600_000);
         finish();
+        fleet.runFor(ofSeconds(3));
+        fleet.network().isolate(train);
+        requireTrainsNewerReadingToWin();
+    }
+
+    @RepeatedTest(SEEDS)
+    void soItDoesIfTheNewerWriterHasRestartedInATunnel() {
+        writeFromYearsAhead("spoilt");
+        fleet.runFor(ofSeconds(3));
         fleet.network().isolate(train);
         train.kill();
         train.start();
+        requireTrainsNewerReadingToWin();
+    }
+
+    private void requireTrainsNewerReadingToWin() {
         for (int n = 0; n < 5; n++) {
             save(depot, Op.PUT, Merge.LATEST, "spoilt", Field.of("um", "100"));
         }
@@ -185,6 +198,21 @@ class WrongWallClockTest extends Script {
         fleet.runFor(ofSeconds(3));
         save(slow, Op.PUT, Merge.LATEST, "wear", Field.of("um", "1"));
         assertTrue(Math.abs(Stamps.millis(read(slow, "wear").stamp()) - depot.wallMillis()) < 2_000);
+    }
+
+    /** Every honest stamp seems far ahead to it, and one that it pushed a little into the future would be taken up by all. */
+    @RepeatedTest(SEEDS)
+    void aClockThatIsSetBackPushesNoStampAhead() {
+        for (int n = 0; n < 5; n++) {
+            save(depot, Op.PUT, Merge.LATEST, "wear-" + n, Field.of("um", "1"));
+            fleet.runFor(ofSeconds(1));
+        }
+        fleet.network().isolate(train);
+        train.jumpWallClock(-86_400_000);
+        for (int n = 0; n < 5; n++) {
+            save(train, Op.PUT, Merge.LATEST, "wear-" + n, Field.of("um", "2"));
+            assertTrue(Stamps.millis(read(train, "wear-" + n).stamp()) <= depot.wallMillis());
+        }
     }
 
     private void letDepotWriteFromAhead(long millis) {
