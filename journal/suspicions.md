@@ -45,6 +45,7 @@ A depot whose stream lags now sends one (`BacklogTest.aDepotThatHoldsAllOfAFello
 
 **`Ancestry` lets a member grow the lineage without bound.** True: [S20](bugs/S20-tangled-lineage-hangs-the-fleet.md).
 
+**A request that was under way when a damaged store was replaced got no answer** (seeds 307 and 409). The restart closed idle connections, and gave busy ones 3 s. Mended with [W2](bugs/W2-one-bad-block-empties-a-train-in-a-tunnel.md).
 ## Not settled yet
 
 From 0b2edc2:
@@ -53,5 +54,4 @@ From 0b2edc2:
 
 Seen while the mends were being made. A seed replays only on the build that it ran on.
 
-- Twice, a request that was under way when a damaged store was replaced got no answer (seeds 307 and 409).
 - `twice_abandoned_between_partitioned_depots`, `prepared_snapshots` and `a_large_yard_with_tls` missed their limits on time or bytes at 897b68f, at a load of over 100, and passed at 123e01a. Load is the likely cause, and is not a proved one.

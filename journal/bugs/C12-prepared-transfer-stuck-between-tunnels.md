@@ -22,7 +22,7 @@ A depot counts only the starts that it sees, so a train that changed depot at ea
 ## Test
 
 Both cases of `ShortStaysTest` fail at 0b2edc2. `prepared-transfer-stuck-between-tunnels` passes.
-`ShortStaysTest.evenIfEachStayIsAtAnotherDepot` covers the change of depot.
+`ShortStaysTest.evenIfEachStayIsAtAnotherDepot` failed with that request ignored.
 
 ## Attack
 

@@ -1,8 +1,8 @@
 # C31. A train that lists only a neighbour never converges
 
-Status: mended
+Status: partly mended
 
-Scripts: `train-behind-its-neighbours-cutoff-never-converges`
+Scripts: `train-with-no-depot-stays-restoring`
 
 ## How it showed
 
@@ -16,10 +16,14 @@ Neighbours exchanged only deltas, and a train followed only one whose log overla
 
 A train that lists no depot also follows a neighbour across a gap, if that has a path to a depot, and takes a snapshot from it (`ParentCandidate`). Its own writes go up as a delta meanwhile.
 If it is the parent that is below the cutoff, after damage to the child's log, the parent takes a snapshot once the child has stayed for 10 s, if its settings name that child's address (`SnapshotAcceptance`). Trains that list depots go there, as before.
+Without certificates, such a train with a new disk could not even link. The same `--fleet` at both ends is now enough.
+
+**What is left,** both by choice, since a neighbour is trusted less than a depot. Only a depot's word ends restoring, so after a new disk or damage such a train gets the data but needs `accept-loss`. And a parent that does not name it takes no snapshot from it.
 
 ## Test
 
-`NeighboursTest.suchTrainsTakeASnapshotFromANeighbour…`, with two such trains in a row and a delete that has been reclaimed, and `andSendOneIfTheirOwnLogHasLostUnsentWrites`. The script passes in both modes.
+`NeighboursTest.suchTrainsTakeASnapshotFromANeighbour…`, with two such trains in a row and a delete that has been reclaimed, and `andSendOneIfTheirOwnLogHasLostUnsentWrites`. `train-behind-its-neighbours-cutoff-never-converges` passes in both modes.
+Both failed with the mend taken out. `oneWithANewDiskJoinsByTheNameOfItsFleet` covers the new disk.
 
 ## Attack
 

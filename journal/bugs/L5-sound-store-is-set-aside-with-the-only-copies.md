@@ -23,7 +23,7 @@ Trusting any log that was not empty had let one from an older copy get the store
 ## Test
 
 `RecoveryFromDamageTest.theUnsentWritesInASoundStoreOutliveTheWholeLog` and `StoreFaultTest.whatOnlyAStoreThatWasSetAsideHasIsPrintedButForItsBadBlocks` failed with the mends taken out. The script passes, also with `--control`.
-`StoreFaultTest.aStoreThatIsAheadOfItsLogIsAwaitedAndKept` and `whatIsPrintedFromAStoreHasItsRemovalsAndNulls` cover what a second attack found, and its three scripts pass.
+`StoreFaultTest.aStoreThatIsAheadOfItsLogIsAwaitedAndKept` and `whatIsPrintedFromAStoreHasItsRemovalsAndNulls` cover what a second attack found. Each failed with its mend taken out, and its three scripts pass.
 
 ## Attack
 

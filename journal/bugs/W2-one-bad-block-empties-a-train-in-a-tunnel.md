@@ -1,8 +1,8 @@
 # W2. One bad block empties a train in a tunnel
 
-Status: mended
+Status: partly mended
 
-Scripts: `one-bad-block-empties-a-train-in-a-tunnel`, `store-is-given-up-where-restoring-cannot-end`, `refused-table-end-empties-a-train-in-a-tunnel`
+Scripts: `bad-label-table-refuses-every-scan`
 
 ## How it showed
 
@@ -29,8 +29,8 @@ A refusal is asked for again every two seconds, and forgotten once it is answere
 ## Test
 
 `StoreFaultTest.onlyTheCallsThatNeedTheBlockFail…` failed when the store was given up at once, and `aTableThatCannotEvenBeOpened…` without its mend. `StoreReplacementTest`, whose `peersThatHoldItAllOnlyBetweenThemAreEnough` failed without its mend. The check in `--until-synced` has no ordinary test yet; an attacker's script for it passes. `one-bad-block-empties-a-train-in-a-tunnel` passes, also with `--control`.
-`StoreFaultTest.aTrainThatHasRefilledItsStoreAnswers…` and `aConnectionOutlivesTheReplacementOfTheStore`, `StoreDamageTest.aFlushThatBeginsInABadBlockIsStillSaved` and `StoreReplacementTest.aPeerThatWaitsForItsSnapshotSaysWhy` cover the later mends.
-`RefusedSectorIT` refuses a real process the end of a table. The other two scripts pass, the second in all three modes; the third needed no further mend.
+`StoreFaultTest.aTrainThatHasRefilledItsStoreAnswers…` and `aConnectionOutlivesTheReplacementOfTheStore`, `StoreDamageTest.aFlushThatBeginsInABadBlockIsStillSaved` and `StoreReplacementTest.aPeerThatWaitsForItsSnapshotSaysWhy` cover the later mends, and each failed with its own taken out.
+So did `RefusedSectorIT`, which refuses a real process the end of a table. `store-is-given-up-where-restoring-cannot-end` passes in all three modes, and `refused-table-end-empties-a-train-in-a-tunnel` needed no further mend.
 
 ## Attack
 
@@ -40,3 +40,4 @@ Beside a bad block, reads, scans, queries, counts, exports and backups were righ
 
 Records in the bad block give 503 until a sound peer is linked, and so do scans across it. One new message, of version 4; an older peer, or one that has yet to find its own damage, is taken to be sound. A replacement waits 3 s longer.
 While a store is replaced, new requests wait for those under way, for 10 s at most, and then for the start.
+**What is left.** RocksDB's iterator takes in every table of the top level, whatever its keys. So one whose index or footer is damaged fails every scan until the store is replaced, even if it holds only an old label. RocksDB has no call that drops or skips such a table; editing its MANIFEST would, and has not been tried.

@@ -99,12 +99,14 @@ public final class FleetMembership {
 
     /**
      * A neighbour's word makes nobody a member. So without certificates, each must have been let in by a depot, or an
-     * empty train could carry one fleet's writes into another.
+     * empty train could carry one fleet's writes into another. Or an operator must have said that the two belong together,
+     * which is all that a train with no depot can go by.
      */
     public boolean admitsNeighbour(Membership their, boolean certified) {
         Membership our = membership();
+        boolean isNamedAlike = bySettings.name() != null && bySettings.name().equals(their.name());
         boolean haveJoined = our.stage() != Stage.NEW && their.stage() != Stage.NEW;
-        return !our.isNamedApartFrom(their) && (certified || (haveJoined && our.overlaps(their)));
+        return !our.isNamedApartFrom(their) && (certified || isNamedAlike || (haveJoined && our.overlaps(their)));
     }
 
     /**

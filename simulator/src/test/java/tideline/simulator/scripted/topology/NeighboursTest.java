@@ -202,6 +202,23 @@ class NeighboursTest extends Yard {
     }
 
     @RepeatedTest(SEEDS)
+    void oneWithANewDiskJoinsByTheNameOfItsFleet() {
+        fleet.name("railway");
+        depot = addDepotWithWitness();
+        Machine coach = addYard(2, "depot-1").getLast();
+        takeDepotsOffItsList(coach);
+        save(depot, Op.PUT, Merge.KEEP, "missed", Field.of("v", "1"));
+        coach.restore(DiskImage.blank());
+        fleet.runFor(BEYOND_RETENTION);
+
+        coach.start();
+        save(coach, Op.PUT, Merge.KEEP, "crack", Field.of("v", "1"));
+        fleet.runFor(ofSeconds(60));
+        assertNotNull(read(depot, "crack"));
+        assertNotNull(read(coach, "missed"));
+    }
+
+    @RepeatedTest(SEEDS)
     void andSendOneIfTheirOwnLogHasLostUnsentWrites() {
         depot = addDepotWithWitness();
         List<Machine> trains = addYard(2, "depot-1");
