@@ -57,5 +57,6 @@ In every row the two ranges overlap. By the medians, a catch-up is 4% slower, an
 | Version 5 of the links has `DiskDoubted`, and `log/memo` keeps its time. | W14 |
 | Version 5 of the links has `HoldReclaiming` and `ResumeHints`, and snapshots between neighbours. `log/reclaim` has more at its end. | C12, C22, C31 |
 | Version 5 also has `Fingerprints`, `Ancestors` and `Lacking`, and takes maps of 450,000 heads. `log/lineage` may name a clock again, with no parents, after a theft; earlier releases then cannot open it. | S15, S19 |
+| A new file `log/memo-room`, of about 72 bytes for each writer, which earlier releases ignore. | W3 |
 | The log's times of arrival count running time. | C34 |
 | The API has `allow_partial`, `Idempotency-Key`, `POST /v1/accept-loss` and more fields in the status. The clients believe no answer without `Tideline-State`. | L6, W11, W18 |

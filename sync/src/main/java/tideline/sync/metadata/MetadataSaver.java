@@ -14,9 +14,15 @@ public final class MetadataSaver {
 
     private static final int MOST_SAVING = 3;
 
+    /** For each head of the map: enough for three more backlogs, each of which names them all. */
+    private static final int SPARE_BYTES_A_HEAD = 3 * 12;
+
+    private static final int SPARE_HEADS = 50;
+
     private final Environment env;
     private final Supplier<ReplicaMetadata> current;
     private final LongSupplier revision;
+    private final MemoRoom room;
     private @Nullable ReplicaMetadata saved;
     private long savedRevision;
     private ClockMap lastConfirmed = ClockMap.EMPTY;
@@ -33,6 +39,7 @@ public final class MetadataSaver {
             LongSupplier revision) {
         this.revision = revision;
         this.env = env;
+        this.room = new MemoRoom(env.storage().disk());
         this.saved = saved;
         this.current = current;
         this.triedMillis = env.nowMillis();
@@ -63,8 +70,7 @@ public final class MetadataSaver {
             startedRevision = savingRevision;
             saving++;
             triedMillis = env.nowMillis();
-            Runnable save = () -> metadata.save(env.storage().disk());
-            env.runRetryable(Lane.COMMIT, "saving the metadata", save, done -> {
+            env.runRetryable(Lane.COMMIT, "saving the metadata", saving(metadata), done -> {
                 saving--;
                 failed = !done;
                 saved = done ? metadata : saved;
@@ -77,11 +83,12 @@ public final class MetadataSaver {
     /** For a clean stop. It runs {@code then} whether or not there was room. */
     public void saveLast(Runnable then) {
         ReplicaMetadata metadata = current.get();
-        env.runRetryable(
-                Lane.COMMIT,
-                "saving the metadata",
-                () -> metadata.save(env.storage().disk()),
-                _ -> then.run());
+        env.runRetryable(Lane.COMMIT, "saving the metadata", saving(metadata), _ -> then.run());
+    }
+
+    private Runnable saving(ReplicaMetadata metadata) {
+        int spareBytes = (env.newest().size() + SPARE_HEADS) * SPARE_BYTES_A_HEAD;
+        return () -> room.save(metadata.toBytes(), spareBytes);
     }
 
     private boolean isUrgent(ReplicaMetadata metadata, boolean atRest) {

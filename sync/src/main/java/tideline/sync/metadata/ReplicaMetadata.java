@@ -69,7 +69,8 @@ public record ReplicaMetadata(
 
     /** Null if it is missing or damaged. */
     public static @Nullable ReplicaMetadata load(Disk disk) {
-        return parse(disk.readIfAble(FILE));
+        byte[] memo = disk.readIfAble(FILE);
+        return memo == null || parse(memo) == null ? null : parse(MemoRoom.latest(disk, memo));
     }
 
     /** Null if the file's bytes are damaged. */
@@ -119,6 +120,10 @@ public record ReplicaMetadata(
     }
 
     public void save(Disk disk) {
+        disk.replace(FILE, toBytes());
+    }
+
+    byte[] toBytes() {
         ByteWriter out = new ByteWriter().varLong(VERSION).bool(restoring);
         membership.writeTo(out);
         out.list(contacts, (contact, _) -> out.string(contact.address()).string(contact.name()));
@@ -134,7 +139,7 @@ public record ReplicaMetadata(
         if (lastContact != null) {
             lastContact.writeTo(out);
         }
-        disk.replace(FILE, ChecksummedFile.toBytes(out));
+        return ChecksummedFile.toBytes(out);
     }
 
     private ReplicaMetadata doubting(Doubt least) {

@@ -40,6 +40,31 @@ class BacklogTest extends StateScript {
     }
 
     @RepeatedTest(SEEDS)
+    void norDoesATrainForgetOneThatItHeardOfWithItsDiskFull() {
+        List<Machine> depots = addDepots(3);
+        Machine source = depots.getFirst();
+        Machine train = fleet.addTrain("train-1", "depot-1", "depot-2");
+        fleet.converge();
+        fleet.runFor(ofSeconds(10));
+        Runnable exit = fleet.network().isolate(train);
+        depots.subList(1, 3).forEach(fellow -> fleet.network().separate(source, fellow));
+        fleet.runFor(ofSeconds(12));
+        saveBacklog(source);
+        train.leaveRoomFor(0);
+        exit.run();
+        fleet.runFor(ofSeconds(5));
+
+        fleet.network().isolate(source);
+        train.cutPower();
+        train.freeDisk();
+        train.start();
+
+        fleet.runFor(ofSeconds(15));
+        stay(CATCHING_UP, ofSeconds(30), train);
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
     void norDoesTheDepotBeyondForgetItWhenTheOneThatToldItHasGone() {
         List<Machine> depots = addChain(4);
         Machine train = fleet.addTrain("train-1", "depot-3");

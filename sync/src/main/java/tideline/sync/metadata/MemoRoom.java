@@ -1,0 +1,116 @@
+package tideline.sync.metadata;
+
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tideline.base.bytes.ByteReader;
+import tideline.base.bytes.ByteWriter;
+import tideline.base.disk.ChecksummedFile;
+import tideline.base.disk.Disk;
+import tideline.base.disk.DiskFullException;
+import tideline.sync.host.DiskRoom;
+
+/**
+ * Saves the memo even on a full disk, where a replica learns of backlogs and can take none of them. The room is a file
+ * that is made beforehand, whose two halves are then overwritten in turn. For one thread at a time.
+ *
+ * <p>A half is {@code length:4 CRC-32C:4 base:4 number memo}. It counts only beside the memo whose checksum is its base.
+ */
+final class MemoRoom {
+    private static final String NAME = "memo-room";
+    private static final int SECTOR_BYTES = 4096;
+
+    /** With less, it does not grow, since the log needs what there is. */
+    private static final int LEAST_FREE_BYTES = 4 << 20;
+
+    private record Kept(int number, byte[] memo) {}
+
+    private final Disk disk;
+    private boolean mayBeInUse = true;
+    private int sizeBytes;
+
+    MemoRoom(Disk disk) {
+        this.disk = disk;
+    }
+
+    /** What was saved after this memo for lack of room, or else the memo itself. */
+    static byte[] latest(Disk disk, byte[] memo) {
+        return newest(disk.readIfAble(NAME), memo).map(Kept::memo).orElse(memo);
+    }
+
+    /** @param spareBytes how much larger a later one may be */
+    void save(byte[] memo, int spareBytes) {
+        try {
+            disk.replace(ReplicaMetadata.FILE, memo);
+        } catch (DiskFullException full) {
+            if (!keep(memo)) {
+                throw full;
+            }
+            return;
+        }
+        int wantedBytes = 2 * Math.ceilDiv(memo.length + spareBytes, SECTOR_BYTES) * SECTOR_BYTES;
+        if (mayBeInUse || sizeBytes < wantedBytes) {
+            mayBeInUse = !DiskRoom.suffices(() -> clear(wantedBytes));
+        }
+    }
+
+    private boolean keep(byte[] memo) {
+        byte[] room = disk.readIfAble(NAME);
+        if (room == null
+                || !(disk.readIfAble(ReplicaMetadata.FILE) instanceof byte[] base)
+                || base.length < Integer.BYTES) {
+            return false;
+        }
+        int number = newest(room, base).map(Kept::number).orElse(0) + 1;
+        byte[] body = ChecksummedFile.toBytes(
+                new ByteWriter().raw(base, 0, Integer.BYTES).varLong(number).raw(memo));
+        byte[] half = new ByteWriter().fixedInt(body.length).raw(body).toBytes();
+        if (half.length > halfBytes(room)) {
+            return false;
+        }
+        mayBeInUse = true;
+        try (Disk.File file = disk.open(NAME)) {
+            file.write((long) (number % 2) * halfBytes(room), half);
+            file.sync();
+        }
+        return true;
+    }
+
+    /** A later memo may have the same bytes as the base had. */
+    private void clear(int wantedBytes) {
+        byte[] room = disk.readIfAble(NAME);
+        int hadBytes = room == null ? 0 : room.length;
+        sizeBytes = disk.usableBytes() < LEAST_FREE_BYTES ? hadBytes : Math.max(wantedBytes, hadBytes);
+        byte[] empty = new byte[sizeBytes];
+        if (sizeBytes > 0 && !Arrays.equals(room, empty)) {
+            try (Disk.File file = disk.open(NAME)) {
+                file.write(0, empty);
+                file.sync();
+            }
+            disk.syncFolder();
+        }
+    }
+
+    private static Optional<Kept> newest(byte @Nullable [] room, byte[] base) {
+        if (room == null || halfBytes(room) == 0) {
+            return Optional.empty();
+        }
+        return IntStream.of(0, halfBytes(room))
+                .mapToObj(at -> parse(new ByteReader(Arrays.copyOfRange(room, at, at + halfBytes(room))), base))
+                .flatMap(Optional::stream)
+                .max(Comparator.comparingInt(Kept::number));
+    }
+
+    private static Optional<Kept> parse(ByteReader half, byte[] base) {
+        int length = half.fixedInt();
+        return ChecksummedFile.parse(length < 0 || length > half.remaining() ? null : half.raw(length), in -> in)
+                .filter(in -> in.fixedInt() == new ByteReader(base).fixedInt())
+                .map(in -> new Kept((int) in.varLong(), in.raw(in.remaining())));
+    }
+
+    private static int halfBytes(byte[] room) {
+        return room.length / 2 / SECTOR_BYTES * SECTOR_BYTES;
+    }
+}
