@@ -45,6 +45,7 @@ The script as it was, with a depot ten years ahead and two trains, passes with a
 Of the first mends: random writes of every kind, with one clock ten years ahead, ended the same on this build, 0b2edc2 and 0.1.0, by delta and by snapshot. One mend made a slow train lose to an older reading, and the next let a depot that is ahead spoil its trains' stamps. The vote answers both.
 The votes held with a depot an hour and ten years ahead, and with its clock put right in place. The first ranking by time failed in the two cases named above, which are mended.
 The second let any clock take the step, and the history check found a slow one putting the fleet 16 s ahead (`WrongWallClockTest.aClockThatIsSetBackPushesNoStampAhead`, which fails on it).
+It also found a train following its depot for the second before its own vote broke a tie. A train now waits to be told (`aTrainThatWillBreakTheTie…`, which failed before).
 
 ## Cost
 

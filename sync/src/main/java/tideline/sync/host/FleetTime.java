@@ -18,7 +18,7 @@ import tideline.clock.WallTime;
  */
 public final class FleetTime {
     /** Clocks within this agree, since following the highest stamp makes up for the slower one. */
-    private static final long AGREE_WITHIN_MILLIS = 30_000;
+    public static final long AGREE_WITHIN_MILLIS = 30_000;
 
     /** A depot's word alone moves a train by no more, so that any harm is over by the next day. */
     private static final long MOST_ON_ONE_WORD_MILLIS = 86_400_000;
@@ -83,8 +83,15 @@ public final class FleetTime {
 
     /** What a depot has to tell a train whose clock is so far ahead of its own, beyond what a heartbeat says. Null if nothing. */
     public @Nullable Word wordFor(long skewMillis) {
-        return reading != null
-                        && (Math.abs(leadOf(reading)) >= AGREE_WITHIN_MILLIS || skewMillis <= -AGREE_WITHIN_MILLIS)
+        boolean isBehind = skewMillis <= -AGREE_WITHIN_MILLIS;
+        if (isBehind && (reading == null || !reading.isAgreed())) {
+            // That train's own vote may have come since the last count.
+            countVotes();
+        }
+        if (reading == null) {
+            return isBehind ? new Word(loop.wallMillis(), false) : null;
+        }
+        return isBehind || Math.abs(leadOf(reading)) >= AGREE_WITHIN_MILLIS
                 ? new Word(loop.nowMillis() + reading.offsetMillis(), reading.isAgreed())
                 : null;
     }

@@ -300,7 +300,7 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
             }
             case FleetClock clock -> time.on(clock);
             case Heartbeat heartbeat -> {
-                time.on(heartbeat);
+                time.on(heartbeat, isDepot());
                 boolean streams = wanted || heartbeat.status().wantsStream();
                 boolean isFirst = heard.heartbeat() == null;
                 long dueMillis = dueMillis();

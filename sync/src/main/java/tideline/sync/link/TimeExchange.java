@@ -10,8 +10,12 @@ import tideline.sync.wire.Message.Heartbeat;
 final class TimeExchange {
     private final Environment env;
     private final Link link;
-    private @Nullable FleetClock word;
-    private long skewMillis;
+
+    /** Whether the depot has said which time to go by, since its last heartbeat. */
+    private boolean wasTold;
+
+    /** Null until the first heartbeat. */
+    private @Nullable Long skewMillis;
 
     TimeExchange(Environment env, Link link) {
         this.env = env;
@@ -19,23 +23,35 @@ final class TimeExchange {
     }
 
     void on(FleetClock clock) {
-        word = clock;
+        if (!env.isDepot() && !link.isNeighbour()) {
+            env.fleetTime().noteDepotsWord(clock.wallMillis(), clock.isAgreed());
+            wasTold = true;
+        }
     }
 
-    void on(Heartbeat heartbeat) {
-        skewMillis = heartbeat.wallMillis() - env.loop().wallMillis();
+    void on(Heartbeat heartbeat, boolean isFromDepot) {
+        boolean isFirst = skewMillis == null;
+        long skew = heartbeat.wallMillis() - env.loop().wallMillis();
+        skewMillis = skew;
         if (env.isDepot()) {
             env.fleetTime().noteVote(link.name(), heartbeat.wallMillis());
-        } else if (!link.isNeighbour()) {
-            FleetClock said = word == null ? new FleetClock(heartbeat.wallMillis(), false) : word;
-            env.fleetTime().noteDepotsWord(said.wallMillis(), said.isAgreed());
+            if (isFirst && !isFromDepot) {
+                tellTrain();
+            }
+        } else if (!link.isNeighbour() && !wasTold) {
+            // A depot that is far ahead may not have counted this train's clock yet. If it can, it will say so once it
+            // has.
+            if (skew < FleetTime.AGREE_WITHIN_MILLIS || !link.canTake(FleetClock.class)) {
+                env.fleetTime().noteDepotsWord(heartbeat.wallMillis(), false);
+            }
         }
-        word = null;
+        wasTold = false;
     }
 
     /** Just before each heartbeat to a train. While all clocks agree, nothing is sent. */
     void tellTrain() {
-        if (link.canTake(FleetClock.class) && env.fleetTime().wordFor(skewMillis) instanceof FleetTime.Word said) {
+        if (link.canTake(FleetClock.class)
+                && env.fleetTime().wordFor(skewMillis == null ? 0 : skewMillis) instanceof FleetTime.Word said) {
             link.send(new FleetClock(said.wallMillis(), said.isAgreed()));
         }
     }

@@ -80,7 +80,7 @@ public sealed interface Message {
     }
 
     /**
-     * From a depot to a train: the time that stamps should go by, in place of the next heartbeat's.
+     * From a depot to a train: the time that stamps should go by, in place of the next heartbeat's. Sent only while clocks differ.
      *
      * @param isAgreed whether several clocks say so, and more than say anything else
      */

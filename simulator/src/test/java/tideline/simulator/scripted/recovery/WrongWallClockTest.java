@@ -215,6 +215,19 @@ class WrongWallClockTest extends Script {
         }
     }
 
+    @RepeatedTest(SEEDS)
+    void aTrainThatWillBreakTheTieDoesNotFollowItsDepotMeanwhile() {
+        letDepotWriteFromAhead(3_600_000);
+        Machine newcomer = fleet.addTrain("train-2", "depot-1");
+        newcomer.start();
+        fleet.runUntil(newcomer::isUp);
+        for (int n = 0; n < 60; n++) {
+            save(newcomer, Op.PUT, Merge.LATEST, "wear-" + n, Field.of("um", "1"));
+            assertTrue(Stamps.millis(read(newcomer, "wear-" + n).stamp()) <= newcomer.wallMillis());
+            fleet.runFor(Duration.ofMillis(50));
+        }
+    }
+
     private void letDepotWriteFromAhead(long millis) {
         depot.jumpWallClock(millis);
         save(depot, Op.PUT, Merge.LATEST, "spoilt", Field.of("um", "1"));
