@@ -207,6 +207,13 @@ public final class CausalContext {
      * an empty replica, those are nearly the whole lineage.
      */
     ClockMap skipUnheldClocks(ClockMap map, LongConsumer writesSkipped) {
+        // Taken once, since in a storm the loop would fight the log's readers for it several times for each writer.
+        synchronized (lineage) {
+            return skipUnheld(map, writesSkipped);
+        }
+    }
+
+    private ClockMap skipUnheld(ClockMap map, LongConsumer writesSkipped) {
         Map<String, List<Tag>> unheld = new HashMap<>();
         for (int i = 0; i < map.size(); i++) {
             if (ticks.get(map.clock(i)) == 0 && lineage.writerOf(map.clock(i)) instanceof String writer) {

@@ -57,6 +57,9 @@ record BlockPacker(Lineage lineage, String peer, boolean allowsEcho, boolean bet
 
     /** Empty unless the first block that the peer needs is to go in parts. */
     private static List<Block> partOfFirst(List<Block> stored, CausalContext held, int mostBytes) {
+        if (stored.stream().allMatch(block -> block.bytes().length <= mostBytes)) {
+            return List.of();
+        }
         for (Block block : stored) {
             long missing = block.writeCount() - held.overlap(block.ranges());
             if (missing > 0) {

@@ -8,7 +8,9 @@ import tideline.sync.host.Environment;
  * Lets callers finish their handshakes one at a time. Each compares two maps of the whole fleet on the loop, and if
  * thousands did so in a row, heartbeats would wait until their links counted as silent, and those would dial again too.
  *
- * <p>Each goes behind all that the loop has to do by then. Nothing is held while a peer is waited for.
+ * <p>A handshake takes two turns: one for the caller's map, and one for its answer and its first request, which cost
+ * more. Those answers may come in a burst, however evenly the maps were sent. Each turn goes behind all that the loop has
+ * to do by then, and nothing is held while a peer is waited for.
  */
 public final class HandshakeQueue {
     /** A caller can be sent nothing meanwhile, and gives up after ten seconds of that. It is better told to dial again. */
@@ -17,7 +19,8 @@ public final class HandshakeQueue {
     private record Waiting(Link link, long sinceMillis) {}
 
     private final Environment env;
-    private final Queue<Waiting> waiting = new ArrayDeque<>();
+    private final Queue<Waiting> toBegin = new ArrayDeque<>();
+    private final Queue<Waiting> toFinish = new ArrayDeque<>();
     private boolean isResting;
 
     public HandshakeQueue(Environment env) {
@@ -27,7 +30,7 @@ public final class HandshakeQueue {
     /** Whether the link may go on at once. If not, it is told when it may. */
     public boolean admit(Link link) {
         if (isResting) {
-            waiting.add(new Waiting(link, env.nowMillis()));
+            (link.hasProceeded() ? toFinish : toBegin).add(new Waiting(link, env.nowMillis()));
             return false;
         }
         rest();
@@ -41,10 +44,11 @@ public final class HandshakeQueue {
 
     private void admitNext() {
         isResting = false;
-        while (!isResting && waiting.poll() instanceof Waiting(var link, long sinceMillis)) {
+        while (!isResting
+                && (toFinish.isEmpty() ? toBegin : toFinish).poll() instanceof Waiting(var link, long sinceMillis)) {
             if (env.nowMillis() - sinceMillis > LONGEST_WAIT_MILLIS) {
                 link.drop("too many are dialling at once");
-            } else if (link.answerMap()) {
+            } else if (link.takeTurn()) {
                 rest();
             }
         }

@@ -1,5 +1,7 @@
 package tideline.sync.link;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Function;
@@ -16,6 +18,7 @@ import tideline.sync.model.Role;
 import tideline.sync.wire.Codec;
 import tideline.sync.wire.Message;
 import tideline.sync.wire.Message.Arrived;
+import tideline.sync.wire.Message.CommonHeads;
 import tideline.sync.wire.Message.Continuation;
 import tideline.sync.wire.Message.Heartbeat;
 import tideline.sync.wire.Message.Hello;
@@ -40,6 +43,9 @@ public final class Link implements Connection.Listener, Peer {
     public static final long UNANSWERED_MILLIS = 2_500;
 
     private static final long LONG_FRAME_MILLIS = 1_000;
+
+    /** Its first request, and a heartbeat for each second that a turn may take, with some to spare. */
+    private static final int MOST_WAITING = 24;
 
     /** Whoever keeps all of a replica's links. */
     public interface Owner {
@@ -104,7 +110,9 @@ public final class Link implements Connection.Listener, Peer {
     /** Null until the link is up. */
     private @Nullable Handler handler;
 
-    private @Nullable MapAnnouncement unansweredMap;
+    /** What a caller has sent since its handshake began to wait for a turn. */
+    private final List<Message> waiting = new ArrayList<>();
+
     private @Nullable String release;
     private long heardMillis;
 
@@ -349,34 +357,33 @@ public final class Link implements Connection.Listener, Peer {
         if (closed) {
             return;
         }
-        guard(() -> {
-            // An honest caller says nothing while it waits, but the order must hold for any.
-            answerMap();
-            if (!closed) {
-                receive(resumption.decode(frame));
-            }
-        });
+        guard(() -> receive(resumption.decode(frame)));
     }
 
     /** Goes on with the handshake of a caller that has waited for its turn. False if there is no longer any need. */
-    boolean answerMap() {
-        if (!(unansweredMap instanceof MapAnnouncement map) || closed) {
-            return false;
-        }
-        unansweredMap = null;
-        guard(() -> on(map));
-        return true;
+    boolean takeTurn() {
+        boolean isNeeded = !waiting.isEmpty() && !closed;
+        guard(() -> {
+            while (!waiting.isEmpty() && !closed) {
+                on(waiting.removeFirst());
+            }
+        });
+        return isNeeded;
     }
 
     private void receive(Message message) {
-        if (message instanceof MapAnnouncement map
-                && address == null
+        boolean isCostlyStep = address == null
                 && hello() != null
-                && !hasProceeded()
-                && !owner.admits(this)) {
-            unansweredMap = map;
-        } else {
+                && handler == null
+                && (message instanceof MapAnnouncement || message instanceof CommonHeads);
+        if (waiting.isEmpty() && !(isCostlyStep && !owner.admits(this))) {
             on(message);
+            return;
+        }
+        waiting.add(message);
+        // An honest caller sends little before it is answered, and nothing before its map is.
+        if (waiting.size() > (hasProceeded() ? MOST_WAITING : 1)) {
+            takeTurn();
         }
     }
 

@@ -113,7 +113,11 @@ public final class CatchUpDeadlines {
     }
 
     long positionsDueMillis() {
-        return positions.stream().mapToLong(PositionTarget::dueMillis).min().orElse(NEVER);
+        long dueMillis = NEVER;
+        for (PositionTarget target : positions) {
+            dueMillis = Math.min(dueMillis, target.dueMillis());
+        }
+        return dueMillis;
     }
 
     /** A write of an overdue map that is not yet readable, if there is one. */

@@ -7,8 +7,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.RepeatedTest;
+import tideline.clock.ClockMap;
 import tideline.simulator.scripted.Script;
 import tideline.simulator.world.Machine;
+import tideline.sync.wire.Message;
 
 class HandshakeStormTest extends Script {
     @RepeatedTest(SEEDS)
@@ -24,5 +26,23 @@ class HandshakeStormTest extends Script {
 
         assertEquals(1, answeredInARow);
         assertTrue(callers.stream().allMatch(Thief::isAnswered));
+    }
+
+    /** As when the trains, or the network, have stalled for a while. */
+    @RepeatedTest(SEEDS)
+    void soDoCallersThatAnswerAtOnce() {
+        Machine depot = fleet.addDepot("depot-1");
+        fleet.converge();
+        List<Thief> callers = IntStream.range(0, 50)
+                .mapToObj(i -> Thief.unanswered(depot, "train-" + i))
+                .toList();
+        fleet.runFor(ofSeconds(2));
+
+        callers.forEach(caller -> caller.say(new Message.CommonHeads(ClockMap.EMPTY, ClockMap.EMPTY)));
+        int linkedInARow = depot.status().links().size();
+        fleet.runFor(ofSeconds(2));
+
+        assertEquals(1, linkedInARow);
+        assertEquals(callers.size(), depot.status().links().size());
     }
 }
