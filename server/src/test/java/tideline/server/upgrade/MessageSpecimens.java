@@ -99,6 +99,9 @@ final class MessageSpecimens {
             new Message.HoldReclaiming(LATE, 2),
             new Message.ResumeHints(1, LATE, true),
             new Message.FleetClock(1, true),
+            new Message.Fingerprints(List.of(new Message.Fingerprints.Fingerprint(1, -2))),
+            new Message.Ancestors(List.of(1L), LATE),
+            new Message.Lacking(LATE),
             new Message.CompareWrites(1, 2, List.of(3L)),
             new Message.ProbeWrites(new byte[] {1}),
             new Message.WritesCompared(1, 2, List.of(new byte[] {3})));
