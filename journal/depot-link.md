@@ -212,4 +212,6 @@ The special limit on backlogs beside a crowd of lagging streams, which had cause
 | the last fast train, beside five slow ones (48 and 30 seeds; 34) | 32.2, 42.6 | 31.5, 32.8 |
 | a healthy train that needs 6 s, among 3 to 35 weak ones of mixed and fading rates (60 and 40 seeds) | 11.1, 36.1 | 6.3, 11.4 |
 
+With one to six idle tasks added to `Replica.start`, all six builds of cc322db8 passed the 1,054 tests of the simulator.
+
 The last two rows were measured a few small changes before the end. The trial turns stay, since they are what does not depend on any estimate.

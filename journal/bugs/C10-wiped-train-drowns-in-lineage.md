@@ -16,11 +16,12 @@ As above, from reading the source at 0b2edc2.
 ## Mend
 
 A replica that has only its own writes to give asks only about its own clocks. And whoever is asked, by any release, tells at most 10,000 clocks, the asker's own first, in one message. The answer only spares duplicates, so a part is safe.
-Clocks of writers that the asker has never heard of are ignored, since nothing that it holds can descend from them.
+The asker keeps the answer only while the link lasts ([S20](S20-tangled-lineage-hangs-the-fleet.md)).
 
 ## Test
 
 `UnknownClocksTest.aReplacedTrain…` fails at 0b2edc2. `wiped-train-drowns-in-lineage` passes (current in 33 s).
+After the mend of S20, its mode `flapping` passed again (current after 28 s, with 24 MB sent), and so did `replaced-train-never-links-to-an-old-fleet`.
 
 ## Attack
 

@@ -1,31 +1,33 @@
 # C16. A storm of handshakes feeds itself
 
-Status: partly mended
+Status: mended
 
 Scripts: `handshake-storm-never-ends`
 
 ## How it showed
 
-A storm of handshakes feeds itself. `handshake-storm-never-ends`. With 700 trains, clients wait 5 to 12 s, and 2,340 never settle. Admit a few at a time. Trap: those that wait must hear something within 10 s.
+At 0b2edc2, with 700 trains dialling at once, clients waited 5 to 12 s, and 2,340 never settled. After the first mend the storm ended, but on a crowded machine 266 links once ended and a client waited 11.9 s.
 
 ## Cause
 
-As above, from reading the source at 0b2edc2.
+Each handshake compares two maps of the whole fleet on the protocol's one thread, and nothing limited how many waited for it. Heartbeats queued behind them until their links counted as silent, and those dialled again too.
+
+The first mend gave turns only to the callers' maps. A profile showed that to be a thirtieth of the work. The rest comes with the caller's answer and its first request, and those came in a burst whenever the trains had stalled.
+That was seen again, as a wait of 5.9 s.
 
 ## Mend
 
-Callers' maps are answered one at a time, each behind all that the loop has to do by then (`HandshakeQueue`). No released peer takes any message while it waits, so one that has waited for seven seconds is closed, and dials again.
-A depot no longer visits all its links for each train's heartbeat, and handshakes share what has been worked out about its own map.
+Both ends of a handshake take turns, each behind all that the loop has to do by then, and those that have begun go first (`HandshakeQueue`). No released peer takes any message while it waits, so one that has waited for seven seconds is closed, and dials again.
+A depot no longer visits all its links for each train's heartbeat, handshakes share what has been worked out about its own map, and a verdict takes the lineage's lock once, and not several times for each writer.
 
 ## Test
 
-`HandshakeStormTest` fails at 0b2edc2. `handshake-storm-never-ends` **still failed** on its limit of 60 s, and was only ever run on a crowded machine. At 0b2edc2 the storm never ended.
-With a load of about 50 on 32 cores, and before the sharing, all 2,340 trains were level after 80 s, no link ended, and clients waited 0.9 s at most.
-With a load of 168, and the sharing, that took 69 s, but 266 links ended and a client waited 11.9 s. Whether the load or the depot's heap caused that is not known. At a18a1d8, on a far quieter machine, it passed: all were level after 48 s. That is one run, so it stays open.
+`HandshakeStormTest` has a case for each end. The first fails at 0b2edc2. The script passed twice of twice on five cores of a machine with a load of 70 to 90: all 2,340 trains were level after 49 and 54 s,
+no link ended, and a client waited 0.5 s at most. Those times are the depot's one thread at work, so a slower core would pass 60 s. The railway's own storm is of 700.
 
 ## Attack
 
-Only read. A caller that sends another frame straight after its map is answered without waiting its turn, which no honest one does. Nothing else found.
+Only read, and only the first mend. A caller that sends another frame straight after its map is answered without waiting its turn, which no honest one does. Nothing else found.
 
 ## Cost
 

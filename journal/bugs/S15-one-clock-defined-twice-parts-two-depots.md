@@ -34,7 +34,7 @@ A fingerprint has 64 bits too, and `Ancestors` names at most 20,000 writes, so a
 
 ## Test
 
-`DefinedTwiceTest` has five ways of doing it, most both by delta and by snapshot, with a restart and a new train afterwards. `one-clock-defined-twice-parts-two-depots` passes.
+`DefinedTwiceTest` has five ways of doing it, most both by delta and by snapshot, with a restart and a new train afterwards. Nine of its ten cases fail without the mend. `one-clock-defined-twice-parts-two-depots` passes.
 
 ## Attack
 

@@ -21,7 +21,7 @@ Clocks that come with writes, or in a snapshot, are still kept without limit, as
 
 ## Test
 
-`LineageTest.aLongLineOfClocks…` times out without the mend. `DefinedTwiceTest.whatAPeerSaysOfItsAncestryIsNotKept` has the other half. Both scripts pass: the depot took a write in 0.1 s, and started in 5 s on a busy machine.
+`LineageTest.aLongLineOfClocks…` times out without the mend. `DefinedTwiceTest.whatAPeerSaysOfItsAncestryIsNotKept` has the other half, and fails too. Both scripts pass: the depot took a write in 0.1 s, and started in 5 s on a busy machine.
 
 ## Attack
 
