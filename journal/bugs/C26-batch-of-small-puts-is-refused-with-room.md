@@ -29,7 +29,7 @@ Ingesting first and raising the log's cutoff, as for a snapshot, would have no l
 
 ## Attack
 
-None yet.
+`simulate --store` (seed 7500027, at 3ba6a307) found a draft that was logged on a nearly full disk, and then waited for room to be shown. A draft now gets 507 unless a megabyte is left beside its blocks. It waits only if something else takes that.
 
 ## Cost
 

@@ -34,4 +34,4 @@ Then 24 rounds of kills, full disks and failed writes, with 4,939 resent keys, w
 ## Cost
 
 Up to 4 MB of heap and 1.5 MB of disk, in two new files that earlier releases ignore. A commit in which some request has a key takes two fsyncs, and every write of `client-js` has one.
-A copy is a new write if 10,000 other keys came between the two, or its own receipt was damaged, or the disk was lost.
+A copy is a new write if 10,000 other keys came between the two, or its own receipt was damaged (as by a power cut that destroys the whole sector which a later receipt was going into), or the disk was lost.

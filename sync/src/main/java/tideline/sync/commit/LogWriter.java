@@ -64,6 +64,9 @@ final class LogWriter {
         }
     }
 
+    /** Showing a draft may take a small file, and once it is logged it can only wait for room. */
+    private static final long ROOM_TO_SHOW_BYTES = 1 << 20;
+
     private final Environment env;
 
     /** Opened by its first write, so that a restart without writes leaves no trace in the fleet's lineage. */
@@ -161,6 +164,9 @@ final class LogWriter {
         }
         List<WriteOutcome> answers = drafted.preconditions().outcomes(finished.tags());
         if (!finished.blocks().isEmpty()) {
+            if (env.storage().disk().usableBytes() < Blocks.sizeBytes(finished.blocks()) + ROOM_TO_SHOW_BYTES) {
+                throw new DiskFullException("no room both to log a draft and to show it");
+            }
             receipts.write(receiptsOf(drafted.group(), answers));
             append(finished.blocks(), Blocks.writeCount(finished.blocks()));
             forgetAllBut(List.of());

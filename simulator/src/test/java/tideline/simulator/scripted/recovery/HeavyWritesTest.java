@@ -102,6 +102,18 @@ class HeavyWritesTest extends Script {
         assertEquals(List.of(Field.of("severity", "5")), read(train, "new").body());
     }
 
+    @RepeatedTest(SEEDS)
+    void itIsRefusedAtOnceIfThereIsRoomToLogItButNoneToShowIt() {
+        depot.workWithoutDelay();
+        depot.leaveRoomFor(10_000);
+        List<WriteOutcome> outcomes = new ArrayList<>();
+        var heavy = new Edit(Op.PUT, Merge.KEEP, key, List.of(), List.of());
+        depot.loop().run(() -> depot.replica().write(List.of(heavy), outcomes::add));
+        fleet.runFor(ofSeconds(1));
+
+        assertEquals(List.of(new WriteOutcome.DiskFull()), outcomes);
+    }
+
     @RepeatedTest(1)
     void itSurvivesAPowerCutAtEveryDiskOperation() {
         for (int operations = 0; answered.isEmpty(); operations++) {
