@@ -4,18 +4,21 @@ Against `0b2edc2`. Each [bug's file](bugs) has its own cost in full. A cost is n
 
 ## Speed
 
-The two commits ran alternately, three times each, on a quiet 32-core AMD EPYC virtual machine, with `--seed 1 --no-digest`. The mended one is `897b68f`, which has all but the last few mends.
+The two commits ran alternately, three times each, on a quiet 32-core AMD EPYC virtual machine, with `--seed 1 --no-digest`. The mended one is `16b1fad`, and for the storm `3ba6a30`. They have all but the last few mends.
 
 | `bin/tideline bench` | figure | `0b2edc2` | mended |
 |---|---|---|---|
-| `catch-up`, ten minutes out | seconds to current | 6.81, 6.74, 6.55 | 7.15, 6.53, 7.00 |
-| | seconds until its own writes are safe | 0.76, 0.58, 0.52 | 0.88, 0.69, 0.83 |
-| | its clients' write p99, ms | 25.5, 26.7, 32.2 | 32.7, 31.6, 28.8 |
-| `local-writes --seconds 6` | thousand writes a second, singly | 29.2, 24.6, 25.1 | 27.0, 27.5, 25.6 |
-| | thousand writes a second, in batches | 280, 237, 289 | 283, 269, 272 |
-| `storm --trains 39`, with a tenth of the writes and 100 handshakes; mended is `a18a1d8` | seconds to current | 27.2, 17.4, 15.8 | 28.6, 17.6, 15.0 |
+| `catch-up`, ten minutes out | seconds to current | 6.64, 6.18, 6.74 | 7.14, 6.45, 8.03 |
+| | seconds until its own writes are safe | 0.67, 0.65, 0.58 | 0.53, 0.53, 0.55 |
+| | its clients' write p99, ms | 25.5, 24.1, 47.2 | 34.8, 43.3, 38.8 |
+| `local-writes --seconds 6` | thousand writes a second, singly | 21.0, 24.4, 24.7 | 23.1, 21.3, 21.1 |
+| | thousand writes a second, in batches | 177, 266, 271 | 255, 272, 260 |
+| `storm --trains 39`, with a tenth of the writes and 100 handshakes | seconds to current | 20.6, 12.7, 12.9 | 20.7, 14.6, 17.5 |
+| | the depot's CPU-seconds | 32.1, 21.1, 21.2 | 37.9, 30.0, 34.2 |
+| | the depot's peak memory, MB | 1,493, 822, 781 | 2,113, 1,794, 1,994 |
 
-In every row the two ranges overlap. By the medians, a catch-up is 4% slower, and a train's own writes are safe a quarter of a second later. The storm's host was busy during its first pair of runs, and no link was capped.
+By the medians, a catch-up takes 8% longer, single writes are 13% slower, and batches 2%. The storm takes 36% longer, and its depot 1.6 times the CPU and 2.4 times the memory. The ranges of the times overlap in every row, so three runs settle only the memory.
+The storm's host was busy during its first pair of runs, and no link was capped. The likely causes, which were not measured apart, are the second fsync of L4 and the blocks that C35 sends in parts.
 
 ## Availability
 
