@@ -14,9 +14,10 @@ But a disk that was merely rolled back hears the very same map from honest peers
 | cannot tell: it is of an older release, or has reclaimed tombstones beyond those ticks | see below |
 
 **When nobody can tell,** the writer goes by what it knows that it never handed out. It saves that in `memo` whenever it is cut off. It writes again if the peer's claim goes beyond that, and a disk that was rolled back or copied is not the likely cause:
-either somebody has been revoked since the writer was last in contact, or the claim has ticks beyond the last of a clock that is this process's, or whose process stopped cleanly. It first catches up, for at most 30 s and short of installing a snapshot, so as to copy only what still stands.
+either somebody has been revoked since the writer was last in contact, or the claim has ticks beyond the last of a clock that is this process's, or whose process stopped cleanly. It first catches up, so as to copy only what still stands. It waits no longer than for a whole snapshot, a clean stop, or 30 s in which no depot sends a backlog.
 
 A replica also leaves its clock when it hears of a revocation, so that nothing which the thief said of that clock can touch a later write.
+And it keeps in mind the writes that it made while it was out of touch before that (`ExposedWrites`), since a peer on its own side of a partition may confirm them. If ticks beyond the last of their clock turn up later, it writes them again.
 
 | option | why it lost |
 |---|---|
@@ -32,4 +33,5 @@ No rule can be right in both cases, and the one above errs so:
 - It *loses* writes of a reverted machine that made more of them before it linked than it lost, if that was longer ago than `--reclaim-after`, or its depot is of an older release.
 - It *brings back* replaced values, on an image that was taken while it was cut off with unsent writes, and is rolled back across a revocation and by more than `--reclaim-after`.
 
-Two peers that have each acknowledged a different write under one tag, say on two sides of a partition, are never compared. Only [the scrub](../docs/protocol.md#comparing-records) finds that they differ.
+Two peers that have each acknowledged a different write under one tag, on two sides of a partition, are never compared. The honest writes are saved only as above: the writer must have been out of touch, the claim must pass its last tick, and it must not restart
+between hearing of the revocation and of the claim. The forged writes stay on their own side. Only [the scrub](../docs/protocol.md#comparing-records) finds that they differ.

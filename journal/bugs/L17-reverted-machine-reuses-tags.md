@@ -22,7 +22,7 @@ The new id has both clocks' readings mixed into it, since a reverted machine dra
 A machine that keeps its old wall time, and writes before it links, has no sign of the revert and does use tags twice. It finds that out at its next link, by [comparing the writes](../disputed-tags.md), and writes both sets again.
 If the earlier set has left the depot's log, it writes its own again and then replaces its store.
 
-**What is left** needs a depot that cannot compare: one of an older release, or one that has reclaimed beyond those ticks. A machine that made more writes before it linked than it lost then still loses that many.
+**What is left** needs a depot that cannot compare: one of an older release, or one that has reclaimed beyond those ticks. A machine that made more writes before it linked than it lost then still loses that many, and never gets the earlier set.
 It hears just what a replica hears whose running disk was copied, and writing again there was tried, and failed the random fleets. A hub that dials nobody also does not replace its store, and differs until the scrub raises its alarm.
 
 ## Test
@@ -32,7 +32,7 @@ It hears just what a replica hears whose running disk was copied, and writing ag
 
 ## Attack
 
-A revert was emulated in which the wall clock is not put right before the train links. The first mend then brought a deleted record back on every replica, which was mended and rechecked for catch-up by delta. Still open: if such a machine writes before it links, it differs from its depot for good, and with more writes than it lost, 20 of 30 never arrived.
+A revert was emulated in which the wall clock is not put right before the train links. The first mend then brought a deleted record back on every replica, which was mended and rechecked for catch-up by delta. If such a machine wrote before it linked, it differed from its depot for good, and with more writes than it lost, 20 of 30 never arrived. That has since been mended, but for what is left above.
 
 ## Cost
 

@@ -25,6 +25,7 @@ import tideline.clock.Lineage;
 import tideline.clock.Tag;
 import tideline.server.Config.Security;
 import tideline.server.certs.CertificateAuthority;
+import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.Role;
 
 /**
@@ -113,7 +114,7 @@ class DisputedTagsTest {
         }
         saveTen();
 
-        restartBothWithARevocation();
+        restartBothWithARevocation(ProtocolVersions.NEWEST);
 
         for (int i = 0; i < 10; i++) {
             String saved = note("saved-" + i);
@@ -141,22 +142,65 @@ class DisputedTagsTest {
     @Test
     void aDiskThatWasRolledBackBringsBackNothingThatHasBeenDeleted() throws Exception {
         saveTen();
-        train.close();
-        Path image = dir.resolve("image");
-        copy(dir.resolve("train-1"), image);
-        train = TestServer.train(dir, "train-1", tunnel.address());
+        takeImage();
         tunnel.leave();
         awaitBothHold(11);
         depot.call("DELETE", note("saved-3"), "").expect(200);
         String kept = depot.get(note("saved-4")).tag();
         train.close();
-        Files.move(dir.resolve("train-1"), dir.resolve("later"));
-        Files.move(image, dir.resolve("train-1"));
+        rollBack();
 
-        restartBothWithARevocation();
+        restartBothWithARevocation(ProtocolVersions.NEWEST);
 
         awaitBothHold(10);
         assertEquals(kept, train.get(note("saved-4")).tag());
+    }
+
+    /** That depot cannot compare, and its snapshot has the tombstone. */
+    @Test
+    void norAtADepotOfAnOlderReleaseWhoseLogHasMovedOn() throws Exception {
+        saveTen();
+        takeImage();
+        tunnel.leave();
+        awaitBothHold(11);
+        Tag deleted = Lineage.parse(
+                depot.call("DELETE", note("saved-3") + "?wait_for=peer", "").tag());
+        train.close();
+        depot.close();
+        depot = startWithShortLog("depot-1", Role.DEPOT);
+        try (var _ = TestServer.train(dir, "train-2", depot.listenAddress())) {
+            awaitCutOf(depot, deleted);
+        }
+        rollBack();
+
+        restartBothWithARevocation(4);
+
+        awaitBothHold(10);
+    }
+
+    /** The depot that confirms them has yet to meet the one that the thief spoke to. */
+    @Test
+    void writesThatWereConfirmedBeforeTheForgedSnapshotCameOutliveItToo() throws Exception {
+        try (var thief = new Forger(depot, ClockMap.EMPTY)) {
+            thief.installSnapshotOf(ClockMap.of(List.of(new Tag(lastSent.clock(), 1L << 43))));
+        }
+        saveTen();
+        train.close();
+        depot.close();
+        revokeThief();
+        try (var partition = new Tunnel(restartDepot(ProtocolVersions.NEWEST))) {
+            partition.enter();
+            try (var other = new TestServer(secured("depot-2", Role.DEPOT, partition.address()))) {
+                train = new TestServer(secured("train-1", Role.TRAIN, other.listenAddress()));
+                train.put(note("after") + "?wait_for=peer&timeout=60s", "{}").expect(200);
+
+                partition.leave();
+
+                eventually(
+                        "the first depot has them",
+                        () -> depot.get(note("saved-9")).status() == 200);
+            }
+        }
     }
 
     @Test
@@ -229,22 +273,58 @@ class DisputedTagsTest {
                 () -> replica.storage().log().extent().oldest().headTick(tag.clock()) >= tag.tick());
     }
 
+    /** The train goes on from the copy, so that the image keeps its inodes, as a real one does. */
+    private void takeImage() throws Exception {
+        train.close();
+        copy(Files.move(dir.resolve("train-1"), dir.resolve("image")), dir.resolve("train-1"));
+        train = TestServer.train(dir, "train-1", tunnel.address());
+    }
+
+    private void rollBack() throws Exception {
+        Files.move(dir.resolve("train-1"), dir.resolve("later"));
+        Files.move(dir.resolve("image"), dir.resolve("train-1"));
+    }
+
     private void restartTrain() throws Exception {
         train.close();
         train = TestServer.train(dir, "train-1", tunnel.address());
     }
 
     /** The forger speaks no TLS, so the fleet gets its certificates only now. */
-    private void restartBothWithARevocation() throws Exception {
+    private void restartBothWithARevocation(int depotsVersion) throws Exception {
         train.close();
         depot.close();
+        revokeThief();
+        train = new TestServer(secured("train-1", Role.TRAIN, restartDepot(depotsVersion)));
+    }
+
+    /** Only the depots are told. */
+    private void revokeThief() throws Exception {
         var authority = CertificateAuthority.create(dir.resolve("authority"), "fleet");
-        var trains = new Security(authority.issue("train-1", List.of(), Duration.ofDays(1)), false, null, false);
-        authority.issue("stolen", List.of(), Duration.ofDays(1));
-        authority.revoke(List.of("stolen"));
-        var depots = new Security(authority.issue("depot-1", List.of(), Duration.ofDays(1)), false, null, false);
-        depot = new TestServer(TestServer.config(dir, "depot-1", Role.DEPOT, depots));
-        train = new TestServer(TestServer.config(dir, "train-1", Role.TRAIN, trains, depot.listenAddress()));
+        for (String name : List.of("train-1", "stolen", "depot-1", "depot-2")) {
+            authority.issue(name, List.of(), Duration.ofDays(1));
+            if (name.equals("stolen")) {
+                authority.revoke(List.of(name));
+            }
+        }
+    }
+
+    private String restartDepot(int version) throws Exception {
+        Config usual = secured("depot-1", Role.DEPOT);
+        depot = new TestServer(new Config(
+                usual.replica().withLinkVersion(version),
+                usual.data(),
+                usual.http(),
+                usual.listen(),
+                usual.logRetention(),
+                usual.logMaxBytes(),
+                usual.security()));
+        return depot.listenAddress();
+    }
+
+    private Config secured(String name, Role role, String... peers) {
+        var security = new Security(dir.resolve("authority").resolve(name), false, null, false);
+        return TestServer.config(dir, name, role, security, peers);
     }
 
     private void awaitBothHold(int records) throws Exception {

@@ -438,6 +438,7 @@ public final class Replica {
     private void settle() {
         if (running) {
             settledMillis = env.nowMillis();
+            confirmations.reviewExposed(state() == ReplicaState.CURRENT && links.hearsOfRevocations());
             applier.applyNext();
             committer.commitNext();
             installation.advance(links);

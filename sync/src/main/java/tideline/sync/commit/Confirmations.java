@@ -30,6 +30,7 @@ public final class Confirmations {
     private final Map<String, ClockMap> byPeer = new LinkedHashMap<>();
 
     private final HandedOutWrites handedOut;
+    private final ExposedWrites exposed;
     private final TagDisputes disputes;
 
     /** Writes whose tags a peer holds, and which it has yet to show to be the same. */
@@ -61,7 +62,11 @@ public final class Confirmations {
         attribute(confirmer, this.confirmed);
         handedOut = new HandedOutWrites(env, written, lastContact);
         handedOut.add(this.confirmed);
-        disputes = new TagDisputes(env, handedOut);
+        exposed = lastContact == null
+                ? new ExposedWrites(
+                        env, handedOut, written, env.host().revocations().digest())
+                : new ExposedWrites(env, handedOut, this.confirmed, lastContact.revocations());
+        disputes = new TagDisputes(env, handedOut, exposed);
     }
 
     public HandedOutWrites handedOut() {
@@ -113,6 +118,9 @@ public final class Confirmations {
         if (own.isEmpty()) {
             return;
         }
+        if (!exposed.isEmpty()) {
+            exposed.notePeerHolds(env.causalContext(own));
+        }
         if (unchecked.containsKey(peer) || !disputes.isEmpty()) {
             withheld.merge(peer, own, this::join);
         } else {
@@ -123,6 +131,7 @@ public final class Confirmations {
     /** The peer's map has all this. */
     public void confirm(Peer peer, CausalContext held) {
         env.runningClock().notePeerHolds(held);
+        exposed.notePeerHolds(held);
         ClockMap own = written.meet(held);
         if (!handedOut.covers(own)) {
             unchecked.merge(peer, own, this::join);
@@ -175,8 +184,21 @@ public final class Confirmations {
         return !unchecked.isEmpty() || !disputes.isEmpty();
     }
 
-    /** A snapshot may erase writes whose tags it claims, so any copying must come first. */
-    public boolean allowInstalling(ClockMap map) {
+    /** See {@link ExposedWrites#review}. */
+    public void reviewExposed(boolean isInTouch) {
+        // The maps that peers have given already must be looked at again.
+        reopenings += exposed.review(written, isInTouch) ? 1 : 0;
+        // By then this replica has whatever replaced them, if it was reverted and they did arrive.
+        if (isInTouch && unchecked.isEmpty()) {
+            disputes.disputeOvertaken();
+        }
+    }
+
+    /**
+     * A whole snapshot erases the writes whose tags it claims, so any copying must come first. A trimmed one goes first
+     * itself, since it may bring what has replaced them.
+     */
+    public boolean allowInstalling(ClockMap map, boolean isWhole) {
         CausalContext held = env.causalContext(map);
         env.runningClock().notePeerHolds(held);
         List<TickSpan> claimed = unconfirmedAmong(written.meet(held));
@@ -184,6 +206,11 @@ public final class Confirmations {
             return false;
         }
         claimed.forEach(span -> disputes.onUnseen(span, map, held));
+        exposed.notePeerHolds(held);
+        if (!isWhole) {
+            return !disputes.holdBackPeersWrites();
+        }
+        disputes.disputeOvertaken();
         return !disputes.hurry();
     }
 
@@ -263,7 +290,8 @@ public final class Confirmations {
 
     /** Those that have left the log already do not count, since keeping the rest does nothing for them. */
     private boolean hasNoUnsent(ClockMap writes) {
-        return settled().covers(ownPartOf(writes));
+        // A snapshot raises the cutoff over disputed writes that the log still has.
+        return (disputes.isEmpty() ? settled() : env.causalContext(confirmed)).covers(ownPartOf(writes));
     }
 
     private CausalContext settled() {

@@ -23,22 +23,25 @@ public final class TagDisputes {
      * @param theirs copies of what stands of the peer's writes, under tags that mean nothing
      * @param awaited what should be readable here before anything is copied
      */
-    record Dispute(long clock, long agreedTick, List<Block> theirs, ClockMap awaited, long dueMillis) {}
+    record Dispute(long clock, long agreedTick, List<Block> theirs, ClockMap awaited) {}
 
     private final Environment env;
     private final HandedOutWrites handedOut;
+    private final ExposedWrites exposed;
     private final List<Dispute> open = new ArrayList<>();
+    private long copyByMillis;
     private boolean isUrgent;
     private boolean lacksTheirs;
 
-    TagDisputes(Environment env, HandedOutWrites handedOut) {
+    TagDisputes(Environment env, HandedOutWrites handedOut, ExposedWrites exposed) {
+        this.exposed = exposed;
         this.env = env;
         this.handedOut = handedOut;
     }
 
     /** A peer has shown that it holds other writes. It never saw these, so nothing that it has can have replaced them. */
     public void onDifferent(long clock, long agreedTick, List<Block> theirs) {
-        add(new Dispute(clock, agreedTick, theirs, ClockMap.EMPTY, env.nowMillis()));
+        add(new Dispute(clock, agreedTick, theirs, ClockMap.EMPTY));
     }
 
     /**
@@ -52,7 +55,7 @@ public final class TagDisputes {
         long clock = span.clock();
         boolean isDisputed = handedOut.isPassedBy(held, clock) && !mayBeOldDisk(clock, held);
         if (isDisputed) {
-            add(new Dispute(clock, span.afterTick(), List.of(), peersMap, env.nowMillis() + COPY_WITHIN_MILLIS));
+            add(new Dispute(clock, span.afterTick(), List.of(), peersMap));
         }
         return isDisputed;
     }
@@ -84,10 +87,22 @@ public final class TagDisputes {
         return open.stream().anyMatch(dispute -> dispute.awaited().isEmpty());
     }
 
-    /** The replica is about to stop, or to install a snapshot, so any copying can wait no longer. Returns whether there is any. */
+    /** A depot is sending a backlog, which may replace some of what would be copied. */
+    public void postpone() {
+        copyByMillis = env.nowMillis() + COPY_WITHIN_MILLIS;
+    }
+
+    /** The replica is about to stop, or to install a whole snapshot, so any copying can wait no longer. Returns whether there is any. */
     public boolean hurry() {
         isUrgent = !open.isEmpty();
         return isUrgent;
+    }
+
+    /** It waits for any dispute that a comparison has opened, since that brings the peer's writes too. */
+    void disputeOvertaken() {
+        if (open.isEmpty()) {
+            exposed.takeOvertaken().forEach(span -> onDifferent(span.clock(), span.afterTick(), List.of()));
+        }
     }
 
     List<Dispute> all() {
@@ -99,7 +114,7 @@ public final class TagDisputes {
     Dispute due() {
         return open.stream()
                 .filter(dispute -> isUrgent
-                        || env.nowMillis() >= dispute.dueMillis()
+                        || env.nowMillis() >= copyByMillis
                         || env.causalContext(env.store().applied()).covers(dispute.awaited()))
                 .findFirst()
                 .orElse(null);
@@ -120,6 +135,8 @@ public final class TagDisputes {
     private void add(Dispute dispute) {
         if (open.stream().noneMatch(other -> other.clock() == dispute.clock())) {
             open.add(dispute);
+            exposed.forget(dispute.clock(), dispute.agreedTick());
+            postpone();
             env.report(new ReplicaEvent.TagsDisputed());
             env.changed();
         }

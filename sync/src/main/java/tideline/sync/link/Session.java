@@ -377,6 +377,9 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
         revocations.pump();
         definitions.pump();
         tagCheck.pump();
+        if (inbound.holdsPermit() && !inbound.isBusy() && !link.isCaller()) {
+            confirmations.disputes().postpone();
+        }
         boolean isHeldBack = tagCheck.holdsBackStreams();
         inbound.pump(isStreaming() && !isHeldBack && !confirmations.disputes().holdBackPeersWrites());
         outbound.holdBack(isHeldBack);
@@ -527,6 +530,11 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
 
     public boolean hasUnsoundStore() {
         return hasUnsoundStore;
+    }
+
+    /** See {@link RevocationExchange#isSettled}. */
+    public boolean knowsPeersRevocations() {
+        return revocations.isSettled();
     }
 
     private boolean isOwnDepot() {

@@ -34,8 +34,8 @@ final class TagCheck {
     /** A thief need never answer. */
     private static final long PATIENCE_MILLIS = 60_000;
 
-    /** Of the peer's writes, packed. The rest can be had only with a new store. */
-    private static final long MOST_COPIED_BYTES = 16 << 20;
+    /** Of the peer's writes, decoded. The rest can be had only with a new store. */
+    private static final long MOST_COPIED_BYTES = 32 << 20;
 
     private sealed interface Phase {}
 
@@ -108,7 +108,7 @@ final class TagCheck {
         }
         phase = new Working();
         long writesHere = env.countWrites(env.newest());
-        env.loop().offload(Lane.LIVE, () -> verified(answer.copies(), writesHere), copies -> {
+        env.loop().offload(Lane.LIVE, () -> verified(answer, writesHere), copies -> {
             if (phase instanceof Closed) {
                 return;
             }
@@ -123,7 +123,9 @@ final class TagCheck {
     /** What has been proved stands, and the rest is asked again on the next link. */
     void close() {
         if (left != null && difference != null) {
-            disputes.onDifferent(left.clock(), difference.agreedTick(), difference.theirs());
+            // A caller's link may have ended because it was revoked.
+            disputes.onDifferent(
+                    left.clock(), difference.agreedTick(), peer.isCaller() ? List.of() : difference.theirs());
         }
         phase = new Closed();
         confirmations.forgetUnchecked(peer);
@@ -203,8 +205,7 @@ final class TagCheck {
             goOnUnless(isRoutine);
         } else {
             difference.theirs().addAll(copies);
-            boolean isIncomplete =
-                    isProbe || (!left.isEmpty() && Blocks.sizeBytes(difference.theirs()) >= MOST_COPIED_BYTES);
+            boolean isIncomplete = isProbe || (!left.isEmpty() && rawBytesOf(difference.theirs()) >= MOST_COPIED_BYTES);
             if (isIncomplete) {
                 noteTheirsMissing();
             }
@@ -260,10 +261,18 @@ final class TagCheck {
         return Objects.requireNonNull(left);
     }
 
+    private static long rawBytesOf(List<Block> blocks) {
+        return blocks.stream().mapToLong(Block::rawBytes).sum();
+    }
+
     /** None, if any is bad. */
-    private static List<Block> verified(List<byte[]> copies, long writesHere) {
+    private static List<Block> verified(WritesCompared answer, long writesHere) {
         try {
-            List<Block> blocks = copies.stream().map(Block::parseFromPeer).toList();
+            List<Block> blocks =
+                    answer.copies().stream().map(Block::parseFromPeer).toList();
+            MalformedException.unless(
+                    Blocks.writeCount(blocks) <= answer.different() && rawBytesOf(blocks) <= 2 * MOST_COPIED_BYTES,
+                    "too many copies");
             for (Block block : blocks) {
                 block.verify();
                 block.requireReachableStamps(() -> writesHere);

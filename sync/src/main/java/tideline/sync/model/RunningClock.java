@@ -1,7 +1,7 @@
 package tideline.sync.model;
 
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import tideline.clock.CausalContext;
 
 /**
@@ -15,8 +15,8 @@ public final class RunningClock {
 
     private static final int MOST_REMEMBERED = 64;
 
-    /** The latest clocks of this process, since its wall clock last jumped. */
-    private final SequencedSet<Long> ofThisRun = new LinkedHashSet<>();
+    /** The latest clocks of this process, since its wall clock last jumped, and the last tick of each. */
+    private final SequencedMap<Long, Long> ofThisRun = new LinkedHashMap<>();
 
     private long id;
     private long usedTick;
@@ -38,6 +38,7 @@ public final class RunningClock {
     /** Before the writes are logged, since a peer may have them before the commit is over. */
     public synchronized void useThrough(long tick) {
         usedTick = tick;
+        ofThisRun.replace(id, tick);
     }
 
     /** No peer is refused for holding ticks that have yet to be used, since a reverted machine hears that from honest ones. */
@@ -64,7 +65,12 @@ public final class RunningClock {
 
     /** If so, this process has seen all that was done under it, unless the machine was reverted with no sign at all. */
     public synchronized boolean isOfThisRun(long clock) {
-        return ofThisRun.contains(clock);
+        return ofThisRun.containsKey(clock);
+    }
+
+    /** Of a clock of this run, and otherwise 0. */
+    public synchronized long lastTickOf(long clock) {
+        return ofThisRun.getOrDefault(clock, 0L);
     }
 
     public synchronized boolean isSpent() {
@@ -75,9 +81,9 @@ public final class RunningClock {
         id = newId;
         usedTick = 0;
         isSpent = false;
-        ofThisRun.add(newId);
+        ofThisRun.put(newId, 0L);
         if (ofThisRun.size() > MOST_REMEMBERED) {
-            ofThisRun.removeFirst();
+            ofThisRun.pollFirstEntry();
         }
     }
 }

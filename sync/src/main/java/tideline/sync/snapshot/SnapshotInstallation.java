@@ -234,7 +234,7 @@ public final class SnapshotInstallation {
         if (!staged.isComplete()) {
             return false;
         }
-        return confirmations.allowInstalling(staged.map())
+        return confirmations.allowInstalling(staged.map(), staged.isJoined())
                 && (!staged.isCompacted() || confirmations.isSafe(uploadFirst));
     }
 

@@ -257,6 +257,13 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
                         !session.link().isNeighbour() && session.link().isAnswering());
     }
 
+    /** Whether a depot is being heard, and has told of all that it knows to be revoked. */
+    public boolean hearsOfRevocations() {
+        return table.sessions().stream()
+                .anyMatch(session ->
+                        session.isDepot() && session.link().isAnswering() && session.knowsPeersRevocations());
+    }
+
     public boolean isHeldByPeer(ClockMap writes) {
         return table.withoutNeighbours().stream()
                 .anyMatch(session -> session.heldByPeer().covers(writes));
