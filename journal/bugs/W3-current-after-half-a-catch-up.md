@@ -17,12 +17,12 @@ What a peer had announced was kept in its session, and went with the link.
 
 A depot's map at the handshake, and any later one that fell due while it was heard, is saved in [the account of gaps](../known-gaps.md). A late train is told what a position stood for. A depot goes on announcing such a backlog, and whoever shares that lag for 2 s saves it too. A claim at second hand outlasts its teller's next handshake, until a heartbeat says that the lag is over. A map goes ahead of each burst of writes, since those behind it may never arrive.
 A new claim is on the commit lane before its backlog's first block. On a full disk it goes into room that was set aside (`MemoRoom`); `BacklogTest.norDoesATrainForgetOne…` failed without that.
-What can still be forgotten is in [limits.md](../../docs/limits.md): about the last 2 s of what fell overdue on a train, all but one write of a backlog that a train heard of at second hand, and whatever a full file system that copies on write could not save before a restart.
+What can still be forgotten is in [limits.md](../../docs/limits.md): writes whose map never arrived, all but one write of a backlog that a train heard of at second hand, and whatever a full file system that copies on write could not save before a restart.
 
 ## Test
 
 Three cases of `BacklogTest` failed on the code before the mend. The four for relayed backlogs, a mesh and a power cut follow an attacker's cases, which failed on the first mend. `WaysOutTest` and `BacklogTest.aDepotThatDiesUnderLoad…` test the opposite fault. `StateAudit` holds every random run to it. The script passes in its modes `island` and `train`.
-`norWhenThatOneIsBackForAMoment` and `aBacklogOfOneLargeWriteOutlivesItsLinkToo` failed before the last two of those were added.
+`norWhenThatOneIsBackForAMoment` and `aBacklogOfOneLargeWriteOutlivesItsLinkToo` failed before the last two of those were added, and `evenWhatFellDueInTheLastSecond…` failed on half its seeds while a late train was sent only every other map.
 
 ## Attack
 
@@ -31,4 +31,4 @@ Later attacks showed that a link which came back for a second wiped out a relaye
 
 ## Cost
 
-A depot that dies while it sends a backlog that nobody else has keeps its taker, and those behind that, `catching-up` until it is back or retired. Two small saves of `memo` for a link that brings a backlog, and up to two a second on a train whose depot is behind. A map every 2 s to a late train, and to any peer that is sent over 32 KB a second, and one before each message of over 256 KB. Protocol version 4, and more fields at the end of `memo`.
+A depot that dies while it sends a backlog that nobody else has keeps its taker, and those behind that, `catching-up` until it is back or retired. Two small saves of `memo` for a link that brings a backlog, and up to two a second on a train whose depot is behind. A map each second to a late train, one every 2 s to any peer that is sent over 32 KB a second, and one before each message of over 256 KB. Protocol version 4, and more fields at the end of `memo`.

@@ -17,8 +17,8 @@ import tideline.sync.wire.UpstreamLag;
 
 /** The heartbeats and maps that go down one link, and what they last said. {@link PeerAnnouncements} is the other way. */
 public final class OwnAnnouncements {
-    /** A map costs a byte or two for each writer, so a train that is late is not sent one with every heartbeat. */
-    private static final long LATE_MAP_INTERVAL_MILLIS = 2_000;
+    /** A map costs a byte or two for each writer, so one does not go ahead of every burst of writes. */
+    private static final long MAP_AHEAD_INTERVAL_MILLIS = 2_000;
 
     /** So many bytes of writes can hold up the next heartbeat for seconds, on a thin link. */
     private static final long QUEUE_BYTES = 32 << 10;
@@ -43,8 +43,6 @@ public final class OwnAnnouncements {
 
     /** What that position stood for, unless the last map says the same. */
     private @Nullable ClockMap mapAtHeartbeat;
-
-    private long nextLateMapMillis = Long.MIN_VALUE;
 
     /** The last map that went ahead of writes, and the bytes of writes since that or the last heartbeat. */
     private ClockMap mapAhead = ClockMap.EMPTY;
@@ -114,11 +112,9 @@ public final class OwnAnnouncements {
     /** Positions mean nothing once their link has ended, so a train that has missed one is told what it stood for. */
     void nameLatePosition() {
         if (mapAtHeartbeat != null
-                && env.nowMillis() >= nextLateMapMillis
                 && env.nowMillis() - heartbeatMillis >= Heartbeat.INTERVAL_MILLIS
                 && !outbound.isConfirmedThrough(position)
                 && peer.canTake(MapAtHeartbeat.class)) {
-            nextLateMapMillis = env.nowMillis() + LATE_MAP_INTERVAL_MILLIS;
             peer.send(new MapAtHeartbeat(mapAtHeartbeat));
         }
     }
@@ -134,7 +130,7 @@ public final class OwnAnnouncements {
                 && !env.newest().equals(map.newest())) {
             mapAhead = env.newest();
             queuedBytes = 0;
-            nextMapAheadMillis = env.nowMillis() + LATE_MAP_INTERVAL_MILLIS;
+            nextMapAheadMillis = env.nowMillis() + MAP_AHEAD_INTERVAL_MILLIS;
             peer.send(new MapAtHeartbeat(mapAhead));
         }
     }

@@ -12,6 +12,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
 import tideline.record.Field;
 import tideline.record.Merge;
 import tideline.record.Op;
@@ -303,6 +304,33 @@ class BacklogTest extends StateScript {
         fleet.runFor(ofSeconds(1));
 
         stay(CATCHING_UP, ofSeconds(30), train);
+        finish();
+    }
+
+    /** The next depot has all that the train was late for, but for the very last that fell due. */
+    @RepeatedTest(4)
+    void evenWhatFellDueInTheLastSecondOfThatLink(RepetitionInfo repetition) {
+        List<Machine> depots = addDepots(3);
+        Machine source = depots.getFirst();
+        Machine train = fleet.addTrain("train-1", "depot-1", "depot-2");
+        Runnable arrive = fleet.network().separate(train, depots.get(1));
+        become(CURRENT, train);
+        train.leaveRoomFor(0);
+        save(source, 5);
+        fleet.runFor(ofSeconds(8 + repetition.getCurrentRepetition() % 2));
+        depots.subList(1, 3).forEach(other -> fleet.network().separate(source, other));
+        save(source, 5);
+        long logEnd = source.process().log().extent().end();
+        runUntilReceived(train, 1, message -> message instanceof Message.Heartbeat beat && beat.logEnd() == logEnd);
+        fleet.runFor(Duration.ofMillis(5_400));
+
+        fleet.network().separate(train, source);
+        arrive.run();
+        fleet.runUntil(() -> sourceOf(train).equals("depot-2"));
+        train.freeDisk();
+        fleet.runFor(ofSeconds(15));
+
+        assertEquals(CATCHING_UP, train.state(), fleet::toString);
         finish();
     }
 
