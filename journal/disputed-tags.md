@@ -16,7 +16,7 @@ But a disk that was merely rolled back hears the very same map from honest peers
 **When nobody can tell,** the writer goes by what it knows that it never handed out. It saves that in `memo` whenever it is cut off. It writes again if the peer's claim goes beyond that, and a disk that was rolled back or copied is not the likely cause:
 either somebody has been revoked since the writer was last in contact, or the claim has ticks beyond the last of a clock that is this process's, or whose process stopped cleanly. It first catches up, so as to copy only what still stands. It waits no longer than for a whole snapshot, a clean stop, or 30 s in which no depot sends a backlog.
 
-A replica also leaves its clock when it hears of a revocation, so that nothing which the thief said of that clock can touch a later write.
+An open dispute is saved too, and taken up again after a crash. A replica also leaves its clock when it hears of a revocation, so that nothing which the thief said of that clock can touch a later write.
 And it keeps in mind the writes that it made while it was out of touch before that (`ExposedWrites`), since a peer on its own side of a partition may confirm them. If ticks beyond the last of their clock turn up later, it writes them again.
 
 | option | why it lost |

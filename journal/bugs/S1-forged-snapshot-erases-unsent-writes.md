@@ -23,7 +23,7 @@ It leaves its clock when it hears of a revocation, which also ends a forged tomb
 
 Until the copies are made no confirmation counts, so the originals stay in the log, and `wait_for=peer` waits until a peer has the copies. On a full disk the confirmations of what has been copied do count, and the log makes room as it goes.
 
-**What is left** cannot be told from an honest fleet. A forged snapshot still erases the writes of a train that crashed within 2.5 s of last hearing its depot, or that had handed them to a neighbour or a dying link.
+**What is left** cannot be told from an honest fleet. A forged snapshot still erases the writes of a train that crashed within 2.5 s of last hearing its depot, or that had handed them to a neighbour or a dying link, if its claim stops short. Depots of an older release never give a train the forged writes, so it differs from them in those records.
 So it does if the train links before anybody is revoked, and has crashed or made more writes than were claimed, which the script shows.
 Writes that a peer confirmed across a partition from the forgery are [saved in most cases](../disputed-tags.md), but the forged ones then stay on their own side (`forged-tags-meet-confirmed-writes depot-writes`).
 A thief can also erase records that the fleet already had, hide a tunnel's writes in the records that it names, as a wrong wall clock can, and give two depots different writes under one tag.
@@ -38,6 +38,7 @@ A thief can also erase records that the fleet already had, hide a tunnel's write
 
 A hand-made stolen train forged deltas under an honest train's clock. A claim that stopped short of the train's last tick lost 5 of 20 saved writes, the copy of a patch that sets nothing left two replicas different, and a later version that put off the copies lost all 20 to a cut of the log or a clean stop; all three were mended and rechecked (the first only in a fleet that has revoked somebody, the second only where no sent value of that clock stands). An honest fleet with a revocation, neighbours, cuts, wipes and snapshots took 116,000 writes with no clock given up wrongly.
 Against the comparison, a second attacker brought back a deleted record with no thief, by a rollback across a revocation at a depot of 85565ec; lost 20 of 20 writes that a peer had confirmed across a partition from the forgery; and held up a depot for 42 s with copies that unpack to 30 MB. The first and last were mended, and the second no longer loses writes.
+A kill during a dispute lost the writes that were yet to be copied, so disputes are now saved. A snapshot that named only a made-up successor of the clock hid its claim until the upload had begun, which was mended too.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # W22. A replica that has lost its disk denies writes that only trains out of reach hold
 
-Status: open
+Status: partly mended
 
 Scripts: `wiped-depot-denies-what-only-an-absent-train-holds`
 
@@ -17,10 +17,12 @@ Nothing that it can reach knows of those writes. All that it sees is the same as
 
 None is possible while the word of one sound depot ends restoring. The only other way is to wait for every train that it might have served, and so for any length of time, giving 503 meanwhile.
 The proof: take two runs that differ only in whether the depot, while cut off from its fellows, saved a write that a train then took away. After the wipe every replica in reach has the same disk and hears the same in both. A fellow could tell it which trains it used to serve, but not which took anything, and one of 39 is always parked.
+One case was in reach, and is mended: the fellow is linked to a train that has announced writes of the asker's own, and has yet to take them. It now tells the asker of that as a lag, so its word does not count meanwhile.
 
 ## Test
 
 Its script, which passes with `--control`.
+`RestoringTest.aDepotGivesNoWordWhileItsTrainIsBringingTheAskersOwnWrites` failed before that.
 
 ## Attack
 
@@ -28,4 +30,4 @@ None yet.
 
 ## Cost
 
-None.
+A stolen train can keep a depot `restoring` from a fellow, until it is revoked.

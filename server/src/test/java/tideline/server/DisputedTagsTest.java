@@ -20,11 +20,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tideline.base.disk.FileDisk;
+import tideline.clock.Clock;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.clock.Tag;
 import tideline.server.Config.Security;
 import tideline.server.certs.CertificateAuthority;
+import tideline.sync.metadata.LastContact;
+import tideline.sync.metadata.ReplicaMetadata;
 import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.Role;
 
@@ -122,6 +126,19 @@ class DisputedTagsTest {
                     "both have it",
                     () -> depot.get(saved).status() == 200 && train.get(saved).status() == 200);
         }
+    }
+
+    @Test
+    void evenIfItsMapNamesOnlyAMadeUpSuccessorOfTheClock() throws Exception {
+        try (var thief = new Forger(depot, ClockMap.EMPTY)) {
+            var successor = new Clock(77, "train-1", List.of(new Tag(lastSent.clock(), lastSent.tick() + 5)));
+            thief.installSnapshotOf(ClockMap.of(List.of(new Tag(77, 5))), successor);
+        }
+        saveTen();
+
+        restartBothWithARevocation(ProtocolVersions.NEWEST);
+
+        eventually("the depot has the first", () -> depot.get(note("saved-0")).status() == 200);
     }
 
     /** No state of its disk ever had such ticks. */
@@ -238,6 +255,47 @@ class DisputedTagsTest {
         assertNotEquals(
                 saved,
                 Lineage.parse(depot.get(note("crack") + "?allow_partial=true").tag()));
+    }
+
+    @Test
+    void aDisputeThatACrashCutShortIsTakenUpAgain() throws Exception {
+        Tag saved = Lineage.parse(depot.put(note("crack"), "{}").tag());
+        depot.close();
+        var log = new FileDisk(dir.resolve("depot-1/log"));
+        ReplicaMetadata memo = ReplicaMetadata.load(log);
+        var contact = new LastContact(
+                ClockMap.of(List.of(saved)), 0, List.of(), new LastContact.Unfinished(List.of(saved), false));
+        new ReplicaMetadata(
+                        memo.restoring(),
+                        memo.membership(),
+                        memo.contacts(),
+                        memo.confirmed(),
+                        memo.leases(),
+                        memo.depots(),
+                        memo.doubted(),
+                        memo.confirmer(),
+                        memo.gaps(),
+                        contact)
+                .save(log);
+
+        depot = TestServer.depot(dir, "depot-1");
+
+        eventually(
+                "it is written again",
+                () -> !Lineage.parse(
+                                depot.get(note("crack") + "?allow_partial=true").tag())
+                        .equals(saved));
+    }
+
+    @Test
+    void aDisputeIsSavedWhileItWaits() throws Exception {
+        Tag saved = Lineage.parse(depot.put(note("crack"), "{}").tag());
+        try (var _ = new Forger(depot, ClockMap.of(List.of(new Tag(saved.clock(), 400))))) {
+            eventually(
+                    "it is saved",
+                    () -> ReplicaMetadata.load(depot.storage().disk()).lastContact() instanceof LastContact contact
+                            && contact.unfinished().firstDisputed().equals(List.of(saved)));
+        }
     }
 
     private void forge(int writes) throws Exception {

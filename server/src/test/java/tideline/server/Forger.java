@@ -131,16 +131,17 @@ final class Forger implements AutoCloseable {
     }
 
     /** Of no records at all, and with every tombstone reclaimed. Returns once the victim says that it holds that map. */
-    void installSnapshotOf(ClockMap map) throws IOException {
+    void installSnapshotOf(ClockMap map, Clock... madeUp) throws IOException {
         answer(Verdict.Kind.BELOW_CUTOFF);
         send(new Message.Offer(stream, 1, ClockMap.EMPTY, map, 0));
         var start = new ByteWriter().fixedLong(1);
         map.writeTo(start);
         var reclaimed = new ByteWriter();
         map.writeTo(reclaimed);
-        send(new Message.Chunk(stream, 3, chunk(0, 0, start)));
-        send(new Message.Chunk(stream, 3, chunk(9, 1, reclaimed.oneByte(0))));
-        send(new Message.Chunk(stream, 3, chunk(5, 2, new ByteWriter())));
+        send(new Message.Chunk(stream, 4, chunk(0, 0, start)));
+        send(new Message.Chunk(stream, 4, chunk(1, 1, new ByteWriter().list(List.of(madeUp), Clock::writeTo))));
+        send(new Message.Chunk(stream, 4, chunk(9, 2, reclaimed.oneByte(0))));
+        send(new Message.Chunk(stream, 4, chunk(5, 3, new ByteWriter())));
         send(new Message.SnapshotSent(stream));
         while (next(Message.MapAnnouncement.class).newest().equals(victimsMap)) {
             beat();

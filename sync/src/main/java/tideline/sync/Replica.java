@@ -398,7 +398,7 @@ public final class Replica {
                 confirmations.doubted(),
                 confirmations.confirmer(),
                 gaps.saved(),
-                confirmations.handedOut().toSave());
+                confirmations.lastContact());
     }
 
     private void tick() {
@@ -446,8 +446,10 @@ public final class Replica {
             broadcast.advance();
             links.pumpStreams();
             scrubber.advance(state(), links);
-            boolean isInContact = links.isInContact() && !confirmations.areInDoubt();
+            // A replica that is restoring may have been told of a clock that hides a claim to its tags.
+            boolean isInContact = links.isInContact() && !confirmations.areInDoubt() && !gaps.needsRestoring();
             if (confirmations.handedOut().noteContact(isInContact)
+                    || !confirmations.disputes().isEmpty()
                     || gaps.needsRestoring() != metadataSaver.stillSaysRestoring()
                     || !metadataSaver.hasSaved(gaps.revision())) {
                 metadataSaver.saveIfDue();

@@ -92,9 +92,6 @@ public final class Outbound {
     private @Nullable EstimateWanted estimateWanted;
     private boolean suspended;
 
-    /** See {@link #holdBack}. */
-    private boolean isHeldBack;
-
     public Outbound(
             Environment env,
             Peer peer,
@@ -230,13 +227,11 @@ public final class Outbound {
         }
     }
 
-    /** Verdicts wait while it is not known whether the peer holds what its map says. */
-    public void holdBack(boolean isInDoubt) {
-        isHeldBack = isInDoubt;
-    }
-
     public void pump() {
-        if (phase instanceof Judging judging && !suspended && !isHeldBack && judging.inquiry() != Inquiry.WAITING) {
+        if (phase instanceof Judging judging
+                && !suspended
+                && !confirmations.isSuspect(peer)
+                && judging.inquiry() != Inquiry.WAITING) {
             judge(judging);
         }
         if (phase instanceof Sending(var sender)) {
@@ -339,6 +334,11 @@ public final class Outbound {
         phase = new Idle();
         frontier.moveToEndOfLog();
         confirmations.confirm(peer, held);
+        if (confirmations.isSuspect(peer)) {
+            // Its ancestry has shown that it holds tags which never left this disk.
+            phase = judging;
+            return;
+        }
         Verdict given = Verdict.of(request.newest(), held, extent.oldest(), extent.newest(), env.logged());
         long relayed = obtainableElsewhere(given.missingWrites(), held);
         TransferNeed need = TransferNeed.of(given, held, judging.resume(), extent, methodRule.allowsCompacting());

@@ -67,6 +67,14 @@ public final class Confirmations {
                         env, handedOut, written, env.host().revocations().digest())
                 : new ExposedWrites(env, handedOut, this.confirmed, lastContact.revocations());
         disputes = new TagDisputes(env, handedOut, exposed);
+        if (lastContact != null) {
+            disputes.reopen(lastContact.unfinished());
+        }
+    }
+
+    /** See {@link HandedOutWrites#toSave}. */
+    public @Nullable LastContact lastContact() {
+        return handedOut.toSave(disputes.unfinished());
     }
 
     public HandedOutWrites handedOut() {
@@ -150,6 +158,11 @@ public final class Confirmations {
     /** The writes that the peer seems to hold, and must be asked about. Nearly always none. */
     public ClockMap unchecked(Peer peer) {
         return unchecked.getOrDefault(peer, ClockMap.EMPTY);
+    }
+
+    /** Whether the peer holds tags that never left this disk. Streams would then destroy the evidence, or the writes. */
+    public boolean isSuspect(Peer peer) {
+        return !unchecked.isEmpty() && !handedOut.covers(unchecked(peer));
     }
 
     /** Those that have left the log are past helping. */

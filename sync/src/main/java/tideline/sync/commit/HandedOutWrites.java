@@ -62,13 +62,14 @@ public final class HandedOutWrites {
      * Null while it is in contact, since what it hands out then changes faster than it could be saved. Null too while no
      * peer knows any of its clocks.
      */
-    public @Nullable LastContact toSave() {
-        return isInContact || map.isEmpty()
+    public @Nullable LastContact toSave(LastContact.Unfinished disputes) {
+        return (isInContact || map.isEmpty()) && disputes.equals(LastContact.Unfinished.NONE)
                 ? null
                 : new LastContact(
                         map,
                         revocationsAtContact,
-                        clocks().filter(ended::contains).toList());
+                        clocks().filter(ended::contains).toList(),
+                        disputes);
     }
 
     /** The replica is stopping, and writes no more. */

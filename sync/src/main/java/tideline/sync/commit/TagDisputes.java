@@ -5,9 +5,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
+import tideline.clock.Tag;
 import tideline.record.block.Block;
 import tideline.store.api.StoreDamagedException;
 import tideline.sync.host.Environment;
+import tideline.sync.metadata.LastContact;
 import tideline.sync.model.ReplicaEvent;
 
 /**
@@ -103,6 +105,25 @@ public final class TagDisputes {
         if (open.isEmpty()) {
             exposed.takeOvertaken().forEach(span -> onDifferent(span.clock(), span.afterTick(), List.of()));
         }
+    }
+
+    /** The peer's copies are only in memory. A depot's may be a thief's, and are not worth its store. */
+    LastContact.Unfinished unfinished() {
+        return new LastContact.Unfinished(
+                open.stream()
+                        .map(dispute -> new Tag(dispute.clock(), dispute.agreedTick() + 1))
+                        .toList(),
+                lacksTheirs
+                        || (!env.isDepot()
+                                && open.stream()
+                                        .anyMatch(dispute -> !dispute.theirs().isEmpty())));
+    }
+
+    void reopen(LastContact.Unfinished saved) {
+        lacksTheirs = saved.lacksTheirs();
+        saved.firstDisputed().stream()
+                .filter(first -> env.lineage().knows(first.clock()))
+                .forEach(first -> onDifferent(first.clock(), first.tick() - 1, List.of()));
     }
 
     List<Dispute> all() {

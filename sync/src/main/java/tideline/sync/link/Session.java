@@ -1,6 +1,8 @@
 package tideline.sync.link;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -114,6 +116,7 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
     private final TimeExchange time;
     private final TagCheck tagCheck;
     private final TagWitness witness;
+    private final Map<String, ClockMap> heldByWriter = new HashMap<>();
     private final WriteTally tally = new WriteTally();
     private final @Nullable OutdatedPeer outdatedPeer;
 
@@ -380,9 +383,8 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
         if (inbound.holdsPermit() && !inbound.isBusy() && !link.isCaller()) {
             confirmations.disputes().postpone();
         }
-        boolean isHeldBack = tagCheck.holdsBackStreams();
+        boolean isHeldBack = confirmations.isSuspect(link);
         inbound.pump(isStreaming() && !isHeldBack && !confirmations.disputes().holdBackPeersWrites());
-        outbound.holdBack(isHeldBack);
         outbound.pump();
         if (outdatedPeer != null && outdatedPeer.isDue(env)) {
             // The map tells the peer that its writes are safe.
@@ -532,6 +534,12 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
         return hasUnsoundStore;
     }
 
+    /** One writer's part of the peer's map, as it was when this was first asked. */
+    public ClockMap heldOf(String writer) {
+        return heldByWriter.computeIfAbsent(
+                writer, _ -> heard.announcement().newest().writtenBy(writer, env.lineage()));
+    }
+
     /** See {@link RevocationExchange#isSettled}. */
     public boolean knowsPeersRevocations() {
         return revocations.isSettled();
@@ -545,7 +553,6 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
         outbound.notePeerHolds(announcement.newest());
         CausalContext held = heldByPeer();
         confirmations.confirm(link, held);
-        outbound.holdBack(tagCheck.holdsBackStreams());
         reclaiming.noteHeld(held);
         if (isDepot()) {
             confirmations.noteHeldByDepot(held);

@@ -83,11 +83,6 @@ final class TagCheck {
         this.knowsRevocations = knowsRevocations;
     }
 
-    /** Whether the peer holds tags that never left this disk. Streams would then destroy the evidence, or the writes. */
-    boolean holdsBackStreams() {
-        return !confirmations.handedOut().covers(confirmations.unchecked(peer));
-    }
-
     void pump() {
         switch (phase) {
             case Ready _ -> takeNext();

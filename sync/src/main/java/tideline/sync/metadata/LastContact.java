@@ -4,6 +4,7 @@ import java.util.List;
 import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
 import tideline.clock.ClockMap;
+import tideline.clock.Tag;
 
 /**
  * What a replica that is cut off must still know after a restart.
@@ -12,13 +13,28 @@ import tideline.clock.ClockMap;
  * @param revocations the digest of the certificates that were revoked when it was last in contact
  * @param ended those of that map's clocks whose process stopped cleanly, so that no later tick of theirs was ever used
  */
-public record LastContact(ClockMap handedOut, long revocations, List<Long> ended) {
+public record LastContact(ClockMap handedOut, long revocations, List<Long> ended, Unfinished unfinished) {
+    /**
+     * Disputes over tags, which a later link would not find again once the first copies have gone out.
+     *
+     * @param firstDisputed of each clock
+     * @param lacksTheirs whether the peer's writes under those tags can then be had only with a new store
+     */
+    public record Unfinished(List<Tag> firstDisputed, boolean lacksTheirs) {
+        public static final Unfinished NONE = new Unfinished(List.of(), false);
+    }
+
     static LastContact readFrom(ByteReader in) {
-        return new LastContact(ClockMap.readFrom(in), in.fixedLong(), in.list(ByteReader::fixedLong));
+        return new LastContact(
+                ClockMap.readFrom(in),
+                in.fixedLong(),
+                in.list(ByteReader::fixedLong),
+                new Unfinished(in.list(Tag::readFrom), in.bool()));
     }
 
     void writeTo(ByteWriter out) {
         handedOut.writeTo(out);
         out.fixedLong(revocations).list(ended, (clock, _) -> out.fixedLong(clock));
+        out.list(unfinished.firstDisputed(), Tag::writeTo).bool(unfinished.lacksTheirs());
     }
 }

@@ -1,5 +1,6 @@
 package tideline.sync.metadata;
 
+import java.util.Objects;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -91,11 +92,16 @@ public final class MetadataSaver {
         return () -> room.save(metadata.toBytes(), spareBytes);
     }
 
+    /** Null if the replica is in contact. */
+    private static LastContact.@Nullable Unfinished unfinishedIn(ReplicaMetadata metadata) {
+        return metadata.lastContact() instanceof LastContact contact ? contact.unfinished() : null;
+    }
+
     private boolean isUrgent(ReplicaMetadata metadata, boolean atRest) {
         return saved == null
                 || !hasSaved(revision.getAsLong())
                 || saved.restoring() != metadata.restoring()
-                || (saved.lastContact() == null) != (metadata.lastContact() == null)
+                || !Objects.equals(unfinishedIn(saved), unfinishedIn(metadata))
                 || !saved.membership().equals(metadata.membership())
                 || !saved.contacts().equals(metadata.contacts())
                 || !saved.depots().equals(metadata.depots())

@@ -3,6 +3,7 @@ package tideline.sync.topology;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
 import tideline.clock.Tag;
@@ -62,7 +63,10 @@ final class HeartbeatSender {
         noteWhetherBehind(owed, sessions);
         boolean isInTouch = isInTouch(sessions);
         for (Session session : sessions) {
-            session.sendHeartbeatIfDue(report, root, lagsFor(session, owed, report.cutOff(), isInTouch));
+            session.sendHeartbeatIfDue(
+                    report,
+                    root,
+                    lagsFor(session, withOwnWritesOf(session, owed, sessions), report.cutOff(), isInTouch));
         }
     }
 
@@ -145,6 +149,26 @@ final class HeartbeatSender {
                     && by.heard().isQueued(by.heardMillis())
                     && !named.lag().witness().equals(UpstreamLag.UNNAMED)) {
                 owed.add(new Owed(by, new UpstreamLag(UpstreamLag.UNNAMED, 1), List.of()));
+            }
+        }
+        return owed;
+    }
+
+    /** A fellow that is restoring must not take this depot's word while a train is bringing writes of that fellow's own. */
+    private List<Owed> withOwnWritesOf(Session fellow, List<Owed> owed, List<Session> sessions) {
+        if (!fellow.isDepot() || !fellow.heard().announcement().restoring()) {
+            return owed;
+        }
+        for (Session train : sessions) {
+            ClockMap held = train.isDepot()
+                    ? ClockMap.EMPTY
+                    : train.heldOf(fellow.link().name());
+            for (Tag write : held.heads()) {
+                if (!env.logged().covers(write) && !fellow.heldByPeer().covers(write)) {
+                    return Stream.concat(
+                                    Stream.of(new Owed(train, new UpstreamLag(write, 1), List.of())), owed.stream())
+                            .toList();
+                }
             }
         }
         return owed;

@@ -118,6 +118,34 @@ class RestoringTest extends StateScript {
         finish();
     }
 
+    @RepeatedTest(SEEDS)
+    void aDepotGivesNoWordWhileItsTrainIsBringingTheAskersOwnWrites() {
+        List<Machine> depots = addDepots(3);
+        Machine lost = depots.getFirst();
+        Machine train = fleet.addTrain("train-1", "depot-1", "depot-2");
+        Runnable arrive = fleet.network().separate(train, depots.get(1));
+        save(lost, 1);
+        become(CURRENT, train);
+        fleet.runFor(ofSeconds(2));
+        List<Runnable> mend = depots.subList(1, 3).stream()
+                .map(other -> fleet.network().separate(lost, other))
+                .toList();
+        saveBacklog(lost);
+        runUntilCaughtUp(train);
+        WriteSet all = fleet.clients().saved();
+        fleet.network().separate(train, lost);
+        fleet.network().setRoute(train, depots.get(1), NetworkRoute.slow(1));
+        arrive.run();
+        runUntilMidDelta(depots.get(1));
+        wipe(lost);
+
+        mend.getFirst().run();
+
+        fleet.runUntil(() -> lost.state() != RESTORING);
+        assertTrue(lost.shown().containsAll(all), fleet::toString);
+        finish();
+    }
+
     @RepeatedTest(10)
     void aStalledDepotDoesNotKeepAnotherRestoring() {
         List<Machine> depots = addDepots(4);
