@@ -10,7 +10,7 @@ But a disk that was merely rolled back hears the very same map from honest peers
 |---|---|
 | has the same writes in its log, or its records show that it had them | they are confirmed |
 | has other writes in its log | it sends what stands of those. The writer writes both sets again under new clocks, and each copy does away with its original, so replicas agree whichever set they were given. |
-| no longer has them in its log, and its records show that it never had the writer's | the writer writes its own again. It can get the other set only with a new store, so it then gives its store up as if that were damaged. |
+| no longer has them in its log, and its records show that it never had the writer's | the writer writes its own again. It can get the other set only with a new store, so it then cuts its log, and gives its store up as if that were damaged. |
 | cannot tell: it is of an older release, or has reclaimed tombstones beyond those ticks | see below |
 
 **When nobody can tell,** the writer goes by what it knows that it never handed out. It saves that in `memo` whenever it is cut off. It writes again if the peer's claim goes beyond that, and a disk that was rolled back or copied is not the likely cause:

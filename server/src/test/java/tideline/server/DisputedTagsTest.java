@@ -19,6 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tideline.base.disk.FileDisk;
 import tideline.clock.Clock;
@@ -89,17 +90,21 @@ class DisputedTagsTest {
 
     /** The depot then goes by its records, and the train needs a new store to get the other set. */
     @ParameterizedTest
-    @ValueSource(ints = {3, 30})
-    void evenIfTheOtherSetHasLeftTheDepotsLog(int otherWrites) throws Exception {
+    @CsvSource({"3, true", "30, true", "3, false"})
+    void evenIfTheOtherSetHasLeftTheDepotsLog(int otherWrites, boolean isTrainsLogCut) throws Exception {
         train.close();
         depot.close();
         tunnel.close();
         depot = startWithShortLog("depot-1", Role.DEPOT);
         tunnel = new Tunnel(depot.listenAddress());
-        train = startWithShortLog("train-1", Role.TRAIN, tunnel.address());
+        train = isTrainsLogCut
+                ? startWithShortLog("train-1", Role.TRAIN, tunnel.address())
+                : TestServer.train(dir, "train-1", tunnel.address());
         lastSent =
                 Lineage.parse(train.put(note("before") + "?wait_for=peer", "{}").tag());
-        awaitCutOf(train, lastSent);
+        if (isTrainsLogCut) {
+            awaitCutOf(train, lastSent);
+        }
         tunnel.enter();
         forge(otherWrites);
         awaitCutOf(depot, new Tag(lastSent.clock(), lastSent.tick() + otherWrites));

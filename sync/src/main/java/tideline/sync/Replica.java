@@ -417,7 +417,7 @@ public final class Replica {
             depots.takeRevoked().forEach(reclaimer::forgetDepot);
             reclaimer.tick(installation.hasNothingStaged() && !permit.isTaken(), snapshots.isInUse());
             if (state() == ReplicaState.CURRENT && confirmations.unsentWrites() == 0) {
-                confirmations.disputes().reviewStore();
+                confirmations.disputes().reviewStore(logMaintenance::cutAllSoFar);
             }
             scrubber.tick(state(), links);
             settle();

@@ -2,6 +2,7 @@ package tideline.sync.commit;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
@@ -67,9 +68,13 @@ public final class TagDisputes {
         lacksTheirs = true;
     }
 
-    /** For when a peer has all of this replica's writes. A store that lacks some of the peer's is then as good as damaged. */
-    public void reviewStore() {
-        if (lacksTheirs && open.isEmpty()) {
+    /**
+     * For when a peer has all of this replica's writes. A store that lacks some of the peer's is then as good as damaged.
+     *
+     * @param cutLog says whether the originals have left the log, from which a new store would be filled
+     */
+    public void reviewStore(BooleanSupplier cutLog) {
+        if (lacksTheirs && open.isEmpty() && cutLog.getAsBoolean()) {
             lacksTheirs = false;
             env.storeHealth().note(new StoreDamagedException("it lacks writes whose tags this replica has used twice"));
         }

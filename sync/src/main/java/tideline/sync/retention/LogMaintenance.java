@@ -29,6 +29,11 @@ public final class LogMaintenance {
     private final LogLeases leases;
     private final Confirmations confirmations;
     private boolean hasFellowDepots;
+
+    /** The log is to be cut through this position, however young it is, or -1. */
+    private long cutThrough = -1;
+
+    private boolean sealWanted;
     private boolean flushWanted;
     private boolean maintaining;
     private boolean working;
@@ -51,6 +56,15 @@ public final class LogMaintenance {
         hasFellowDepots = expected;
     }
 
+    /** Treats all that was logged before the first call as past its retention. Returns whether that has left the log. */
+    public boolean cutAllSoFar() {
+        if (cutThrough < 0) {
+            cutThrough = env.log().extent().end();
+            sealWanted = true;
+        }
+        return env.log().extent().start() >= cutThrough;
+    }
+
     /** Whether it has segments that it will give up, or is giving up, if the disk stays full. */
     public boolean canGiveWay() {
         return env.log().hasSpareSegments(this::mayEverDrop);
@@ -62,14 +76,18 @@ public final class LogMaintenance {
         long wallMillis = env.steadyWallMillis();
         long leasedFrom = leases.leasedFrom();
         Log log = env.log();
-        log.truncate(wallMillis, new Retention(this::mayEverDrop, this::mayDropByAge, leasedFrom, diskIsFull));
+        long retentionMillis = log.limits().retentionMillis();
+        long cutMillis = wallMillis + (log.extent().start() < cutThrough ? retentionMillis : 0);
+        log.truncate(cutMillis, new Retention(this::mayEverDrop, this::mayDropByAge, leasedFrom, diskIsFull));
         if (hasFellowDepots) {
-            long retentionAgoMillis = wallMillis - log.limits().retentionMillis();
+            long retentionAgoMillis = wallMillis - retentionMillis;
             log.truncate(retentionAgoMillis, new Retention(this::mayEverDrop, _ -> true, leasedFrom, false));
         }
         if (!maintaining) {
             maintaining = true;
-            Runnable maintain = () -> log.maintain(wallMillis);
+            long sealMillis = wallMillis + (sealWanted ? retentionMillis : 0);
+            sealWanted = false;
+            Runnable maintain = () -> log.maintain(sealMillis);
             env.loop().offload(Lane.COMMIT, () -> DiskRoom.suffices(maintain), _ -> maintaining = false);
         }
         if (env.nowMillis() >= readAgainMillis && log.hasRefusedReads()) {
