@@ -1,9 +1,7 @@
-"""On top of audit/known/rogue.py: a hand-made peer of link version 4 or later, whose heartbeats the script can choose."""
+"""On top of rogue.py: a hand-made peer of link version 4 or later, whose heartbeats the script can choose."""
 import os
 import sys
 sys.dont_write_bytecode = True
-_home = os.environ.get("TIDELINE_HOME", ".")
-sys.path[1:1] = [_home + "/audit/history", _home + "/audit/known"]
 from rogue import *
 from bottleneck import add_flags
 

@@ -1,8 +1,8 @@
 # L12. A depot refuses a train's only copies for six hours
 
-Status: mended
+Status: partly mended
 
-Scripts: `only-copies-wait-behind-a-slow-fellow`
+Scripts: `only-copies-wait-behind-a-fellows-snapshot`
 
 ## How it showed
 
@@ -19,6 +19,9 @@ It waits 25 s, counted over all that train's links. A depot with fellows offers 
 
 The same 25 s hold while a *linked* fellow is sending a backlog, if the train has unsent writes, or any that no fellow has announced. Its snapshot then takes the catch-up permit, and the fellow's delta runs beside it.
 That would cost the fleet a round of snapshots after many an outage, so after 10 s the depot invites the train to look for another, which can take its writes as a delta.
+
+**What is left.** While the fellow is sending a *snapshot*, the train is only invited elsewhere, and one that can reach no other depot waits until that snapshot is in. Nothing is lost unless that train is.
+Letting the train take the permit was tried, and passed the plain case in the simulator. But only one snapshot can be staged, so each change of source can throw away the other's progress, and a depot that is back after half a day has dozens of such trains. It was not shown that the depot then always gets to an end, so that change was not kept.
 
 ## Test
 

@@ -27,7 +27,7 @@ Until the copies are made no confirmation counts, so the originals stay in the l
 So it does if the train links before anybody is revoked, and has crashed or made more writes than were claimed, which the script shows.
 Writes that a peer confirmed across a partition from the forgery are [saved in most cases](../disputed-tags.md), but the forged ones then stay on their own side (`forged-tags-meet-confirmed-writes depot-writes`).
 Writes that wait in `salvage/` are not compared at all, so a forgery and a disk fault in the same tunnel lose them (`store-given-up-during-a-dispute table`). Keeping that folder, if somebody has been revoked, has yet to be tried.
-A thief can also erase records that the fleet already had, hide a tunnel's writes in the records that it names, as a wrong wall clock can, and give two depots different writes under one tag.
+A thief can also erase records that the fleet already had, even at some replicas and not at others, hide a tunnel's writes in the records that it names, as a wrong wall clock can, and give two depots different writes under one tag.
 
 ## Test
 

@@ -101,7 +101,9 @@ final class SnapshotAcceptance {
 
     /** Whether this is a train that may have only copies, and has waited for as long as it should for a fellow's backlog. */
     boolean isOverdue(Session offering, List<Session> sessions, boolean restoring) {
-        return !restoring && waitedMillis(offering, sessions) >= ONLY_COPIES_MILLIS;
+        return !restoring
+                && waitedMillis(offering, sessions) >= ONLY_COPIES_MILLIS
+                && sessions.stream().noneMatch(SnapshotAcceptance::isFellowsSnapshot);
     }
 
     void tick(List<Session> sessions, boolean restoring) {
@@ -124,7 +126,9 @@ final class SnapshotAcceptance {
             return 0;
         }
         List<Session> fellows = sessions.stream().filter(Session::isDepot).toList();
-        if (fellows.stream().noneMatch(fellow -> fellow.inbound().isTakingDelta() && owesBacklog(fellow))) {
+        if (fellows.stream()
+                .noneMatch(fellow ->
+                        (fellow.inbound().isTakingDelta() || fellow.inbound().holdsPermit()) && owesBacklog(fellow))) {
             return 0;
         }
         // Clocks that are unknown here may hide that a fellow has it all. A snapshot is then taken without need.
@@ -134,6 +138,13 @@ final class SnapshotAcceptance {
         return hasUnsent || !elsewhere.covers(train.heard().announcement().newest())
                 ? turnedDownMillis(train, offered)
                 : 0;
+    }
+
+    /** Only one can be staged, and a train's would undo it. */
+    private static boolean isFellowsSnapshot(Session session) {
+        return session.isDepot()
+                && session.inbound().holdsPermit()
+                && !session.inbound().isTakingDelta();
     }
 
     private boolean owesBacklog(Session fellow) {
