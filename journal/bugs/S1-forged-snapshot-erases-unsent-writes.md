@@ -40,6 +40,7 @@ A thief can also erase records that the fleet already had, even at some replicas
 A hand-made stolen train forged deltas under an honest train's clock. A claim that stopped short of the train's last tick lost 5 of 20 saved writes, the copy of a patch that sets nothing left two replicas different, and a later version that put off the copies lost all 20 to a cut of the log or a clean stop; all three were mended and rechecked (the first only in a fleet that has revoked somebody, the second only where no sent value of that clock stands). An honest fleet with a revocation, neighbours, cuts, wipes and snapshots took 116,000 writes with no clock given up wrongly.
 Against the comparison, a second attacker brought back a deleted record with no thief, by a rollback across a revocation at a depot of 85565ec; lost 20 of 20 writes that a peer had confirmed across a partition from the forgery; and held up a depot for 42 s with copies that unpack to 30 MB. The first and last were mended, and the second no longer loses writes.
 A kill during a dispute lost the writes that were yet to be copied, so disputes are now saved. A snapshot that named only a made-up successor of the clock hid its claim until the upload had begun, which was mended too.
+A later clock that a neighbour had delivered hid a forgery of the one before (`later-clock-hides-a-dispute`). The oldest unconfirmed clock is now the one that is compared, and only that script covers it.
 
 ## Cost
 

@@ -135,7 +135,8 @@ final class LogWriter {
     /** Writes no more under the disputed clock, and so knows which writes there are to copy. */
     DisputedWrites leave(TagDisputes.Dispute dispute, Moment now) {
         leaveClock(now);
-        var own = new TickSpan(dispute.clock(), dispute.agreedTick(), logged.tickOf(dispute.clock()));
+        long lastOwnTick = dispute.copiesOwn() ? logged.tickOf(dispute.clock()) : dispute.agreedTick();
+        var own = new TickSpan(dispute.clock(), dispute.agreedTick(), lastOwnTick);
         return new DisputedWrites(env, own, dispute.theirs(), ~now.newClock());
     }
 

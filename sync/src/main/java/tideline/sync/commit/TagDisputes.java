@@ -1,7 +1,9 @@
 package tideline.sync.commit;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.CausalContext;
@@ -23,15 +25,20 @@ public final class TagDisputes {
 
     /**
      * @param agreedTick the last that names the same write everywhere
+     * @param copiesOwn false if an earlier dispute has done that
      * @param theirs copies of what stands of the peer's writes, under tags that mean nothing
      * @param awaited what should be readable here before anything is copied
      */
-    record Dispute(long clock, long agreedTick, List<Block> theirs, ClockMap awaited) {}
+    record Dispute(long clock, long agreedTick, boolean copiesOwn, List<Block> theirs, ClockMap awaited) {}
 
     private final Environment env;
     private final HandedOutWrites handedOut;
     private final ExposedWrites exposed;
     private final List<Dispute> open = new ArrayList<>();
+
+    /** For each clock that was found to differ, the last tick whose other write has been fetched. */
+    private final Map<Long, Long> settledThrough = new HashMap<>();
+
     private long copyByMillis;
     private boolean isUrgent;
     private boolean lacksTheirs;
@@ -43,8 +50,19 @@ public final class TagDisputes {
     }
 
     /** A peer has shown that it holds other writes. It never saw these, so nothing that it has can have replaced them. */
-    public void onDifferent(long clock, long agreedTick, List<Block> theirs) {
-        add(new Dispute(clock, agreedTick, theirs, ClockMap.EMPTY));
+    public void onDifferent(TickSpan compared, List<Block> theirs) {
+        long clock = compared.clock();
+        boolean isNew = !settledThrough.containsKey(clock);
+        // A second copy of the peer's writes would bring back what has replaced the first.
+        if (compared.afterTick() >= settledThrough.getOrDefault(clock, 0L)
+                && add(new Dispute(clock, compared.afterTick(), isNew, theirs, ClockMap.EMPTY))) {
+            settledThrough.put(clock, compared.lastTick());
+        }
+    }
+
+    /** Without the ticks whose writes another peer has already been asked for. */
+    public TickSpan unsettledPartOf(TickSpan span) {
+        return span.after(Math.max(span.afterTick(), settledThrough.getOrDefault(span.clock(), 0L)));
     }
 
     /**
@@ -58,7 +76,7 @@ public final class TagDisputes {
         long clock = span.clock();
         boolean isDisputed = handedOut.isPassedBy(held, clock) && !mayBeOldDisk(clock, held);
         if (isDisputed) {
-            add(new Dispute(clock, span.afterTick(), List.of(), peersMap));
+            add(new Dispute(clock, span.afterTick(), true, List.of(), peersMap));
         }
         return isDisputed;
     }
@@ -108,7 +126,7 @@ public final class TagDisputes {
     /** It waits for any dispute that a comparison has opened, since that brings the peer's writes too. */
     void disputeOvertaken() {
         if (open.isEmpty()) {
-            exposed.takeOvertaken().forEach(span -> onDifferent(span.clock(), span.afterTick(), List.of()));
+            exposed.takeOvertaken().forEach(span -> copyAtOnce(span.clock(), span.afterTick()));
         }
     }
 
@@ -128,7 +146,7 @@ public final class TagDisputes {
         lacksTheirs = saved.lacksTheirs();
         saved.firstDisputed().stream()
                 .filter(first -> env.lineage().knows(first.clock()))
-                .forEach(first -> onDifferent(first.clock(), first.tick() - 1, List.of()));
+                .forEach(first -> copyAtOnce(first.clock(), first.tick() - 1));
     }
 
     List<Dispute> all() {
@@ -158,13 +176,20 @@ public final class TagDisputes {
         return !isOvertaken && !handedOut.isAnyRevokedSinceContact();
     }
 
-    private void add(Dispute dispute) {
-        if (open.stream().noneMatch(other -> other.clock() == dispute.clock())) {
-            open.add(dispute);
-            exposed.forget(dispute.clock(), dispute.agreedTick());
-            postpone();
-            env.report(new ReplicaEvent.TagsDisputed());
-            env.changed();
+    private void copyAtOnce(long clock, long agreedTick) {
+        add(new Dispute(clock, agreedTick, true, List.of(), ClockMap.EMPTY));
+    }
+
+    /** False if that clock is disputed already. */
+    private boolean add(Dispute dispute) {
+        if (open.stream().anyMatch(other -> other.clock() == dispute.clock())) {
+            return false;
         }
+        open.add(dispute);
+        exposed.forget(dispute.clock(), dispute.agreedTick());
+        postpone();
+        env.report(new ReplicaEvent.TagsDisputed());
+        env.changed();
+        return true;
     }
 }

@@ -119,8 +119,7 @@ final class TagCheck {
     void close() {
         if (left != null && difference != null) {
             // A caller's link may have ended because it was revoked.
-            disputes.onDifferent(
-                    left.clock(), difference.agreedTick(), peer.isCaller() ? List.of() : difference.theirs());
+            disputes.onDifferent(compared(difference), peer.isCaller() ? List.of() : difference.theirs());
         }
         phase = new Closed();
         confirmations.forgetUnchecked(peer);
@@ -130,9 +129,13 @@ final class TagCheck {
         if (checking.isEmpty()) {
             checking = confirmations.unchecked(peer);
             List<TickSpan> all = checking.isEmpty() ? List.of() : confirmations.unconfirmedAmong(checking);
-            // If all were handed out, only the last clock can have gone on differently.
+            // If all were handed out, it is the oldest clock that others knew before, and can have gone on with.
             boolean isRoutine = !all.isEmpty() && confirmations.handedOut().covers(checking);
-            spans.addAll(isRoutine ? List.of(all.getLast()) : all);
+            all.stream()
+                    .map(disputes::unsettledPartOf)
+                    .filter(span -> !span.isEmpty())
+                    .limit(isRoutine ? 1 : all.size())
+                    .forEach(spans::add);
         }
         left = spans.poll();
         if (left != null) {
@@ -245,11 +248,15 @@ final class TagCheck {
 
     private void endSpan() {
         if (difference != null) {
-            disputes.onDifferent(span().clock(), difference.agreedTick(), difference.theirs());
+            disputes.onDifferent(compared(difference), difference.theirs());
         }
         difference = null;
         phase = new Ready();
         env.changed();
+    }
+
+    private TickSpan compared(Difference found) {
+        return new TickSpan(span().clock(), found.agreedTick(), span().afterTick());
     }
 
     private TickSpan span() {

@@ -117,8 +117,13 @@ public final class KnownGaps {
      */
     public boolean onLinkUp(Holder peer, ClockMap own) {
         letOff(peer.name(), entry -> !entry.is(Kind.RELAYED));
+        return onOwnWrites(peer, own);
+    }
+
+    /** A depot's later map may also show such writes, which a train has brought to it since. */
+    boolean onOwnWrites(Holder peer, ClockMap own) {
         // Those that are logged will be readable in a moment, and say nothing against the disk.
-        boolean isOld = !env.causalContext(env.newest()).covers(own);
+        boolean isOld = !own.isEmpty() && !env.causalContext(env.newest()).covers(own);
         if (isOld) {
             ClockMap lacked = ClockMap.of(unreadable(own).limit(MOST_OWN_HEADS).toList());
             boolean addsNothing = count(Kind.OWN) >= MOST_ALIKE

@@ -232,6 +232,8 @@ public final class ReplicaStateTracker {
                 metMillis = Math.max(metMillis, heard.deadlines().metMillis());
                 if (heard.takeBacklog(each.heardMillis()) instanceof ClockMap backlog && !each.isSuperseded()) {
                     gaps.onBacklog(Kind.BACKLOG, each.holder(), backlog);
+                    gaps.onOwnWrites(
+                            each.holder(), backlog.notPlainlyIn(env.newest()).writtenBy(env.name(), env.lineage()));
                 }
                 if (heard.takeRelayed() instanceof ClockMap lacked && !each.isSuperseded()) {
                     gaps.onRelayed(each.holder(), lacked);

@@ -146,6 +146,32 @@ class RestoringTest extends StateScript {
         finish();
     }
 
+    @RepeatedTest(SEEDS)
+    void aDepotIsRestoringAgainOnceAFellowsLaterMapShowsItsOwnWrites() {
+        List<Machine> depots = addDepots(3);
+        Machine lost = depots.getFirst();
+        Machine train = fleet.addTrain("train-1", "depot-1", "depot-2");
+        Runnable arrive = fleet.network().separate(train, depots.get(1));
+        save(lost, 1);
+        become(CURRENT, train);
+        fleet.runFor(ofSeconds(2));
+        List<Runnable> mend = depots.subList(1, 3).stream()
+                .map(other -> fleet.network().separate(lost, other))
+                .toList();
+        saveBacklog(lost);
+        runUntilCaughtUp(train);
+        fleet.network().separate(train, lost);
+        wipe(lost);
+        mend.forEach(Runnable::run);
+        become(CURRENT, lost);
+
+        lost.leaveRoomFor(0);
+        arrive.run();
+
+        become(RESTORING, lost);
+        finish();
+    }
+
     @RepeatedTest(10)
     void aStalledDepotDoesNotKeepAnotherRestoring() {
         List<Machine> depots = addDepots(4);
