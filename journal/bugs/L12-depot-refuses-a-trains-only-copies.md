@@ -31,6 +31,7 @@ Letting the train take the permit was tried, and passed the plain case in the si
 ## Attack
 
 Rule 7 does not hold at a depot that is taking a fellow's backlog over a thin link: it refuses a train's only copies, and its later writes, until that backlog is over. That took 457 s in the simulator, and real processes had taken nothing after 45 s. That has since been mended.
+A train whose links each lasted under 5 s was never taken (`only-copies-need-a-link-of-five-seconds`). That wait too is now counted over all its links (`AbsentFellowTest.orEvenFiveSeconds`, which failed before).
 
 ## Cost
 

@@ -34,7 +34,7 @@ It hears just what a replica hears whose running disk was copied, and writing ag
 
 A revert was emulated in which the wall clock is not put right before the train links. The first mend then brought a deleted record back on every replica, which was mended and rechecked for catch-up by delta. If such a machine wrote before it linked, it differed from its depot for good, and with more writes than it lost, 20 of 30 never arrived. That has since been mended, but for what is left above.
 A train whose own log reached back to its start filled its new store from that log, and went on differing (`reverted-train-refills-its-store-from-its-own-log`). It now cuts the log first.
-A train that had settled with a neighbour fetched the same writes again from its depot, which brought back a deleted record (`second-dispute-brings-back-deleted-records`). That was mended, but for a restart between the two, and only that script covers it.
+A train that had settled with a neighbour fetched the same writes again from its depot, which brought back a deleted record (`second-dispute-brings-back-deleted-records`). That was mended, also across a restart, and only that script covers it.
 
 ## Cost
 

@@ -269,7 +269,10 @@ class DisputedTagsTest {
         var log = new FileDisk(dir.resolve("depot-1/log"));
         ReplicaMetadata memo = ReplicaMetadata.load(log);
         var contact = new LastContact(
-                ClockMap.of(List.of(saved)), 0, List.of(), new LastContact.Unfinished(List.of(saved), false));
+                ClockMap.of(List.of(saved)),
+                0,
+                List.of(),
+                new LastContact.Unfinished(List.of(saved), List.of(), false));
         new ReplicaMetadata(
                         memo.restoring(),
                         memo.membership(),

@@ -74,7 +74,7 @@ public final class Confirmations {
 
     /** See {@link HandedOutWrites#toSave}. */
     public @Nullable LastContact lastContact() {
-        return handedOut.toSave(disputes.unfinished());
+        return handedOut.toSave(disputes.unfinished(confirmed));
     }
 
     public HandedOutWrites handedOut() {

@@ -131,10 +131,14 @@ public final class TagDisputes {
     }
 
     /** The peer's copies are only in memory. A depot's may be a thief's, and are not worth its store. */
-    LastContact.Unfinished unfinished() {
+    LastContact.Unfinished unfinished(ClockMap confirmed) {
         return new LastContact.Unfinished(
                 open.stream()
                         .map(dispute -> new Tag(dispute.clock(), dispute.agreedTick() + 1))
+                        .toList(),
+                settledThrough.entrySet().stream()
+                        .map(settled -> new Tag(settled.getKey(), settled.getValue()))
+                        .filter(last -> !env.causalContext(confirmed).covers(last))
                         .toList(),
                 lacksTheirs
                         || (!env.isDepot()
@@ -144,6 +148,7 @@ public final class TagDisputes {
 
     void reopen(LastContact.Unfinished saved) {
         lacksTheirs = saved.lacksTheirs();
+        saved.settled().forEach(last -> settledThrough.put(last.clock(), last.tick()));
         saved.firstDisputed().stream()
                 .filter(first -> env.lineage().knows(first.clock()))
                 .forEach(first -> copyAtOnce(first.clock(), first.tick() - 1));

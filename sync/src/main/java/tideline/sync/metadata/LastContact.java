@@ -18,10 +18,11 @@ public record LastContact(ClockMap handedOut, long revocations, List<Long> ended
      * Disputes over tags, which a later link would not find again once the first copies have gone out.
      *
      * @param firstDisputed of each clock
+     * @param settled the last tick of each clock whose other write has been fetched, until a depot has confirmed it
      * @param lacksTheirs whether the peer's writes under those tags can then be had only with a new store
      */
-    public record Unfinished(List<Tag> firstDisputed, boolean lacksTheirs) {
-        public static final Unfinished NONE = new Unfinished(List.of(), false);
+    public record Unfinished(List<Tag> firstDisputed, List<Tag> settled, boolean lacksTheirs) {
+        public static final Unfinished NONE = new Unfinished(List.of(), List.of(), false);
     }
 
     static LastContact readFrom(ByteReader in) {
@@ -29,12 +30,14 @@ public record LastContact(ClockMap handedOut, long revocations, List<Long> ended
                 ClockMap.readFrom(in),
                 in.fixedLong(),
                 in.list(ByteReader::fixedLong),
-                new Unfinished(in.list(Tag::readFrom), in.bool()));
+                new Unfinished(in.list(Tag::readFrom), in.list(Tag::readFrom), in.bool()));
     }
 
     void writeTo(ByteWriter out) {
         handedOut.writeTo(out);
         out.fixedLong(revocations).list(ended, (clock, _) -> out.fixedLong(clock));
-        out.list(unfinished.firstDisputed(), Tag::writeTo).bool(unfinished.lacksTheirs());
+        out.list(unfinished.firstDisputed(), Tag::writeTo)
+                .list(unfinished.settled(), Tag::writeTo)
+                .bool(unfinished.lacksTheirs());
     }
 }

@@ -77,7 +77,7 @@ final class SnapshotAcceptance {
                 .filter(other -> other != offering && other.isDepot())
                 .toList();
         if (!offering.isDepot() && !restoring) {
-            boolean mayBeOnItsWay = !fellows.isEmpty() && nowMillis - offeredMillis < TRAIN_LEAD_MILLIS;
+            boolean mayBeOnItsWay = !fellows.isEmpty() && turnedDownMillis(offering, offeredMillis) < TRAIN_LEAD_MILLIS;
             if (mayBeOnItsWay || (awaitsAFellow() && turnedDownMillis(offering, offeredMillis) < ONLY_COPIES_MILLIS)) {
                 return false;
             }

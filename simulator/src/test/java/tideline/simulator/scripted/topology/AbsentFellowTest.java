@@ -76,6 +76,19 @@ class AbsentFellowTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
+    void orEvenFiveSeconds() {
+        Machine train = strandOnlyCopies();
+
+        for (int link = 0; link < 12; link++) {
+            fleet.runFor(ofSeconds(4));
+            List.copyOf(train.sockets()).forEach(Socket::reset);
+        }
+
+        assertTrue(fleet.at("depot-2").held().containsAll(train.held()), fleet::toString);
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
     void evenWhileALinkedFellowSendsALongBacklog() {
         Machine train = strandOnlyCopies(this::startSlowBacklog);
         WriteSet onlyCopies = train.held();
