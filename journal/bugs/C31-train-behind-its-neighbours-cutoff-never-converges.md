@@ -16,7 +16,7 @@ Neighbours exchanged only deltas, and a train followed only one whose log overla
 
 A train that lists no depot also follows a neighbour across a gap, if that has a path to a depot, and takes a snapshot from it (`ParentCandidate`). Its own writes go up as a delta meanwhile.
 If it is the parent that is below the cutoff, after damage to the child's log, the parent takes a snapshot once the child has stayed for 10 s, if its settings name that child's address (`SnapshotAcceptance`). Trains that list depots go there, as before.
-Without certificates, such a train with a new disk could not even link. The same `--fleet` at both ends is now enough.
+Without certificates, such a train with a new disk could not even link. The same `--fleet` at both ends is now enough. Its parent also counts as a peer that can refill a damaged store.
 
 **What is left,** both by choice, since a neighbour is trusted less than a depot. Only a depot's word ends restoring, so after a new disk or damage such a train gets the data but needs `accept-loss`. And a parent that does not name it takes no snapshot from it.
 

@@ -38,6 +38,7 @@ Three runs of `check-history --mostly power,trap` (seeds 7001 to 7003) had 342 r
 ## Attack
 
 Gave a lone depot a zeroed or refused last sector, an emptied or deleted segment, and a refused `open-spans`: it never denied a confirmed write, and healed from its train. Some 90 restarts with kills, alternating with 0b2edc2, were never taken for damage. Reading showed that an `open-spans` which could not be written stayed out of date for good, and its mend was only read. It also found that going back to 0b2edc2 forgot a lost end, which has since been mended.
+The copy lost nothing in 180 real kills at random file calls, with every unsynced sector destroyed. The history check found that its first form read the sector back at a new segment, so that one refused read ended the process. It is now kept in memory (`SectorCopyTest.noCommitReadsAnything`).
 
 ## Cost
 

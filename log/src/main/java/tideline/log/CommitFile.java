@@ -25,7 +25,7 @@ final class CommitFile implements AutoCloseable {
     private final String name;
     private final long salt;
     private final SectorCopy copy;
-    private boolean isCopied;
+
     private long end;
     private long paddedEnd;
 
@@ -36,7 +36,8 @@ final class CommitFile implements AutoCloseable {
         void commit(long offset, List<byte[]> data, byte[] note);
     }
 
-    /** Takes over a file that is sound and durable up to {@code end}. If it may have frames after that, {@link #recover} it. */
+    /** Takes over a file that is sound and durable up to {@code end}. The copy must follow it already, unless the
+     * next call is {@link #recover}, for one that may have more frames. */
     CommitFile(Disk.File file, String name, long salt, long end, SectorCopy copy) {
         this.file = file;
         this.name = name;
@@ -96,6 +97,7 @@ final class CommitFile implements AutoCloseable {
         });
         requireWhole.run();
         paddedEnd = end;
+        copy.follow(name, file, end);
         boolean hasReceipt = new LogFrameReader(file, salt, end).next() instanceof LogFrame next
                 && next.kind() == LogFrame.Kind.RECEIPT;
         unsettledFrom = hasReceipt ? end : lastCommit[0];
@@ -118,8 +120,9 @@ final class CommitFile implements AutoCloseable {
                 copy.keep(name, file, unsettledFrom, end);
                 file.write(unsettledFrom, file.read(unsettledFrom, (int) (end - unsettledFrom)));
                 file.sync();
+                unsettledFrom = end;
             }
-            copyLastSector();
+            copy.begin();
             cutTail();
             unsettledFrom = SETTLED;
         }
@@ -136,7 +139,7 @@ final class CommitFile implements AutoCloseable {
      */
     void commit(List<byte[]> data, byte[] note) {
         settle();
-        copyLastSector();
+        copy.begin();
         int size = note.length + LogFrame.HEADER_BYTES;
         for (byte[] payload : data) {
             size += payload.length + LogFrame.HEADER_BYTES;
@@ -180,13 +183,6 @@ final class CommitFile implements AutoCloseable {
     private int paddingFor(int size) {
         long padding = Math.min(end / 4, MOST_PADDING_BYTES);
         return end + size + LogFrame.HEADER_BYTES > paddedEnd && size < padding / 4 ? (int) padding : 0;
-    }
-
-    private void copyLastSector() {
-        if (!isCopied) {
-            copy.begin(name, file, end);
-            isCopied = true;
-        }
     }
 
     private void cutTail() {

@@ -50,7 +50,9 @@ final class LineageFile implements AutoCloseable {
         String draft = NAME + Disk.DRAFT;
         byte[] head = CommitFile.headed(SALT, NOTHING).toBytes();
         Disk.File file = disk.open(draft);
-        var commits = new CommitFile(file, draft, SALT, head.length, SectorCopy.none(disk));
+        SectorCopy ofDraft = SectorCopy.none(disk);
+        ofDraft.follow(draft, head);
+        var commits = new CommitFile(file, draft, SALT, head.length, ofDraft);
         var created = new LineageFile(commits, lineage, 0);
         try {
             file.truncate(0);
@@ -60,6 +62,7 @@ final class LineageFile implements AutoCloseable {
             commits.finish();
             disk.rename(draft, NAME);
             disk.syncFolder();
+            copy.follow(NAME, ofDraft);
             return new LineageFile(new CommitFile(file, NAME, SALT, commits.end(), copy), lineage, created.savedClocks);
         } catch (DiskFullException full) {
             file.close();

@@ -21,8 +21,9 @@ final class SectorCopy implements AutoCloseable {
     private final int sectorBytes;
     private Disk.@Nullable File file;
     private int nextSlot;
+    private boolean hasBegun;
 
-    /** The last sector as far as it is committed. */
+    /** The last sector as far as it is committed. It is kept here, since a commit must not fail for a read. */
     private CopiedBytes last = new CopiedBytes("", 0, new byte[0]);
 
     private SectorCopy(Disk disk, String name, int sectorBytes) {
@@ -41,17 +42,34 @@ final class SectorCopy implements AutoCloseable {
 
     /** Copies nothing, for a file that is a draft or a second copy itself. */
     static SectorCopy none(Disk disk) {
-        return new SectorCopy(disk, "", 1);
+        return new SectorCopy(disk, "", disk.sectorBytes());
+    }
+
+    /** Turns to a file that has just been given this head. */
+    void follow(String original, byte[] head) {
+        last = new CopiedBytes(original, 0, new byte[0]).lastSectorAfter(head, head.length, sectorBytes);
+        hasBegun = false;
+    }
+
+    /** Turns to a file that is being recovered. */
+    void follow(String original, Disk.File contents, long end) {
+        last = read(original, contents, end, end);
+        hasBegun = false;
+    }
+
+    /** Turns to a draft that has been given this name. */
+    void follow(String original, SectorCopy ofDraft) {
+        last = new CopiedBytes(original, ofDraft.last.offset(), ofDraft.last.bytes());
+        hasBegun = false;
     }
 
     /**
-     * Drops all other copies, so no file that had one may have unsynced changes. Durable on return.
+     * Before each change to the file. The first time it drops all other copies, so no file that had one may have unsynced changes. Durable on return.
      *
      * @throws DiskFullException if there is no room for the slots
      */
-    void begin(String original, Disk.File contents, long end) {
-        if (isNeeded()) {
-            last = read(original, contents, end, end);
+    void begin() {
+        if (isNeeded() && !hasBegun) {
             try {
                 fillSlots();
             } catch (UncheckedIOException _) {
@@ -60,6 +78,7 @@ final class SectorCopy implements AutoCloseable {
                 disk.delete(name);
                 fillSlots();
             }
+            hasBegun = true;
         }
     }
 
@@ -69,13 +88,13 @@ final class SectorCopy implements AutoCloseable {
      * @throws DiskFullException with nothing synced, and the earlier copy still good
      */
     void syncCommit(Disk.File contents, byte[] commit, int sizeBytes) {
-        if (!isNeeded()) {
-            contents.sync();
-            return;
-        }
         CopiedBytes grown = last.lastSectorAfter(commit, sizeBytes, sectorBytes);
-        write(grown, nextSlot);
-        contents.syncWith(open());
+        if (isNeeded()) {
+            write(grown, nextSlot);
+            contents.syncWith(open());
+        } else {
+            contents.sync();
+        }
         last = grown;
         nextSlot = (nextSlot + 1) % SLOTS;
     }
@@ -102,12 +121,13 @@ final class SectorCopy implements AutoCloseable {
     }
 
     private boolean isNeeded() {
-        return sectorBytes > 1;
+        return sectorBytes > 1 && !name.isEmpty();
     }
 
     private CopiedBytes read(String original, Disk.File contents, long from, long end) {
         long offset = from - from % sectorBytes;
-        return new CopiedBytes(original, offset, contents.read(offset, (int) (end - offset)));
+        return new CopiedBytes(
+                original, offset, offset == end ? new byte[0] : contents.read(offset, (int) (end - offset)));
     }
 
     /** To their full size, so that no later copy needs room, or changes the file's size. */

@@ -151,6 +151,7 @@ final class SegmentAppender implements AutoCloseable {
         disk.replace(name.file(), headed);
 
         openFile.close();
+        copies.ofSegments().follow(name.file(), headed);
         openFile =
                 new CommitFile(disk.open(name.file()), name.file(), name.number(), headed.length, copies.ofSegments());
         catalog.change(index -> index.followedBy(Segment.empty(name, head, headed.length), lineage));

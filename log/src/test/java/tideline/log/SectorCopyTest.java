@@ -88,6 +88,20 @@ class SectorCopyTest {
         assertEquals(history.tags(0, history.writes.size()), readAll(open()));
     }
 
+    @Test
+    void noCommitReadsAnything() {
+        Log log = open();
+        long bytesRead = disk.bytesRead();
+
+        log.raise(history.mapAt(history.writes.size()));
+        log.rewriteLineage();
+        for (int commit = 0; commit < 200; commit++) {
+            log.append(history.next(1), 0);
+        }
+
+        assertEquals(bytesRead, disk.bytesRead());
+    }
+
     private Log open() {
         return Log.open(disk, new Lineage(), LIMITS);
     }

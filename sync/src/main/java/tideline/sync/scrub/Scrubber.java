@@ -25,7 +25,7 @@ public final class Scrubber {
     public interface Peers {
         List<Peer> depots();
 
-        List<Peer> allButNeighbours();
+        List<Peer> mayRefillStore();
 
         /**
          * Whether these hold, between them, every write which has left the log or cannot be read there. No one of them may
@@ -81,7 +81,7 @@ public final class Scrubber {
     }
 
     public void tick(ReplicaState state, Peers peers) {
-        replacement.tick(peers::allButNeighbours, peers::holdCutoff);
+        replacement.tick(peers::mayRefillStore, peers::holdCutoff);
         if (!env.storeHealth().isLasting() && !isCatchingUp(state)) {
             server.tick();
         }

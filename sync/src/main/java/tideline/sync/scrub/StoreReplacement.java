@@ -91,7 +91,9 @@ final class StoreReplacement {
     }
 
     private void tell(Peer peer) {
-        if (toldMillis.putIfAbsent(peer, env.nowMillis()) == null && peer.canTake(StoreUnsound.class)) {
+        if (toldMillis.putIfAbsent(peer, env.nowMillis()) == null
+                && peer.canTake(StoreUnsound.class)
+                && !peer.isNeighbour()) {
             peer.send(new StoreUnsound());
         }
     }

@@ -277,7 +277,7 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
     @Override
     public boolean holdCutoff(Predicate<Peer> counts) {
         long soundFrom = env.log().soundFrom();
-        List<Session> sessions = table.withoutNeighbours().stream()
+        List<Session> sessions = refillers().stream()
                 .filter(session -> counts.test(session.link()))
                 .toList();
         List<CausalContext> held = sessions.stream().map(Session::heldByPeer).toList();
@@ -287,8 +287,8 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
     }
 
     @Override
-    public List<Peer> allButNeighbours() {
-        return table.withoutNeighbours().stream().<Peer>map(Session::link).toList();
+    public List<Peer> mayRefillStore() {
+        return refillers().stream().<Peer>map(Session::link).toList();
     }
 
     @Override
@@ -464,6 +464,16 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
     @Override
     public boolean isSnapshotOverdueFrom(Session offering) {
         return snapshotAcceptance.isOverdue(offering, table.sessions(), isRestoring());
+    }
+
+    /** A train that lists no depot has its snapshots from its parent. */
+    private List<Session> refillers() {
+        return table.sessions().stream()
+                .filter(session -> !session.link().isNeighbour()
+                        || (env.settings().peers().isEmpty()
+                                && session.isWanted()
+                                && session.link().canSwapSnapshots()))
+                .toList();
     }
 
     private Link dial(String address, boolean isNeighbour) {

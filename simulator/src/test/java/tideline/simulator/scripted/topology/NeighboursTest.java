@@ -19,6 +19,7 @@ import tideline.simulator.scripted.Yard;
 import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
+import tideline.store.api.StoreDamagedException;
 import tideline.sync.model.ReplicaEvent;
 import tideline.sync.model.ReplicaSettings;
 import tideline.sync.model.ReplicaState;
@@ -216,6 +217,19 @@ class NeighboursTest extends Yard {
         fleet.runFor(ofSeconds(60));
         assertNotNull(read(depot, "crack"));
         assertNotNull(read(coach, "missed"));
+    }
+
+    @RepeatedTest(SEEDS)
+    void oneWithADamagedStoreGivesItUpForItsParents() {
+        depot = addDepotWithWitness();
+        Machine coach = addYard(2, "depot-1").getLast();
+        takeDepotsOffItsList(coach);
+        keepWriting(depot);
+        fleet.runFor(BEYOND_RETENTION);
+
+        coach.replica().noteDamage(new StoreDamagedException("a bad block"));
+        fleet.runFor(ofSeconds(20));
+        assertTrue(wasReported(ReplicaEvent.StoreGivenUp.class));
     }
 
     @RepeatedTest(SEEDS)
