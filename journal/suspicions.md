@@ -50,7 +50,7 @@ A depot whose stream lags now sends one (`BacklogTest.aDepotThatHoldsAllOfAFello
 
 From 0b2edc2:
 
-- One of three chaos runs with a 3 MB log, chains of snapshots and busy cores was not current 90 s after healing.
+- One of three chaos runs with a 3 MB log, chains of snapshots and busy cores was not current 90 s after healing. Its record is gone. Five runs of `chaos.rig` with such a log, on five busy cores and with up to 26 snapshots each, have since settled within about 5 s.
 
 Seen while the mends were being made. A seed replays only on the build that it ran on.
 

@@ -15,7 +15,7 @@ The pieces of a transfer have different maps, and the first can be brought level
 ## Mend
 
 A transfer that advances tells its depot the map of its first keys (`HoldReclaiming`). The depot holds back every checkpoint beyond it for one period (`ReclaimHolds`), saves that, and passes it on, since the train may go on at a depot that has never met it.
-No checkpoint is held beyond ten periods. A transfer that stands still for over a period may start again once, and then asks for all ten at each step. Asking for that from the first would keep a large fleet's tombstones ten times as long for good.
+No checkpoint is held beyond ten periods. A transfer that stands still for over a period may start again. It then asks for three periods at each step, and the next time for all ten. Asking for that from the first would keep a large fleet's tombstones ten times as long for good.
 
 ## Test
 

@@ -126,7 +126,11 @@ public final class Blocks {
                 }
             }
         }
-        pack(builder.build(openingOf), packed);
+        // What is held can have grown since it was counted, as another thread adds the ancestors of its heads to the
+        // lineage.
+        if (left < wanted) {
+            pack(builder.build(openingOf), packed);
+        }
         return sizeBytes(packed) > mostBytes ? List.copyOf(blocks) : packed;
     }
 

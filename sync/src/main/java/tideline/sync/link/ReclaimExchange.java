@@ -1,5 +1,6 @@
 package tideline.sync.link;
 
+import java.util.List;
 import java.util.function.Supplier;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
@@ -19,8 +20,8 @@ final class ReclaimExchange {
     /** A map takes tens of kilobytes, which a link that comes and goes has better uses for. */
     private static final long SETTLED_MILLIS = 5_000;
 
-    /** For a transfer that has had to begin again, since it stood still for longer than a period. Each depot cuts it down. */
-    private static final long LONGEST_HOLD_MILLIS = 1L << 40;
+    /** Of a period, by how often the transfer has had to begin again since it stood still for too long. */
+    private static final List<Long> HOLD_THOUSANDTHS = List.of(1_000L, 3_000L, 10_000L);
 
     private final Environment env;
     private final Reclaimer reclaimer;
@@ -78,13 +79,13 @@ final class ReclaimExchange {
     private void holdIfAdvancing() {
         if (staged.entries() != entriesAtLastHold
                 && (env.nowMillis() >= holdMillis || staged.generation() != generationAtLastHold)
-                && staged.isOlderThan(staged.hasGoneStale() ? 0 : reclaimer.renewalMillis())) {
+                && staged.isOlderThan(staged.timesStale() > 0 ? 0 : reclaimer.renewalMillis())) {
             entriesAtLastHold = staged.entries();
             generationAtLastHold = staged.generation();
             holdMillis = env.nowMillis() + reclaimer.renewalMillis();
             link.send(new HoldReclaiming(
                     staged.oldestMap().join(env.newest(), env.lineage()),
-                    staged.hasGoneStale() ? LONGEST_HOLD_MILLIS : 0));
+                    HOLD_THOUSANDTHS.get(Math.min(staged.timesStale(), HOLD_THOUSANDTHS.size() - 1))));
         }
     }
 }

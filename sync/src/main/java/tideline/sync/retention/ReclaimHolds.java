@@ -44,11 +44,12 @@ final class ReclaimHolds {
         return revision;
     }
 
-    List<HoldReclaiming> since(long told, long runningMillis) {
+    List<HoldReclaiming> since(long told, long runningMillis, long periodMillis) {
         return byCheckpoint.values().stream()
                 .<HoldReclaiming>mapMulti((hold, news) -> {
                     if (hold.revision() > told && hold.map() != null && hold.untilMillis() > runningMillis) {
-                        news.accept(new HoldReclaiming(hold.map(), hold.untilMillis() - runningMillis));
+                        news.accept(new HoldReclaiming(
+                                hold.map(), Math.ceilDiv(1000 * (hold.untilMillis() - runningMillis), periodMillis)));
                     }
                 })
                 .toList();

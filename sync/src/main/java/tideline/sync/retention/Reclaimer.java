@@ -89,10 +89,7 @@ public final class Reclaimer {
                             checkpoints.firstBeyond(env.causalContext(hold.map())),
                             hold.map(),
                             runningMillis()
-                                    + (hold.forMillis() == 0
-                                            ? afterMillis
-                                            : Math.min(hold.forMillis() / MOST_PERIODS_HELD, afterMillis)
-                                                    * MOST_PERIODS_HELD),
+                                    + afterMillis * Math.min(hold.thousandths(), 1000L * MOST_PERIODS_HELD) / 1000,
                             afterMillis / RENEWALS_A_PERIOD);
         }
     }
@@ -103,7 +100,7 @@ public final class Reclaimer {
      * @param told what the last call for that link returned, or 0
      */
     public long passHoldsOn(long told, Consumer<HoldReclaiming> fellow) {
-        checkpoints.holds().since(told, runningMillis()).forEach(fellow);
+        checkpoints.holds().since(told, runningMillis(), afterMillis).forEach(fellow);
         return checkpoints.holds().revision();
     }
 
@@ -197,7 +194,7 @@ public final class Reclaimer {
         }
         if (checkpoints.holds().holds(checkpoint.number())
                 && (runningMillis() - checkpoint.takenMillis()) / MOST_PERIODS_HELD < afterMillis) {
-            return "a transfer that began before then is still advancing";
+            return "a transfer that began before then may yet go on";
         }
         if (checkpoints.depotLacking(checkpoint) instanceof String depot) {
             return depot + " is not known to hold the writes";

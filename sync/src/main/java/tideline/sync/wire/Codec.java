@@ -185,7 +185,7 @@ public final class Codec {
             case ReclaimedMap m -> m.map().writeTo(out.oneByte('f'));
             case HoldReclaiming m -> {
                 m.map().writeTo(out.oneByte('K'));
-                out.varLong(m.forMillis());
+                out.varLong(m.thousandths());
             }
             case ResumeHints m -> {
                 m.knownClocks().writeChanges(sent.last, out.oneByte('D').varLong(m.stream()));

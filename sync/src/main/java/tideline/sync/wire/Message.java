@@ -272,10 +272,10 @@ public sealed interface Message {
     /**
      * To a depot, which tells its fellows: a transfer that is advancing needs the tombstones beyond this map.
      *
-     * @param forMillis 0 for one of the depot's own periods
+     * @param thousandths for how long, as a share of the depot's own {@code --reclaim-after}
      */
     @Since(5)
-    record HoldReclaiming(ClockMap map, long forMillis) implements Message {}
+    record HoldReclaiming(ClockMap map, long thousandths) implements Message {}
 
     /**
      * The certificates that the sender knows to be revoked.

@@ -24,7 +24,7 @@ public final class StagedTransfer {
     private final IdleTime idleTime;
     private TransferPosition position;
     private boolean rewinding;
-    private boolean hasGoneStale;
+    private int timesStale;
     private long begunMillis = Long.MIN_VALUE;
 
     /** Whether a tail has not fitted on the disk, so that another pass, which has each record once, must take its place. */
@@ -105,9 +105,9 @@ public final class StagedTransfer {
         return !isEmpty() && begunMillis <= env.nowMillis() - millis;
     }
 
-    /** Whether one has been overtaken by reclaiming since the last install. */
-    public boolean hasGoneStale() {
-        return hasGoneStale;
+    /** How many have been overtaken by reclaiming since the last install. */
+    public int timesStale() {
+        return timesStale;
     }
 
     /** What its first keys have been brought up to. */
@@ -198,7 +198,7 @@ public final class StagedTransfer {
     public void install(Runnable then) {
         pipeline.install(() -> {
             shortfall.resolve();
-            hasGoneStale = false;
+            timesStale = 0;
             then.run();
         });
     }
@@ -241,7 +241,7 @@ public final class StagedTransfer {
         }
         env.report(new ReplicaEvent.TransferDiscarded(cause));
         failure = cause;
-        hasGoneStale |= cause == DiscardReason.STALE;
+        timesStale += cause == DiscardReason.STALE ? 1 : 0;
         if (cause == DiscardReason.DISK_FULL) {
             shortfall.note(position.sizeBytes());
             discard(shortfall::noteDiscarded);
