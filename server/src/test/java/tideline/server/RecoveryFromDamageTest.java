@@ -81,6 +81,35 @@ class RecoveryFromDamageTest {
         }
     }
 
+    /** With real addresses, which the simulator does not tell from names. */
+    @Test
+    void aTrainVisitsAllItsDepotsToPassAGapThatNothingNames() throws Exception {
+        try (var depot = TestServer.depot(dir, "depot");
+                var fellow = new TestServer(config("fellow", Role.DEPOT, 1L << 30, depot.listenAddress()))) {
+            String[] both = {depot.listenAddress(), fellow.listenAddress()};
+            fellow.get("/v1/status?wait_for=current&timeout=60s").expect(200);
+            try (var train = train(fellow.listenAddress())) {
+                train.get("/v1/status?wait_for=current&timeout=60s").expect(200);
+            }
+            try (var train = TestServer.train(dir, "train", both[1], both[0])) {
+                write(depot, 10, "");
+                eventually("the train has them", () -> export(depot).equals(export(train)));
+            }
+            try (var train = TestServer.train(dir, "train", NOBODY)) {
+                write(train, 1, "");
+            }
+            loseFlushes();
+            Files.delete(file("log/open-spans"));
+            spoil(file(FIRST_SEGMENT), 50);
+
+            try (var _ = TestServer.train(dir, "train", both)) {
+                eventually(
+                        "the unsent writes are placed",
+                        () -> export(depot).lines().count() == written);
+            }
+        }
+    }
+
     @Test
     void aLostLineageIsMendedFromAPeer() throws Exception {
         try (var depot = TestServer.depot(dir, "depot")) {

@@ -10,12 +10,15 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import tideline.base.bytes.MalformedException;
+import tideline.clock.CausalContext;
 import tideline.clock.Clock;
+import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.clock.Tag;
 import tideline.record.Field;
@@ -147,5 +150,18 @@ class BlocksTest {
 
     private static Write put(long tick, List<Field> fields) {
         return new Write(new Tag(CLOCK, tick), tick, Op.PUT, Merge.KEEP, KEY, fields, List.of());
+    }
+
+    /** As when another thread has told the lineage of a clock between the counting and the cutting. */
+    @Test
+    void writesThatTurnOutToBeHeldMakeNoBlock() {
+        List<Write> writes = LongStream.of(1, 2)
+                .mapToObj(
+                        tick -> new Write(new Tag(CLOCK, tick), tick, Op.PUT, Merge.LATEST, KEY, List.of(), List.of()))
+                .toList();
+        Block block = Blocks.encode(writes, lineage).getFirst();
+        var held = new CausalContext(lineage, ClockMap.of(block.ranges().lastTags()));
+
+        assertEquals(List.of(), Blocks.firstMissing(block, held, 1));
     }
 }

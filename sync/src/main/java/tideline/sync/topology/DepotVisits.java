@@ -3,6 +3,7 @@ package tideline.sync.topology;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tideline.sync.host.Environment;
 import tideline.sync.link.Link;
@@ -22,16 +23,23 @@ final class DepotVisits {
     private final Environment env;
     private final Dialler dialler;
     private final GapWitnesses witnesses;
+    private final UnaryOperator<String> nameAt;
     private final Function<String, Link> dial;
     private final List<Link> calls = new ArrayList<>();
     private @Nullable Link leaving;
     private long nextCallMillis = Long.MIN_VALUE;
 
-    DepotVisits(Environment env, Dialler dialler, GapWitnesses witnesses, Function<String, Link> dial) {
+    DepotVisits(
+            Environment env,
+            Dialler dialler,
+            GapWitnesses witnesses,
+            UnaryOperator<String> nameAt,
+            Function<String, Link> dial) {
         this.env = env;
         this.dialler = dialler;
         this.witnesses = witnesses;
         this.dial = dial;
+        this.nameAt = nameAt;
     }
 
     void tick(List<Session> depots) {
@@ -46,7 +54,8 @@ final class DepotVisits {
             hangUp();
             nextCallMillis = env.nowMillis() + CALL_MILLIS;
             if (depots.size() == 1 && mayLeave(depots.getFirst().link())) {
-                dialler.unlinkedAddresses(witnesses::awaitsDepot).forEach(address -> calls.add(dial.apply(address)));
+                dialler.unlinkedAddresses(nameAt, witnesses::awaitsDepot)
+                        .forEach(address -> calls.add(dial.apply(address)));
             }
         }
     }

@@ -114,10 +114,10 @@ final class Dialler {
         return routes.stream().filter(route -> !route.isSelf && !isUp(route)).map(route -> nameOf(route, nameAt));
     }
 
-    /** @param isWanted is given a name, or the address if nobody has answered there in this run */
-    List<String> unlinkedAddresses(Predicate<String> isWanted) {
+    /** @param isWanted is given the names that {@link #unanswered} has */
+    List<String> unlinkedAddresses(UnaryOperator<String> nameAt, Predicate<String> isWanted) {
         return routes.stream()
-                .filter(route -> !route.isSelf && !isUp(route) && isWanted.test(nameOf(route, address -> address)))
+                .filter(route -> !route.isSelf && !isUp(route) && isWanted.test(nameOf(route, nameAt)))
                 .map(route -> route.address)
                 .toList();
     }

@@ -110,7 +110,8 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
         dialler = Dialler.ofPeers(env, table, address -> dial(address, false));
         neighbourDialler = Dialler.ofNeighbours(env, table, address -> dial(address, true));
         depotSwitch = new DepotSwitch(env, dialler, address -> dial(address, false));
-        visits = new DepotVisits(env, dialler, stateTracker.witnesses(), address -> dial(address, false));
+        visits =
+                new DepotVisits(env, dialler, stateTracker.witnesses(), fleet::nameAt, address -> dial(address, false));
         stuck = new StuckDepot(env);
         handshakes = new HandshakeQueue(env);
         fleetTracker = env.isDepot() ? new FleetTracker(env, instance) : null;
