@@ -31,6 +31,7 @@ public final class MetadataSaver {
     private long startedRevision;
     private int saving;
     private boolean failed;
+    private boolean wantsRoom;
 
     /** @param revision of the gaps, which starts at 0 */
     public MetadataSaver(
@@ -41,6 +42,7 @@ public final class MetadataSaver {
         this.revision = revision;
         this.env = env;
         this.room = new MemoRoom(env.storage().disk());
+        this.wantsRoom = room.isMissing();
         this.saved = saved;
         this.current = current;
         this.triedMillis = env.nowMillis();
@@ -70,6 +72,7 @@ public final class MetadataSaver {
             long savingRevision = revision.getAsLong();
             startedRevision = savingRevision;
             saving++;
+            wantsRoom = false;
             triedMillis = env.nowMillis();
             env.runRetryable(Lane.COMMIT, "saving the metadata", saving(metadata), done -> {
                 saving--;
@@ -99,6 +102,7 @@ public final class MetadataSaver {
 
     private boolean isUrgent(ReplicaMetadata metadata, boolean atRest) {
         return saved == null
+                || wantsRoom
                 || !hasSaved(revision.getAsLong())
                 || saved.restoring() != metadata.restoring()
                 || !Objects.equals(unfinishedIn(saved), unfinishedIn(metadata))

@@ -49,6 +49,11 @@ class BacklogTest extends StateScript {
         fleet.runFor(ofSeconds(10));
         Runnable exit = fleet.network().isolate(train);
         depots.subList(1, 3).forEach(fellow -> fleet.network().separate(source, fellow));
+        fleet.runFor(ofSeconds(20));
+        // As an earlier release leaves its folder.
+        train.kill();
+        train.disk().delete("memo-room");
+        train.start();
         fleet.runFor(ofSeconds(12));
         saveBacklog(source);
         train.leaveRoomFor(0);
