@@ -15,6 +15,7 @@ As above, from reading the source at 0b2edc2.
 ## Mend
 
 What urgent streams have lately taken is added to a train's measured rate, however few they are, unless each got over four times as much as the train (`LinkMeter.ownRate`).
+Live streams that lag by only a few large messages report nothing, so beside those it goes by all that the link has lately carried.
 
 ## Test
 
@@ -22,7 +23,7 @@ What urgent streams have lately taken is added to a train's measured rate, howev
 
 ## Attack
 
-Only read. Nothing found.
+Beside three trains whose live streams lagged, a returning train came compacted, twice of twice. That was mended, and the script then passed. Only that script holds it. Three other loads passed.
 
 ## Cost
 

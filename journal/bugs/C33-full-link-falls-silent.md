@@ -16,7 +16,7 @@ into a queue with room for six, and the same ones lost each time. `ss` showed so
 ## Mend
 
 A crowd of sockets that are losing packets is paced by the kernel, to about an equal share of what gets through (`CrowdPace`). While it is, each one's longest wait to retransmit is drawn afresh, from 1 to 1.5 s.
-Neither was enough alone. Nothing waits for a turn, and a socket that loses little is never paced, so this cannot bring back [C3](C3-eight-weak-trains-starve-a-healthy-one.md).
+Neither was enough alone. Nothing waits for a turn, and a socket that loses little is never paced.
 
 Turns for lagging streams were the other design. They need a memory of which links are slow, and cannot call back what is already in the sockets when the trouble shows.
 
@@ -27,7 +27,8 @@ Turns for lagging streams were the other design. They need a memory of which lin
 
 ## Attack
 
-None yet.
+Twenty trains that overran their yard's own 4 Mbit/s held a train elsewhere, behind a policer, to their share. That was mended: a socket that was 40 times as fast as the share keeps half its rate.
+A floor for every socket was tried first, and let links fall silent again.
 
 ## Cost
 

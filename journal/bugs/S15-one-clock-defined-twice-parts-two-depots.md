@@ -38,7 +38,8 @@ A fingerprint has 64 bits too, and `Ancestors` names at most 20,000 writes, so a
 
 ## Attack
 
-None yet.
+Of five fleets with random definitions, one stalled: a depot went on from a snapshot that the thief had left half sent. A transfer that a caller has added to is now thrown away at a revocation, unless the depot has restarted since,
+and a depot has each piece define its own clocks. A late `Ancestry` also ended honest links, and no longer does. Only the attacker's script holds these.
 
 ## Cost
 

@@ -25,7 +25,8 @@ Clocks that come with writes, or in a snapshot, are still kept without limit, as
 
 ## Attack
 
-None yet.
+Two more ways kept a depot from writing for over a minute. One named 40,000 clocks of a line in a map, after a `Lacking`, and each was walked. The source now ignores all that writer's heads, with no walk.
+The other was 40,000 blocks in one message, each opening a clock, for each of which two maps were worked out afresh. Both are now kept running (`AdvancingMap`, `PeerFrontier`). Only the attacker's script holds these.
 
 ## Cost
 

@@ -26,6 +26,7 @@ final class CrowdPace {
     /** A limit of so many equal shares holds too few back to matter, so pacing starts afresh. */
     private static final int HOLDS_FEW = 4;
 
+    private static final int FAR_ABOVE = 40;
     private static final double CUT = 0.85;
     private static final double GROWTH = 1.07;
 
@@ -81,6 +82,14 @@ final class CrowdPace {
         return bytesPerSecond;
     }
 
+    /**
+     * A socket that delivered far more than the crowd's share, before it was paced, may lose its packets somewhere else. It
+     * keeps half. If it was only taking the crowd's link from the others, that still leaves them the other half.
+     */
+    static long limitFor(long crowdsLimit, long unpacedBytesPerSecond) {
+        return unpacedBytesPerSecond / FAR_ABOVE > crowdsLimit ? unpacedBytesPerSecond / 2 : crowdsLimit;
+    }
+
     private void endPeriod(long lengthMillis) {
         boolean isRecent = lengthMillis < 3 * PERIOD_MILLIS;
         // Bytes that are sent again were lost some time ago, so only acknowledgements show whether a cut has helped.
@@ -103,7 +112,7 @@ final class CrowdPace {
         }
     }
 
-    private static long perSecond(long bytesInAPeriod) {
+    static long perSecond(long bytesInAPeriod) {
         return bytesInAPeriod * 1000 / PERIOD_MILLIS;
     }
 }

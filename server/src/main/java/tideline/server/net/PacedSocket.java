@@ -36,6 +36,8 @@ final class PacedSocket {
     private final Channel channel;
     private final CrowdPace pace;
     private Traffic counted = Traffic.NONE;
+    private Traffic previous = Traffic.NONE;
+    private long unpacedBytesPerSecond;
     private double lateSentBytes;
     private double lateResentBytes;
     private long bytesPerSecond = CrowdPace.UNLIMITED;
@@ -73,14 +75,19 @@ final class PacedSocket {
             lateResentBytes = KEPT * lateResentBytes + (double) latest.resentBytes();
             double leastLoss = bytesPerSecond == CrowdPace.UNLIMITED ? NOTABLE_LOSS : LOSS_WHILE_PACED;
             boolean isLosing = lateResentBytes > leastLoss * lateSentBytes && lateSentBytes > FEWEST_BYTES;
-            holdTo(isLosing ? pace.report(latest, nowMillis()) : CrowdPace.UNLIMITED);
+            if (bytesPerSecond == CrowdPace.UNLIMITED) {
+                unpacedBytesPerSecond = CrowdPace.perSecond(Math.max(previous.ackedBytes(), latest.ackedBytes()));
+            }
+            long limit = isLosing ? pace.report(latest, nowMillis()) : CrowdPace.UNLIMITED;
+            holdTo(CrowdPace.limitFor(limit, unpacedBytesPerSecond));
+            previous = latest;
         } catch (ChannelException _) {
             // The socket is closing, or the kernel does not tell. It then goes unpaced, which costs only time.
         }
     }
 
     private void holdTo(long rate) {
-        if (rate != bytesPerSecond) {
+        if (rate != CrowdPace.UNLIMITED || rate != bytesPerSecond) {
             channel.config().setOption(MAX_PACING_RATE, rate > Integer.MAX_VALUE ? NO_PACING_RATE : (int) rate);
             // Sockets that lost their packets together would send them again together, each time, and the same would
             // lose.

@@ -44,6 +44,12 @@ class CrowdPaceTest {
         assertEquals(CrowdPace.UNLIMITED, rate);
     }
 
+    @Test
+    void aSocketThatWasFarFasterThanTheCrowdKeepsHalfItsRate() {
+        assertEquals(6_000_000, CrowdPace.limitFor(25_000, 12_000_000));
+        assertEquals(25_000, CrowdPace.limitFor(25_000, 250_000));
+    }
+
     private static Traffic overARadio(long rate) {
         long sent = Math.min(rate, RADIO_BYTES_PER_SECOND) * CrowdPace.PERIOD_MILLIS / 1000;
         return new Traffic(sent, sent / 4, sent - sent / 4);

@@ -1,11 +1,8 @@
 package tideline.sync.catchup;
 
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import tideline.clock.CausalContext;
+import java.util.Set;
+import java.util.stream.Collectors;
 import tideline.clock.Clock;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
@@ -26,8 +23,8 @@ final class MapFootnotes {
     private ClockMap explainedHeads = ClockMap.EMPTY;
     private ClockMap ancestors = ClockMap.EMPTY;
 
-    /** By writer, since only a head of the same writer can seem to stand for one. */
-    private final Map<String, List<Tag>> lacking = new HashMap<>();
+    /** Those of whose writes it lacks some. Any head of theirs may be one that seems here to stand for those. */
+    private Set<String> doubtedWriters = Set.of();
 
     MapFootnotes(Lineage lineage) {
         this.lineage = lineage;
@@ -66,11 +63,9 @@ final class MapFootnotes {
 
     /** @param writes all of them known here */
     void noteLacking(ClockMap writes) {
-        lacking.clear();
-        for (Tag write : writes.heads()) {
-            lacking.computeIfAbsent(Objects.requireNonNull(lineage.writerOf(write.clock())), _ -> new ArrayList<>())
-                    .add(write);
-        }
+        doubtedWriters = writes.heads().stream()
+                .map(write -> lineage.require(write.clock()).writer())
+                .collect(Collectors.toSet());
     }
 
     /** The writes that the peer has said that it holds, beside its maps. */
@@ -78,9 +73,9 @@ final class MapFootnotes {
         return ancestry.union(ancestors);
     }
 
-    /** One of the peer's maps, without the heads that would here stand for a write that it lacks. */
+    /** One of the peer's maps, without the heads that might here stand for a write that it lacks. */
     ClockMap safePartOf(ClockMap map) {
-        return lacking.isEmpty() ? map : map.where(head -> !isMisleading(head));
+        return doubtedWriters.isEmpty() ? map : map.where(head -> !isMisleading(head));
     }
 
     boolean isAnyMisleading(ClockMap map) {
@@ -88,12 +83,10 @@ final class MapFootnotes {
     }
 
     boolean hasDoubts() {
-        return !lacking.isEmpty();
+        return !doubtedWriters.isEmpty();
     }
 
     private boolean isMisleading(Tag head) {
-        return lineage.writerOf(head.clock()) instanceof String writer
-                && lacking.get(writer) instanceof List<Tag> writes
-                && writes.stream().anyMatch(new CausalContext(lineage, ClockMap.of(List.of(head)))::covers);
+        return lineage.writerOf(head.clock()) instanceof String writer && doubtedWriters.contains(writer);
     }
 }

@@ -177,7 +177,9 @@ public final class Outbound {
     /** If the peer's map seemed to have some of these, the stream has passed them by, and must begin again. */
     public void noteLacking(ClockMap writes) {
         footnotes.noteLacking(writes.headsIn(env.logged()));
-        if (!(phase instanceof Idle) && footnotes.isAnyMisleading(lastMap)) {
+        if (phase instanceof Judging(var request, var resumed, var _, var inquiry)) {
+            phase = new Judging(request, resumed, heldBy(request.newest()), inquiry);
+        } else if (phase instanceof Sending && footnotes.isAnyMisleading(lastMap)) {
             end();
         }
     }

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tideline.base.Invariant;
 import tideline.base.bytes.MalformedException;
@@ -280,6 +279,7 @@ final class LogWriter {
     /** The blocks without the writes that are logged already. Most are wholly new, and pass through untouched. */
     private List<Block> fit(RemoteBatch batch, List<Block> before) {
         List<Block> fresh = new ArrayList<>();
+        var newest = new AdvancingMap(env.newest(), before);
         for (Block block : batch.blocks()) {
             TickRanges ranges = block.ranges();
             MalformedException.unless(logged.admits(ranges), "it would leave a hole");
@@ -292,10 +292,11 @@ final class LogWriter {
             for (Block unheld : held == 0 ? List.of(block) : Blocks.without(List.of(block), logged)) {
                 for (Block part : Openings.fit(unheld, env.lineage())) {
                     if (batch.origin().sender() instanceof Sender sender) {
-                        requireBearable(part, sender, () -> newestAfter(before, fresh));
+                        requireBearable(part, sender, newest::get);
                     }
                     Openings.learn(part, env.lineage());
                     fresh.add(part);
+                    newest.add(part);
                 }
             }
             // Blocks that are cut are packed again, perhaps far worse. The next stream will leave out what is held.
@@ -320,14 +321,6 @@ final class LogWriter {
             MalformedException.unless(
                     env.mapGrowth().allows(sender.name(), before, before.advance(ranges)), MapGrowth.REFUSAL);
         }
-    }
-
-    private ClockMap newestAfter(List<Block> before, List<Block> fresh) {
-        ClockMap newest = env.newest();
-        for (Block block : Stream.concat(before.stream(), fresh.stream()).toList()) {
-            newest = newest.advance(block.ranges());
-        }
-        return newest;
     }
 
     private void forgetAllBut(List<Block> appending) {

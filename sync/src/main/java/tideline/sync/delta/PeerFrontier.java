@@ -52,7 +52,9 @@ public final class PeerFrontier {
             return;
         }
         if (uploaded != null && uploaded.clock() != ranges.clock(0)) {
-            peerHolds(ClockMap.of(List.of(uploaded)));
+            // A join could not drop the clock before, which the lineage has yet to learn, and would grow with each
+            // block.
+            awaited = awaited.union(ClockMap.of(List.of(uploaded))).advance(ranges);
         }
         uploaded = new Tag(ranges.clock(0), ranges.lastTick(0));
     }

@@ -85,6 +85,9 @@ public final class SnapshotInstallation {
     /** The last to add to the transfer, of the peers whose new writers are counted. */
     private @Nullable String caller;
 
+    /** The digest of the revocations when the first of those did. */
+    private long revocationsAtCaller;
+
     public SnapshotInstallation(
             Environment env,
             GroupCommitter committer,
@@ -155,6 +158,12 @@ public final class SnapshotInstallation {
         if (isUnderWay() || staged.isEmpty()) {
             return;
         }
+        if (caller != null && revocationsAtCaller != env.host().revocations().digest()) {
+            // It may be the thief's, and lead to a map that nobody has.
+            staged.discard();
+            caller = null;
+            return;
+        }
         if (committer.isDiskFull()) {
             staged.giveWay();
         } else if (!isFetching && (staged.isStale() || staged.isOvertaken())) {
@@ -210,6 +219,9 @@ public final class SnapshotInstallation {
     }
 
     public void noteSource(Peer peer) {
+        if (caller == null || staged.isEmpty()) {
+            revocationsAtCaller = env.host().revocations().digest();
+        }
         caller = peer.isCaller() ? peer.name() : staged.isEmpty() ? null : caller;
     }
 

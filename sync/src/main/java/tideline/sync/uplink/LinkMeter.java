@@ -77,6 +77,14 @@ final class LinkMeter {
     /** What the link carried while the last such crowd was filling it. */
     private double crowdsRate;
 
+    /** Of everything, over about as long as a peer's own measure reaches back. */
+    private double longSentRate;
+
+    /** While any live stream has lagged lately, and how many did at once. */
+    private long lateUntilMillis = Long.MIN_VALUE;
+
+    private int mostLateStreams;
+
     /** Backlogs that take over a full link from a crowd have never had it to themselves, however steady their rates. */
     private long stillFullUntilMillis = Long.MIN_VALUE;
 
@@ -161,7 +169,12 @@ final class LinkMeter {
                 .filter(each -> !each.getKey().equals(peer) && each.getValue().bytesPerSecond() < FAR_BELOW * measured)
                 .mapToDouble(each -> each.getValue().bytesPerSecond())
                 .sum();
-        return Math.max(rateAmongBacklogs(measured, wasLive), measured + takenByOthers);
+        // Live streams that lag by a few large messages report nothing, and show only in what the link has carried.
+        boolean mayShareWithLate = !wasLive
+                && periodStartMillis < lateUntilMillis
+                && longSentRate - measured < FAR_BELOW * measured * mostLateStreams;
+        double shared = Math.max(measured + takenByOthers, mayShareWithLate ? longSentRate : 0);
+        return Math.max(rateAmongBacklogs(measured, wasLive), shared);
     }
 
     private double rateAmongBacklogs(double measured, boolean wasLive) {
@@ -192,6 +205,11 @@ final class LinkMeter {
     private void watchForCrowd(StreamCount streams, int scheduled, long nowMillis) {
         // A stream leaves the schedule once it is near the log's end, and on a narrow link still fills it for a while.
         int lagging = Math.max(urgentStreams, streams.late());
+        longSentRate += CROWDS_RATE_GAIN * ((double) sentBytesPerSecond - longSentRate);
+        if (lagging > 0) {
+            mostLateStreams = Math.max(lagging, nowMillis < lateUntilMillis ? mostLateStreams : 0);
+            lateUntilMillis = nowMillis + DOUBT_MILLIS;
+        }
         int keepingUp = streams.all() - scheduled - (lagging - urgentStreams);
         // A few that lag on weak links of their own, while most keep up, say nothing of the depot's.
         if (lagging >= URGENT_CROWD && (lagging > keepingUp || 2 * urgentBytesPerSecond > peakSentRate)) {

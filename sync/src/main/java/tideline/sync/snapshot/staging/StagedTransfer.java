@@ -117,8 +117,8 @@ public final class StagedTransfer {
 
     /** Those heads of its snapshots whose lineage has arrived. */
     public ClockMap knownClocks() {
-        if (env.lineage().hasMetOtherDefinitions()) {
-            // Each piece must then say what its own map stands for.
+        if (env.isDepot() || env.lineage().hasMetOtherDefinitions()) {
+            // Each piece must then say what its own map stands for. Any train may have sent a depot the ones before.
             return ClockMap.EMPTY;
         }
         return ClockMap.of(position.ceiling().heads().stream()
