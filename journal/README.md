@@ -72,6 +72,7 @@ What older pages call a *removal* is now a tombstone.
 - [Mending a damaged disk](mending.md)
 - [Finding rot](rot.md)
 - [Revoking a stolen train](revocation.md)
+- [The fields of versions 4 and 5, in a thief's hands](link-fields.md)
 - [Letting web pages in](browsers.md)
 - [The client, the page and the runbook](tools.md)
 - [The archive, and walking the runbook from it](release.md)

@@ -32,6 +32,26 @@ class CodecFuzzTest {
                         new Message.CommonHeads(map, ClockMap.EMPTY),
                         new Message.Request(1, map, map, 0, 0)),
                 link(
+                        new Message.MapAtHeartbeat(map),
+                        new Message.Overdue(map),
+                        new Message.AbsentDepots(List.of("depot-2")),
+                        new Message.Fellows(List.of("depot-2")),
+                        new Message.Awaiting(List.of(new Message.Awaiting.Run("depot-2", 3))),
+                        new Message.LetOff(new Message.Awaiting.Run("depot-2", 3)),
+                        new Message.StoreUnsound()),
+                link(
+                        new Message.FleetClock(1_000, true),
+                        new Message.DiskDoubted(1_000),
+                        new Message.HoldReclaiming(map, 5),
+                        new Message.ResumeHints(1, map, true),
+                        new Message.CompareWrites(1, 20, List.of(7L)),
+                        new Message.ProbeWrites(new byte[] {1}),
+                        new Message.WritesCompared(1, 1, List.of(new byte[] {1}))),
+                link(
+                        new Message.Fingerprints(List.of(new Message.Fingerprints.Fingerprint(1, 7))),
+                        new Message.Ancestors(List.of(1L), map),
+                        new Message.Lacking(map)),
+                link(
                         new Message.CompareRange(new KeyInterval(null, new Key("notes", "é")), map),
                         new Message.RangeDigest(new Key("notes", "a"), -1, List.of(7L, 8L)),
                         new Message.RangeDiffers()),
