@@ -32,4 +32,4 @@ A floor for every socket was tried first, and let links fall silent again.
 
 ## Cost
 
-On such a link the burst took 53 to 62 s, where the link needs 38. Eight or more trains whose own radios lose over 15% of their packets may get half their rate. Each socket costs two system calls a second.
+On such a link the burst took 49 to 74 s on a busy machine, where the link needs 38. Eight or more trains whose own radios lose over 15% of their packets may get half their rate. Each socket costs two system calls a second.
