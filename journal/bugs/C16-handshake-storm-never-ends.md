@@ -18,6 +18,7 @@ That was seen again, as a wait of 5.9 s.
 ## Mend
 
 Both ends of a handshake take turns, each behind all that the loop has to do by then, and those that have begun go first (`HandshakeQueue`). No released peer takes any message while it waits, so one that has waited for seven seconds is closed, and dials again.
+While a train's answer waits, the depot does not say `current`. The simulator caught a first version that did.
 A depot no longer visits all its links for each train's heartbeat, handshakes share what has been worked out about its own map, and a verdict takes the lineage's lock once, and not several times for each writer.
 
 ## Test

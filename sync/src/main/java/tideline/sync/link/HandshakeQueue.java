@@ -37,6 +37,11 @@ public final class HandshakeQueue {
         return true;
     }
 
+    /** Whether some caller has done its part, and takes its link to be up. */
+    public boolean hasUnfinished() {
+        return !toFinish.isEmpty();
+    }
+
     private void rest() {
         isResting = true;
         env.loop().schedule(0, this::admitNext);
@@ -50,6 +55,8 @@ public final class HandshakeQueue {
                 link.drop("too many are dialling at once");
             } else if (link.takeTurn()) {
                 rest();
+            } else {
+                env.changed();
             }
         }
     }

@@ -375,7 +375,7 @@ public final class Link implements Connection.Listener, Peer {
         boolean isCostlyStep = address == null
                 && hello() != null
                 && handler == null
-                && (message instanceof MapAnnouncement || message instanceof CommonHeads);
+                && (message instanceof MapAnnouncement || (message instanceof CommonHeads common && mayWait(common)));
         if (waiting.isEmpty() && !(isCostlyStep && !owner.admits(this))) {
             on(message);
             return;
@@ -385,6 +385,11 @@ public final class Link implements Connection.Listener, Peer {
         if (waiting.size() > (hasProceeded() ? MOST_WAITING : 1)) {
             takeTurn();
         }
+    }
+
+    /** A depot's, or one that shows this disk to be old, changes the state in ways that cannot be put off. */
+    private boolean mayWait(CommonHeads common) {
+        return env.isDepot() && role() == Role.TRAIN && env.logged().covers(common.yours());
     }
 
     private void guard(Runnable step) {

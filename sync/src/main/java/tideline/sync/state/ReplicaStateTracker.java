@@ -220,7 +220,7 @@ public final class ReplicaStateTracker {
     private long update(Surroundings around, boolean savedAsRestoring) {
         boolean alone = !around.hasPeers() && !env.settings().hasNeighbours() && !depots.hasFellows();
         long offlineMillis = alone ? CatchUpDeadlines.NEVER : Long.MIN_VALUE;
-        long behindMillis = CatchUpDeadlines.NEVER;
+        long behindMillis = around.hasUnfinishedHandshakes() ? Long.MIN_VALUE : CatchUpDeadlines.NEVER;
         long metMillis = Long.MIN_VALUE;
         for (LinkedPeer each : around.linked()) {
             PeerAnnouncements heard = each.heard();

@@ -32,6 +32,9 @@ public interface Surroundings {
     /** All but neighbours, whose word says nothing about the fleet. */
     List<? extends LinkedPeer> linked();
 
+    /** Whether some train is as good as linked, and has yet to be looked at. */
+    boolean hasUnfinishedHandshakes();
+
     /** Whether the settings list any peer, other than this replica itself and those that are retired. */
     boolean hasPeers();
 

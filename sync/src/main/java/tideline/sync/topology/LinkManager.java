@@ -115,7 +115,7 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
         stuck = new StuckDepot(env);
         handshakes = new HandshakeQueue(env);
         fleetTracker = env.isDepot() ? new FleetTracker(env, instance) : null;
-        around = new LinkedSurroundings(env, table, dialler, fleet, fleetTracker);
+        around = new LinkedSurroundings(env, table, handshakes, dialler, fleet, fleetTracker);
         knownDepots.review(around::isRetired);
         stateTracker.open(around);
         heartbeats = new HeartbeatSender(env, stateTracker, around);
@@ -360,7 +360,13 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
 
     @Override
     public boolean admits(Link accepted) {
-        return handshakes.admit(accepted);
+        boolean hadUnfinished = handshakes.hasUnfinished();
+        // A restoring depot must know at once what each train holds.
+        boolean isAdmitted = (accepted.hasProceeded() && isRestoring()) || handshakes.admit(accepted);
+        if (handshakes.hasUnfinished() && !hadUnfinished) {
+            reconsider();
+        }
+        return isAdmitted;
     }
 
     @Override

@@ -8,6 +8,7 @@ import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.sync.fleet.FleetTracker;
 import tideline.sync.host.Environment;
+import tideline.sync.link.HandshakeQueue;
 import tideline.sync.link.Session;
 import tideline.sync.metadata.FleetMembership;
 import tideline.sync.metadata.KnownDepots;
@@ -23,12 +24,19 @@ import tideline.sync.wire.Message.Awaiting.Run;
 record LinkedSurroundings(
         Environment env,
         LinkTable table,
+        HandshakeQueue handshakes,
         Dialler dialler,
         FleetMembership fleet,
-        @Nullable FleetTracker fleetTracker) implements Surroundings {
+        @Nullable FleetTracker fleetTracker)
+        implements Surroundings {
     @Override
     public List<Session> linked() {
         return table.withoutNeighbours();
+    }
+
+    @Override
+    public boolean hasUnfinishedHandshakes() {
+        return handshakes.hasUnfinished();
     }
 
     @Override
