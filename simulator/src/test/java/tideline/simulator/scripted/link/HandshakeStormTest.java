@@ -10,6 +10,7 @@ import org.junit.jupiter.api.RepeatedTest;
 import tideline.clock.ClockMap;
 import tideline.simulator.scripted.Script;
 import tideline.simulator.world.Machine;
+import tideline.sync.model.ReplicaState;
 import tideline.sync.wire.Message;
 
 class HandshakeStormTest extends Script {
@@ -44,5 +45,19 @@ class HandshakeStormTest extends Script {
 
         assertEquals(1, linkedInARow);
         assertEquals(callers.size(), depot.status().links().size());
+    }
+
+    @RepeatedTest(SEEDS)
+    void aDepotIsNotCurrentWhileATrainsAnswerWaitsForItsTurn() {
+        Machine depot = fleet.addDepot("depot-1");
+        fleet.converge();
+        Thief first = Thief.unanswered(depot, "train-1");
+        fleet.runFor(ofSeconds(1));
+        Thief.unanswered(depot, "train-2");
+
+        first.say(new Message.CommonHeads(ClockMap.EMPTY, ClockMap.EMPTY));
+
+        assertEquals(List.of(), depot.status().links());
+        assertEquals(ReplicaState.CATCHING_UP, depot.state());
     }
 }
