@@ -2,7 +2,7 @@
 
 Status: partly mended
 
-Scripts: `forged-snapshot-erases-unsent-writes --early`, `forged-tags-meet-confirmed-writes depot-writes`, `store-given-up-during-a-dispute table`
+Scripts: `forged-snapshot-erases-unsent-writes --early`, `forged-tags-meet-confirmed-writes depot-writes`, `store-given-up-during-a-dispute table`, `rolled-back-train-brings-back-a-deleted-record older-restart`
 
 ## How it showed
 
@@ -28,6 +28,9 @@ So it does if the train links before anybody is revoked, and has crashed or made
 Writes that a peer confirmed across a partition from the forgery are [saved in most cases](../disputed-tags.md), but the forged ones then stay on their own side (`forged-tags-meet-confirmed-writes depot-writes`).
 Writes that wait in `salvage/` are not compared at all, so a forgery and a disk fault in the same tunnel lose them (`store-given-up-during-a-dispute table`). Keeping that folder, if somebody has been revoked, has yet to be tried.
 A thief can also erase records that the fleet already had, even at some replicas and not at others, hide a tunnel's writes in the records that it names, as a wrong wall clock can, and give two depots different writes under one tag.
+
+**This mend has a wrong answer of its own,** with no thief, but only at a depot of an older release, which cannot compare. A train that is rolled back across a revocation, and is restarted during its snapshot, copies its old writes before it has seen them deleted.
+That script needs a built 85565ec in `OLD_HOME`, so in CI it misses its case. The mend stays, since the writes that it saves were lost. Disputing at such a depot only before a whole snapshot has yet to be tried.
 
 ## Test
 

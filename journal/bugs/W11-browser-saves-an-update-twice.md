@@ -1,8 +1,8 @@
 # W11. In a browser, `update()` is applied twice
 
-Status: mended
+Status: partly mended
 
-Scripts: `browser-saves-an-update-twice`
+Scripts: `browser-saves-an-update-twice`, `torn-receipt-lets-a-write-be-saved-twice`
 
 ## How it showed
 
@@ -20,6 +20,8 @@ Each key's tags are synced to a `ReceiptFile` just before its writes are logged,
 Only the last 10,000 keys or so are kept, so every refusal of a request with a key says how far back they surely reach, or 0 if that key has been seen. That includes a 401, 403 or 408, which come before the edits are known.
 If the client first sent its request before then, it throws `NoAnswer` in place of `Refused`, and `update` stops.
 The two pages use no key: their writes are conditional, and they no longer say "not saved" of a 412.
+
+**What is left.** Receipts are appended, so a power cut that destroys the sector being written takes earlier ones with it, and a copy is then saved again. Giving them a second copy of that sector, as the log has, has yet to be tried.
 
 ## Test
 

@@ -1,8 +1,8 @@
 # W3. `current` after half a catch-up
 
-Status: mended
+Status: partly mended
 
-Scripts: `current-after-half-a-catch-up`
+Scripts: `current-after-half-a-catch-up`, `full-btrfs-forgets-a-backlog`
 
 ## How it showed
 
@@ -19,6 +19,8 @@ A depot's map at the handshake, and any later one that fell due while it was hea
 A new claim is on the commit lane before its backlog's first block. On a full disk it goes into room that was set aside (`MemoRoom`); `BacklogTest.norDoesATrainForgetOne…` failed without that.
 What can still be forgotten is in [limits.md](../../docs/limits.md): writes whose map never arrived, all but one write of a backlog that a train heard of at second hand, and whatever a full file system that copies on write could not save before a restart.
 The first two were never announced to that replica by a depot that held them, so they are no backlog in the rule's sense, and it cannot name them.
+
+**What is left** is that last case. A full Btrfs refuses even to overwrite, so the room is of no use there, and the script passes only on ext4. Asking Btrfs not to copy that one file has yet to be tried.
 
 ## Test
 
