@@ -30,10 +30,11 @@ Where nothing names a gap, it is known to be filled in two other ways (`Salvager
 ## Attack
 
 Found no way for a salvaged write to overtake another, by reading. It did find that if the newest segment was written by an older release and is damaged, the intact writes after the gap waited for an operator even when a depot has filled it, where 0b2edc2 delivered them.
+A second attack found that a replaced depot vouched for the gap, and then that a train never visited a depot which it knew by name. Both are mended, and their scripts pass. A retired depot is still awaited until it is off the train's list.
 
 ## Cost
 
 A gap of which nothing is known is passed later than at 0b2edc2, which guessed. Such a train changes depot once for each that it lists. One that is gone for good must be taken off that list, as the status says. The rule trusts the wall clocks to tell which came first, the gap or a peer's restoring, and takes a peer of an older release to have kept its disk.
 
-**What is left.** A depot, or a train with neighbours, waits for an operator if none of its own writes behind the gap had been sent, and some writer never links to it. `older-log-strands-intact-writes` shows that.
+**What is left.** A depot, or a train with neighbours, waits for an operator if none of its own writes behind the gap had been sent, and some writer never links to it. `older-log-strands-intact-writes` shows that. So does any replica one of whose witnesses has lost its disk since.
 While any writer is away no rule can be safe, since the gap may have held its write, and nothing on the disk says otherwise. If all are linked to *other* depots, the view of the fleet might prove it; that has not been tried.

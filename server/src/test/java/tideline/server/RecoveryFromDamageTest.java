@@ -95,9 +95,12 @@ class RecoveryFromDamageTest {
                 write(depot, 10, "");
                 eventually("the train has them", () -> export(depot).equals(export(train)));
             }
-            try (var train = TestServer.train(dir, "train", NOBODY)) {
+            // A train forgets the names at addresses that it no longer lists.
+            byte[] withNames = Files.readAllBytes(file("log/memo"));
+            try (var train = train(NOBODY)) {
                 write(train, 1, "");
             }
+            Files.write(file("log/memo"), withNames);
             loseFlushes();
             Files.delete(file("log/open-spans"));
             spoil(file(FIRST_SEGMENT), 50);
