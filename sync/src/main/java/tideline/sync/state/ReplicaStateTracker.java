@@ -133,7 +133,7 @@ public final class ReplicaStateTracker {
 
     /** @param own this replica's writes that the peer holds */
     public void onLinkUp(LinkedPeer peer, boolean isNeighbour, ClockMap own) {
-        if (gaps.onLinkUp(peer.holder(), gaps.needsRestoring() ? salvager.beyondTheStore(own) : own)) {
+        if (gaps.onLinkUp(peer.holder(), newsAmong(own))) {
             env.report(new ReplicaEvent.OldDisk(peer.holder().name()));
         }
         if (!peer.isDepot() && !isNeighbour && gaps.needsRestoring()) {
@@ -233,7 +233,8 @@ public final class ReplicaStateTracker {
                 if (heard.takeBacklog(each.heardMillis()) instanceof ClockMap backlog && !each.isSuperseded()) {
                     gaps.onBacklog(Kind.BACKLOG, each.holder(), backlog);
                     gaps.onOwnWrites(
-                            each.holder(), backlog.notPlainlyIn(env.newest()).writtenBy(env.name(), env.lineage()));
+                            each.holder(),
+                            newsAmong(backlog.notPlainlyIn(env.newest()).writtenBy(env.name(), env.lineage())));
                 }
                 if (heard.takeRelayed() instanceof ClockMap lacked && !each.isSuperseded()) {
                     gaps.onRelayed(each.holder(), lacked);
@@ -250,6 +251,10 @@ public final class ReplicaStateTracker {
     /** Until a depot's first heartbeat, nobody knows what it is missing itself. A train is no better off than its depot. */
     private boolean endsIsolation(PeerAnnouncements depot) {
         return depot.heartbeat() == null ? !isCutOff() : env.isDepot() || !depot.isOffline();
+    }
+
+    private ClockMap newsAmong(ClockMap own) {
+        return gaps.needsRestoring() ? salvager.beyondTheStore(own) : own;
     }
 
     private boolean isCutOff() {
