@@ -32,6 +32,8 @@ Reserving a frame's length, and pausing the socket until there is room, was reje
 
 The shared budget was read for deadlocks and leaks, and none was found. Five trains, two of them on 0b2edc2, each uploaded about 40 MB, with values of 900 KB, to a depot with 256 MB of heap and a 620 MB disk while their links were cut 25 times, and all converged. The storm of 700 was not run.
 
+A later attack: The full storm of 700 trains passed in 77 s. 175 trains uploaded 4 MB each to a quarter of the default heap while they also downloaded, and had their links reset every 4 s. The depot lived; 143 had finished after 150 s, on three cores at a load of 150.
+
 ## Cost
 
 The store's `RUNS` share went from 819 to 573 MB of the default heap. Large frames are copied once more. While links are faster than the log, what a dropped stream had sent is sent again.

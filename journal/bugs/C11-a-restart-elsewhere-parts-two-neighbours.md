@@ -25,6 +25,8 @@ At first it kept earlier heads even beside a map whose clocks were all known, wh
 
 Only read. Nothing found.
 
+A later attack: The script passes, also since `Ancestry` no longer enters the lineage. A restart from before the neighbours' link came up could not be brought to its case, since the train cuts its log only once it has caught up. Nothing was found.
+
 ## Cost
 
 Up to one more map for each link.

@@ -28,6 +28,8 @@ Both cases of `ShortStaysTest` fail at 0b2edc2. `prepared-transfer-stuck-between
 
 Only read. Nothing found.
 
+A later attack: A train that is restarted in each tunnel forgets its fruitless starts, but its depot's kept snapshot brought it through in the sixth stay.
+
 ## Cost
 
 Three stays are still wasted, and such a train may cost its depot a scan.

@@ -25,6 +25,8 @@ At full size (`700 2048`) it passes too: no link ended, and a write took 0.3 s. 
 
 Only read, with C1. Nothing found.
 
+A later attack: On a full disk, weak trains' frames cut a healthy train again and again, which became C37.
+
 ## Cost
 
 As C1. A large frame takes one write to the socket for each 32 KiB.

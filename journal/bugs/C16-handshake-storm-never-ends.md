@@ -30,6 +30,8 @@ no link ended, and a client waited 0.5 s at most. Those times are the depot's on
 
 Only read, and only the first mend. A caller that sends another frame straight after its map is answered without waiting its turn, which no honest one does. Nothing else found.
 
+A later attack: 1,200 trains with maps of 2,400 writers had their links reset every 6 s, so that the storm never ended. A connected train was never cut, a client waited 1.2 s at most, and a returning train's write arrived in about 5 s each time. The storm of 2,340 was not run.
+
 ## Cost
 
 In a storm, some trains dial more than once.

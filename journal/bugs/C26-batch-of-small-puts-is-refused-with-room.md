@@ -31,6 +31,8 @@ Ingesting first and raising the log's cutoff, as for a snapshot, would have no l
 
 `simulate --store` (seed 7500027, at 3ba6a307) found a draft that was logged on a nearly full disk, and then waited for room to be shown. A draft now gets 507 unless a megabyte is left beside its blocks. It waits only if something else takes that.
 
+A later attack: As for C28, in the same run. Drafts against disputed tags, a clean stop and a change of clock were only read, and nothing was found.
+
 ## Cost
 
 Only for requests that used to be refused: other writes wait while the blocks and files are made, the store is flushed, and the indexes on those collections are built again. The lists take scratch space, about 20 bytes more than each name.

@@ -30,6 +30,8 @@ The script passes: on a busy machine a small write waited 2.3 s beside the batch
 Of the first mend: six wide patches in one batch, to a record with 21,000 conflicts, gave the same values and conflicts as the same patches sent one by one.
 The drafts first checked conditions only once, so a `latest` line with a stale ETag erased a value that had arrived meanwhile. `HeavyWritesTest.itsConditionIsCheckedAgain…` fails without the second check.
 
+A later attack: A build whose limits were shrunk, so that small writes were drafted and staged, ran the history check once: 14,882 writes, 32 power cuts and 34 full disks. No write was lost and no read was wrong. Only B3 failed, and the three cases shown were edits written in two parts, which the shrunken limits cause and the check does not expect.
+
 ## Cost
 
 A request that turns out to be heavy has up to 32 MB of reading done twice, and heavy requests go one group at a time. Others still wait while a large request is packed, logged and shown, as they do with `latest`.

@@ -28,6 +28,8 @@ In passing: a depot that is slow to read is judged at both ends of a period, and
 
 A ninth train whose link is less than twice as fast as the weak ones', so that a trial turn cannot prove it faster, still got its 4 MB in 24 s. Nothing found.
 
+A later attack: A healthy train had its 41 MB in 2 to 7 s beside 9, 60 and 700 weak ones. The mends of C35 and C33 each brought this bug back for a while: see their files.
+
 ## Cost
 
 On a link that is really full, a queue that lasts over 24 s moves towards equal shares. A healthy train can wait that long for its trial while others are ending.

@@ -27,7 +27,7 @@ Both failed with the mend taken out. `oneWithANewDiskJoinsByTheNameOfItsFleet` c
 
 ## Attack
 
-None yet.
+A train that lists only a neighbour was whole again a second after it lost a table. With one bad block it was never refilled, since only peers that are not neighbours counted for giving up a store: those records and every scan across them gave 503 for good. That was mended, and the script passes.
 
 ## Cost
 

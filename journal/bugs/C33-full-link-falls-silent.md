@@ -30,6 +30,8 @@ Turns for lagging streams were the other design. They need a memory of which lin
 Twenty trains that overran their yard's own 4 Mbit/s held a train elsewhere, behind a policer, to their share. That was mended: a socket that was 40 times as fast as the share keeps half its rate.
 A floor for every socket was tried first, and let links fall silent again.
 
+A later attack: The first mend held a train with 100 Mbit/s of its own, behind a short queue, to the pace of a crowded yard elsewhere: 9 of 60 MB in 60 s, where 85565ec took 10 to 16 s for all. That was mended and rechecked (17 s). Random radio loss could not be tried, for want of netem.
+
 ## Cost
 
 On such a link the burst took 49 to 74 s on a busy machine, where the link needs 38. Eight or more trains whose own radios lose over 15% of their packets may get half their rate. Each socket costs two system calls a second.

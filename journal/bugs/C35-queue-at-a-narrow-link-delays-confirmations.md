@@ -28,7 +28,7 @@ The longest wait for a confirmation was 2.0 s, and the third train was current a
 
 ## Attack
 
-None yet.
+The first mend sent blocks in parts to every weak train, which cost nine times the processor for each byte, and a healthy train beside 700 weak ones took 82 s where it had taken 10. That was mended and rechecked (2 s). Four trains, two of older releases, took a backlog in parts over links that were cut every few seconds, with no hole and no duplicate.
 
 ## Cost
 

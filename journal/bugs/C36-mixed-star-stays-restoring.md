@@ -25,7 +25,7 @@ No message of version 2 could tell it more, and that release waits for less.
 
 ## Attack
 
-None yet.
+With a hub that really runs 0.1.0, all three depots lost their disks, and all were current again. With a sound spoke out of reach, the others said `current` and 404 for its write, as they do at 85565ec, since such a hub founds the fleet again by itself. A hub of this release that speaks version 2, which is the mend's own case, was only read.
 
 ## Cost
 

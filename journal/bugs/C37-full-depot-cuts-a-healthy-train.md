@@ -23,7 +23,7 @@ A first try let each frame keep its place for a second. The healthy train then s
 
 ## Attack
 
-None yet.
+The script passes since the mend: the healthy train had its writes in 12 s, and was never cut. The weak ones were cut 2,500 times.
 
 ## Cost
 

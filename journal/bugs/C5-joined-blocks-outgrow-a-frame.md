@@ -27,6 +27,8 @@ Blocks that must be cut cannot go as they are, so `BlockPacker` takes only as ma
 
 Only read. Nothing found.
 
+A later attack: 620 repetitive values of 900 KB, and 1,500 that are one letter repeated, went from a train through two depots to another train while live writes went on. Nothing was found.
+
 ## Cost
 
 A join that is given up wastes the packing of one block. A stretch that goes in several messages is read from the log once for each.

@@ -36,6 +36,10 @@ A revert was emulated in which the wall clock is not put right before the train 
 A train whose own log reached back to its start filled its new store from that log, and went on differing (`reverted-train-refills-its-store-from-its-own-log`). It now cuts the log first.
 A train that had settled with a neighbour fetched the same writes again from its depot, which brought back a deleted record (`second-dispute-brings-back-deleted-records`). That was mended, also across a restart, and only that script covers it.
 
+A later attack: When the depot's log had been cut past the first set, the train replaced its store but filled the new one from its own old log, and had 30 of 50 records for good while it said `current`. That was mended and rechecked. Only a reverted train was tried, and no reverted depot.
+
+A later attack: A reverted train that had settled its dispute with a neighbour settled it again with its depot, which brought a deleted record back; the first mend forgot that at a restart. Both were mended and rechecked. Moving to a second depot that was cut off from the first did no harm.
+
 ## Cost
 
 One more clock in the lineage for each jump of a wall clock that is followed by a write. The rest is as in [S1](S1-forged-snapshot-erases-unsent-writes.md). A machine that must replace its store is `restoring` meanwhile.

@@ -40,6 +40,8 @@ Three runs of `check-history --mostly power,trap` (seeds 7001 to 7003) had 342 r
 Gave a lone depot a zeroed or refused last sector, an emptied or deleted segment, and a refused `open-spans`: it never denied a confirmed write, and healed from its train. Some 90 restarts with kills, alternating with 0b2edc2, were never taken for damage. Reading showed that an `open-spans` which could not be written stayed out of date for good, and its mend was only read. It also found that going back to 0b2edc2 forgot a lost end, which has since been mended.
 The copy lost nothing in 180 real kills at random file calls, with every unsynced sector destroyed. The history check found that its first form read the sector back at a new segment, so that one refused read ended the process. It is now kept in memory (`SectorCopyTest.noCommitReadsAnything`).
 
+A later attack: Five runs of four replicas that went back and forth between this build and 85565ec or 0b2edc2, with kills and cut links, lost nothing and converged. The stale sector copy that an older release leaves did no harm in them. They had no power cuts.
+
 ## Cost
 
 Each commit has one more write of 4 KB, one of about 40 bytes, and a second fsync that runs beside the first. A seal has two more fsyncs. Three new files, which older releases ignore; the copies take 32 KB.

@@ -45,6 +45,10 @@ Against the comparison, a second attacker brought back a deleted record with no 
 A kill during a dispute lost the writes that were yet to be copied, so disputes are now saved. A snapshot that named only a made-up successor of the clock hid its claim until the upload had begun, which was mended too.
 A later clock that a neighbour had delivered hid a forgery of the one before (`later-clock-hides-a-dispute`). The oldest unconfirmed clock is now the one that is compared, and only that script covers it.
 
+A later attack: With the comparison, a rolled-back train at a depot of 85565ec brought a deleted record back after a routine revocation; writes that a peer had confirmed across a partition from the forgery were lost; a made-up successor hid a claim; and copies that unpack to 30 MB held up a depot for 42 s. All were mended and rechecked, but forged writes across a partition still leave the replicas different, and the rollback still brings the record back if the train is restarted during its snapshot. Forged deltas and snapshots, long and short, with crashes, a cut log and a kill during 6,000 copies, lost nothing, except that a short forged snapshot lost 10 of 20 writes that a neighbour had. Five honest runs with cuts, kills, rolled-back images, restored folders and routine revocations (some with neighbours or an older depot) opened no dispute, and brought nothing back.
+
+A later attack: Tried against kills, neighbours and damaged disks, with real processes. Two ways to lose writes were mended and rechecked: a kill while a dispute waited or copied had the forged tags confirmed (the depot kept 5,364 of 60,000 records), and a later clock that a neighbour had relayed hid the forged one from the comparison. A store that was given up in mid-dispute lost nothing. Still open: if the train's log was set aside in the tunnel, its unsent writes under forged tags count as held, and salvage is deleted.
+
 ## Cost
 
 After a link that ended with writes unacknowledged, confirmations wait for one more round trip, and the depot decodes a block of its log. Three messages in version 5, and more fields at the end of `memo`, which is saved once more when a replica is cut off, when it links, and at a clean stop.

@@ -26,6 +26,8 @@ With the oldest evicted, as before, the test fails.
 A train linked beside a stranger with 2,000 addresses and 13,500 connections a second. Beside one with 250 addresses, 100 stand-ins behind one address all kept a connection for a round trip of 600 ms within 45 s. By reading, such a stranger leaves a shared address only a few handshakes at a time, which slows a large yard.
 A stranger who sent each greeting as 10,000 TLS records of one byte kept all trains out with 120 Mbit/s. `HandshakeRecords` now closes a handshake at 64 records, on both ports (`SecurityTest.aGreetingThatComesInTinyRecords…`).
 
+A later attack: Floods of real greetings, oversized ones and change-cipher records, 240,000 connections or more each, did no harm. Greetings in 10,000 records of one byte kept all trains out with about 120 Mbit/s; that was mended, and rechecked on the peer port.
+
 ## Cost
 
 None. A stranger with over 1,024 addresses, or behind the trains' own NAT, who also sends a byte on each connection, competes with them on equal terms.

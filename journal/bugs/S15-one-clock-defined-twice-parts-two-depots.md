@@ -41,6 +41,10 @@ A fingerprint has 64 bits too, and `Ancestors` names at most 20,000 writes, so a
 Of five fleets with random definitions, one stalled: a depot went on from a snapshot that the thief had left half sent. A transfer that a caller has added to is now thrown away at a revocation, unless the depot has restarted since,
 and a depot has each piece define its own clocks. A late `Ancestry` also ended honest links, and no longer does. Only the attacker's script holds these.
 
+A later attack: Twelve random cases gave up to eight clocks other writers and parents at each of two depots, some with planted clocks and cut logs, and then a restart and a wiped train. One left a depot stuck for good on the thief's unfinished snapshot, and showed honest depots dropping their link for a late `Ancestry`; that case passes since its mend. The new `Lacking` also let one message hang a depot (see S20). Names in tags were not compared.
+
+A later attack: Only read, against disputed tags, set-aside logs and snapshots. Nothing was found.
+
 ## Cost
 
 Three messages in version 5. Depots send each other 16 bytes for each head seven times in a link's first ten minutes, and then every ten. The lineage takes 8 more bytes for each clock, and a hash of each at every start.

@@ -1,6 +1,6 @@
 # S16. A thief's delete does away with an honest writer's later writes
 
-Status: mended
+Status: partly mended
 
 ## How it showed
 
@@ -15,7 +15,7 @@ A tombstone removes a clock's values up to a tick, and nothing asked whether tha
 Such a write cannot be refused: earlier releases pass it on, in blocks and in snapshots, and the honest copies of disputed writes also name tags that their receiver lacks.
 So the store watches how far the tombstones that it is given reach into its writer's clock (`TombstoneWatch`), before it shows them. If one reaches the next tick, the writer takes another clock, which the thief cannot know. It needs no revocation.
 
-A write that is made *before* its replica has the delete, as in a tunnel, is still removed by it. That gives a thief nothing more: a `latest` delete with a late stamp hides the same writes by the merge rules, and cannot be told from an honest one with a wrong clock.
+**What is left.** A write that is made *before* its replica has the delete, as in a tunnel, is still removed by it. That gives a thief nothing more: a `latest` delete with a late stamp hides the same writes by the merge rules, and cannot be told from an honest one with a wrong clock.
 
 ## Test
 
@@ -23,7 +23,7 @@ A write that is made *before* its replica has the delete, as in a tunnel, is sti
 
 ## Attack
 
-None yet.
+The script passes since the mend. Writes that a train saves in a tunnel before it has the forged delete were only read, and are still lost, even if they come after the revocation.
 
 ## Cost
 

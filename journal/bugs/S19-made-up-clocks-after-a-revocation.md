@@ -26,7 +26,7 @@ The first shows in the view of the fleet, and the second in `clock_map_entries`.
 
 ## Attack
 
-None yet.
+The first script passes since the mend, which refuses all the thief's blocks. Nothing more was tried.
 
 ## Cost
 

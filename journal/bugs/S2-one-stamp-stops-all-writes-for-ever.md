@@ -30,6 +30,8 @@ Such a snapshot also made the count of missing writes overflow, which ended ever
 
 One forged snapshot with 530,000 made-up ancestors overflowed the count of writes, after which every train dropped its link for good, revocation or not. That was mended and rechecked.
 
+A later attack: A thief's stamps that go down and up within one clock, and the highest and lowest stamps on `latest` puts and deletes, did no harm to later writes, deltas, snapshots, backups or restarts.
+
 ## Cost
 
 After such an attack, earlier releases cannot take or open a write that outranks the forged one. They could take no write at all before.

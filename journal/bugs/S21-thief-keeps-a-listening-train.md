@@ -23,7 +23,7 @@ The caller is not refused, since an honest depot may list a train. So a train th
 
 ## Attack
 
-None yet.
+The script passes since the mend, and the change to dialling was read.
 
 ## Cost
 

@@ -23,7 +23,7 @@ Nothing is refused, since honest messages can unpack as far.
 
 ## Attack
 
-None yet.
+The script passes since the mend. The same blocks as copies in a comparison are under S1.
 
 ## Cost
 

@@ -22,7 +22,7 @@ A fellow that is forgotten as revoked leaves that list too. An honest depot is r
 
 ## Attack
 
-None yet.
+The script passes since the mend. Nothing more was tried.
 
 ## Cost
 

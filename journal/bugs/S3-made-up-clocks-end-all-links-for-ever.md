@@ -27,6 +27,8 @@ The names of writers that a snapshot or an `Ancestry` brings into the lineage ar
 
 A thief that gave 9,000 made-up clocks to each of four depots at one moment left two of them refused by their hub after the revocation, with their writes unsent. That was mended and rechecked.
 
+A later attack: The room that follows any revocation let a thief overfill the map again, which became S19. 40,000 one-write blocks in one message held up all commits for over a minute after the revocation, which was mended under S20 and rechecked.
+
 ## Cost
 
 An empty depot with no `--peer` takes at most 10,000 writers from its callers in a day, which is four times the railway, and one with data 1,000 new ones. It must be restarted for more.

@@ -29,6 +29,8 @@ The tests of the first mend were run on the code from before it, and failed.
 
 The first mend made a new bug: it put an unsigned list's serial numbers into a hash set before checking the signature. Four lists with colliding numbers kept an honest write from the depot for over 60 s after the thief was revoked. That was mended and rechecked. A list of 100,000 nested sequences did no harm.
 
+A later attack: Blocks that unpack to 30 MB took the threads that merge revocation lists, which became S22. Costly heartbeats stopped the loop altogether, which became S18.
+
 ## Cost
 
 While an authority is being replaced, a list from a peer that has one which is unknown here can be a minute late.

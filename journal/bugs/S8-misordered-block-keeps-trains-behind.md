@@ -24,6 +24,8 @@ A block from a peer is refused if a clock's first row comes before the write tha
 
 Only read. Nothing found.
 
+A later attack: Forks, repeated parents, successors of honest writers' running clocks, and writes that replace themselves, each other or writes that nobody made were all taken. After the revocation a delta, a snapshot, a backup and a restart all worked. A write that replaces ticks to come did harm, and became S16.
+
 ## Cost
 
 A block that opens a clock may be decoded once more.

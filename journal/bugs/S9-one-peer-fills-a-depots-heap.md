@@ -24,6 +24,8 @@ Unfinished frames come out of the share of [C1](C1-upload-storm-kills-depot.md),
 
 Only read, with C1. Nothing found.
 
+A later attack: Other ways for one peer to take memory or time were tried. An endless `Ancestry` took 2.4 GB outside every budget, which became part of S20. Large maps on six links were only read.
+
 ## Cost
 
 As C1. More than six running clones of one replica take turns at a depot.

@@ -33,6 +33,8 @@ The two pages use no key: their writes are conditional, and they no longer say "
 Sixteen copies at once of one conditional write got one tag, the same key with other edits made a new write, and after keys had given way the refusal said so. No browser was used. That a copy was saved again across a restart, or was reported as refused after a 401, has been mended since.
 Then 24 rounds of kills, full disks and failed writes, with 4,939 resent keys, were exact. A copy was still saved after a log was set aside, after damage to an earlier receipt, and after 45 full batches. All three are mended.
 
+A later attack: The latest keys were still known after each kill, clean stop, and spell under 85565ec or 0b2edc2, in five runs. By reading, a power cut that destroys the sector which a receipt is going into takes the receipts before it too; that is recorded, and not mended.
+
 ## Cost
 
 Up to 4 MB of heap and 1.5 MB of disk, in two new files that earlier releases ignore. A commit in which some request has a key takes two fsyncs, and every write of `client-js` has one.

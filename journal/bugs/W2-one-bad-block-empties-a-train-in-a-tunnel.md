@@ -36,6 +36,8 @@ So did `RefusedSectorIT`, which refuses a real process the end of a table. `stor
 
 Beside a bad block, reads, scans, queries, counts, exports and backups were right, or failed openly. Three findings were mended and rechecked: every write got 503 once a compaction had met the block, a train gave up its store for a depot whose own was damaged, and one bit near the end of any table emptied a train at its next start. After that last mend, 18 trials of damage to a table's end gave no wrong answer.
 
+A later attack: A store given up in the middle of a dispute over tags lost nothing. A train that lists only a neighbour never gave up a store with a bad block, which was mended (see C31).
+
 ## Cost
 
 Records in the bad block give 503 until a sound peer is linked, and so do scans across it. One new message, of version 4; an older peer, or one that has yet to find its own damage, is taken to be sound. A replacement waits 3 s longer.
