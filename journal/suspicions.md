@@ -55,3 +55,8 @@ From 0b2edc2:
 Seen while the mends were being made. A seed replays only on the build that it ran on.
 
 - `twice_abandoned_between_partitioned_depots`, `prepared_snapshots` and `a_large_yard_with_tls` missed their limits on time or bytes at 897b68f, at a load of over 100, and passed at 123e01a. Load is the likely cause, and is not a proved one.
+- Random fleet 560007744, at 3e1448c: a train on an old disk that had just logged 600 writes from a depot told that depot that it lacked them, where it lacked 2. That would only send duplicates. The code in question was since changed for S20, but the cause was not proved.
+- Of 20,000 random fleets at 3e1448c, two were not current within a minute under load, and so was one of 6,000 at eded361. All converged once the writes stopped. The one that was read had messages of 100 bytes and a chain of snapshots, as in the settled case above.
+- One of 500 fleets whose disks destroy sectors failed after a torn sector, a failed fsync and a second power cut. Its author took that for a fault of the model, and nobody else has looked. Random runs do not destroy sectors.
+- By reading: a thief's half-sent snapshot is thrown away at its revocation only if that depot has not restarted since, and a report that it forges in a distant depot's name stays until that depot restarts.
+- `verify` exited with 3 for a set-aside log with a gap that nothing names, even once all was back. That was seen on W14's first mend, and not tried since.

@@ -1,8 +1,8 @@
 # W17. A depot that once hears its own name at a peer's address never dials it again
 
-Status: mended
+Status: partly mended
 
-Scripts: `depot-that-met-its-clone-never-dials-again`
+Scripts: `depot-that-met-its-clone-never-dials-again`, `address-that-led-to-a-caller-is-never-dialled-again`
 
 ## How it showed
 
@@ -17,6 +17,8 @@ An address was taken for the replica's own by the name that answered, and for go
 
 It is so only if the greeting has this run's instance, and is dialled again every 30 s. A namesake counts as a peer that has yet to answer.
 An address is also served only by a link with the very run that last answered there. If two addresses have answered to one name, the one that carries no link is dialled again every 30 s.
+
+**What is left.** An address that has led for a moment to a depot which is not listed, and which had dialled in itself, is not dialled again while that link lasts. Dialling every address of a depot that carries no link again, every 30 s, has yet to be tried.
 
 ## Test
 
