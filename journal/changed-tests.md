@@ -1,10 +1,47 @@
 # Changed tests, judged
 
+## From 85565ec on
+
+Someone who wrote none of them read every change from 85565ec to 3df5231a to a test, oracle, audit scenario, planted bug or known-issue script that existed then, going by the diff.
+Every verdict rests on reading: no test was run with its mend taken out. No test file was deleted. What is narrower or looser is said below, and none of it was found to hide a bug.
+
+### Narrower, or not guarded
+
+- **`SlowDepotTest.aDepotThatIsItselfSlowServesOneAtATime` is narrower.** Each read now takes 2 to 3 s, and not 0 to 3 s. The old form was wrong, since on some draws the depot was not slow. The assertion, the 8 s and the seed are the same. This test no longer has a depot that is slow only now and then.
+- **A bound of `WeakLinksTest.aTrialDoesNotHoldUp…` was raised from 3 s to 5 s while that new test was being written.** The history has only the 5 s, so the reason could not be checked. That is the time which C35 was said to exceed, and is under the 7 s that the test's comment gives for the fault. Nothing holds a confirmation to 3 s.
+- **Random runs never use the copy of the last sector.** Their disks destroy no sectors, so it is turned off there. `LogCrashTest`, `SectorCopyTest` and real processes use it.
+- **`accept-loss` in random runs is still partly taken on trust,** but now only from a depot whose log was really damaged. It can still come before promise 4's minute begins.
+
+Of the earlier review's open items, the history check's excuse for a damaged store is settled: it now knows the damaged rows, from RocksDB alone, and three spoilers hold it to that. `SlowDepotTest`'s dependence on its seed is answered by the change above.
+
+### The others
+
+| test | what changed | verdict |
+|---|---|---|
+| `DiskFaultsIT.aFailedFsyncEnds…` | Up to four trials, if the file system turned read-only before any commit reached its fsync. | As strict, and no rerun of a failure. Every trial must end the process and lose nothing, and the last must say `cannot fsync`. Only a missed set-up is repeated. |
+| The history check's B19 and B20 | After a second disk is lost, they no longer ask for writes whose only witness was that disk. | The old form asked for writes that no disk had. What any other replica has shown is still asked for. |
+| `CheckedWritePreparer`, now `StampAudit` | Every stamp is exact, also beside one from far ahead. | Stricter. It takes the replica's word for the time, and shares `Stamps.next`. |
+| `WireTap` | Trains may swap a snapshot if one of them lists no depot. | Looser, as C31 requires, and a little more: it does not ask that a train which lists depots takes one only from a child that it names. Compacting is still forbidden, and the planted bug was made again for the new rule. |
+| `VirtualLoop` | A slowed lane of drafts excuses a late write, as a slowed commit lane does. | Required by C28. It would also excuse an unrelated write at that time; `HeavyWritesTest` holds that case. |
+| `Operator` | Asks for version 4 by number, and for real damage. | Stricter. |
+| `RunningClockTest` | Four cases of a mechanism that is gone were replaced by three. | Required by S1 and L17. `DisputedTagsTest` has the cases end to end. |
+| `TooMuchToReplaceIT` | The same batch must be saved, indexed and survive a kill, where it had to get 413. | Required by C26. |
+| "a request that is resent unseen" | A copy after a restart must succeed once. `NoAnswer` is now asked of a copy that gets 401. | Stricter. |
+| `BoundsTest`, `RecoveryFromDamageTest` | They allow for `memo-room` (8 KB) and the sector copies (32 KB). | Required by W3 and L4, and by just the size of those files. |
+| `RecoveryFromDamageTest`'s new case of visits | It keeps the depots' names, so that it reaches the fault. | Stricter. |
+| `MergeModelTest`, `TestReplica`, `RunbookIT`, `NeighboursTest`, `ProtocolVersionsTest`, `Forger` | Helpers, drafts, and version 5. | As strict. |
+| `DepotLinkTest`, `FetcherTest`, `ForgeryTest`, `RandomRunTest` | Nothing, or only new cases. | No limit or seed changed. |
+| Six planted bugs | Made again for changed lines. | The same bugs. They were not planted and run. |
+| `audit/known`: the wrong clock, the older log, the slow fellow | Each now shows what is left of its bug. | Sound: they are expected to fail, and claim no mend. |
+| `audit/known/reverted-machine-with-its-old-time` | The write from before the snapshot has the same stamp both times. | The old emulation was wrong. Same assertions. |
+
+## From 0b2edc2 to 85565ec
+
 Someone who wrote none of the changes read every change from 0b2edc2 to 33c2869 to a test, oracle, audit scenario or reproducer that existed then, going by the diff and not by its authors' list.
 The question was whether each is as strict as before, or differs only as far as a decided rule or a mended bug requires. "Rule n" is one of the eight changes of behaviour that were decided for this round.
 A verdict rests on reading, unless it says that something was run.
 
-## Still weaker
+### Still weaker
 
 - **Random runs that destroy data may be helped by `accept-loss`, and one reason for it is taken on trust.** Where a replica names the writes that it waits for, the ledger proves that no disk has them. Where all depots are restoring and one only says that damage took writes which nothing names, its word is enough. A depot that said so wrongly would be let off. The help can also come while writes are still running, before promise 4's minute begins, and it restarts the minute for recovery under load. Runs that destroy nothing get no help.
 - **The history check excuses a 503 from a damaged store without knowing which rows are damaged.** It now fails if more than half of 20 or more records are refused. A replica that refused a third of its sound records would pass, and so would one that refused every query.
@@ -14,7 +51,7 @@ Two more things are no weaker than at 0b2edc2, but are not guarded:
 - `StoreFaultTest.norDoesOneThatTheDiskRefuses`, which was new in this session, was deleted with no reason given. Put back, it passes, but by a wrong file size and not by a refused read, so it did not test its case. Opening a store around a table that the disk refuses (W2) had no ordinary test, until `RefusedSectorIT`.
 - `SlowDepotTest.aDepotThatIsItselfSlowServesOneAtATime` still depends on its seed. It failed on 1 of 6, so a change to `sync` can turn CI red by chance.
 
-## Found weaker, and made strict again
+### Found weaker, and made strict again
 
 | test | what had changed | verdict |
 |---|---|---|
@@ -27,7 +64,7 @@ Two more things are no weaker than at 0b2edc2, but are not guarded:
 
 None of these was hiding a bug that the review could find. With the first three made strict, 1,800 random seeds passed on 897b68f, and 30 with the real store. The stricter `LinkFuzzTest` passed too.
 
-## The simulator's oracles and random runs
+### The simulator's oracles and random runs
 
 | test | what changed | verdict |
 |---|---|---|
@@ -38,7 +75,7 @@ None of these was hiding a bug that the review could find. With the first three 
 | `FaultsUnderLoad` | One run in three heals with the writes stopped, and so skips the check of recovery under load. | Sound: that is promise 4's own case, which no run had. The other check now has about 200 of CI's 300 seeds. |
 | `RandomRun` | One uncrowded run in six begins with a long gap. Only one depot may found the fleet. Old replicas speak version 2 or 3. | As strict. The seeds and the milestones that must be reached are the same. |
 
-## Scripted simulator tests
+### Scripted simulator tests
 
 | test | what changed | verdict |
 |---|---|---|
@@ -58,7 +95,7 @@ None of these was hiding a bug that the review could find. With the first three 
 | `BoundsTest.afterASoak…` | One more file is allowed, of under 2,000 bytes. | Required by L4's mend. |
 | `StolenTrainTest` | Its thief has moved to a file of its own. | No test was deleted. |
 
-## Other modules
+### Other modules
 
 | test | what changed | verdict |
 |---|---|---|
@@ -71,7 +108,7 @@ None of these was hiding a bug that the review could find. With the first three 
 | Tests that need mounts, namespaces, root or native sockets | Fail under CI, where they skipped. | Stricter. |
 | Planted bugs `neighbour-affects-state`, `reused-tick`, `store-salvage-jumps-gap`, `neighbour-writes-dropped` | Written anew for the changed code. | The same bugs. The first two were planted and run, and both were caught. The other two were only read. |
 
-## The audit, the history check and the reproducers
+### The audit, the history check and the reproducers
 
 | test | what changed | verdict |
 |---|---|---|
@@ -89,7 +126,7 @@ None of these was hiding a bug that the review could find. With the first three 
 | `stolen-train-delays-its-revocation` | Waits for all of the thief's open links to end, and not for its first. | As strict: the same 45 s and the same four checks. It is inconclusive if no link is open. |
 | `forged-snapshot-erases-unsent-writes` | Has a new mode, `--restart`. | Stricter. The old modes are unchanged. |
 
-## Three tests that were narrowed before this round
+### Three tests that were narrowed before this round
 
 None hides a lost write, a wrong answer or a breach of the five promises. In all three the test gave way, and the documents were brought into line afterwards.
 

@@ -23,7 +23,7 @@ No checkpoint is held beyond ten periods. A transfer that stands still for over 
 
 ## Attack
 
-None yet.
+A new train and one that had been away moved between two depots at a period of 10 s, with deletes going on and restarts of all three. Each finished, and matched a model, also after 13 stays. With tunnels longer than the period it still started over for ever; after the mend it finished in its eighth stay.
 
 ## Cost
 

@@ -33,6 +33,8 @@ Ingesting first and raising the log's cutoff, as for a snapshot, would have no l
 
 A later attack: As for C28, in the same run. Drafts against disputed tags, a clean stop and a change of clock were only read, and nothing was found.
 
+A later attack: A staged batch of 1,500 puts met kills before and after its commit, a clean stop, a full disk at three steps, and an I/O error. An indexed count saw all of it or none, its key saved it once, and the train agreed. Nothing was found.
+
 ## Cost
 
 Only for requests that used to be refused: other writes wait while the blocks and files are made, the store is flushed, and the indexes on those collections are built again. The lists take scratch space, about 20 bytes more than each name.

@@ -32,6 +32,8 @@ The drafts first checked conditions only once, so a `latest` line with a stale E
 
 A later attack: A build whose limits were shrunk, so that small writes were drafted and staged, ran the history check once: 14,882 writes, 32 power cuts and 34 full disks. No write was lost and no read was wrong. Only B3 failed, and the three cases shown were edits written in two parts, which the shrunken limits cause and the check does not expect.
 
+A later attack: A heavy batch passed an `if_match` that a peer's write had made false during the draft, and its `latest` line erased that value. That was mended and rechecked. Small writes waited 4.3 s at most beside other kinds of write to a huge record, also with a stamp far ahead.
+
 ## Cost
 
 A request that turns out to be heavy has up to 32 MB of reading done twice, and heavy requests go one group at a time. Others still wait while a large request is packed, logged and shown, as they do with `latest`.

@@ -29,6 +29,8 @@ Both failed with the mend taken out. `oneWithANewDiskJoinsByTheNameOfItsFleet` c
 
 A train that lists only a neighbour was whole again a second after it lost a table. With one bad block it was never refilled, since only peers that are not neighbours counted for giving up a store: those records and every scan across them gave 503 for good. That was mended, and the script passes.
 
+A later attack: Two such trains in a row matched a model after cuts, kills and reclaimed deletes, in three runs, and a large backlog of their own went up. But one with a new disk never linked, and one whose log was damaged stayed `restoring`, with its writes unsent. The first now exchanges writes, but stays `restoring`; the rest is in the known issues.
+
 ## Cost
 
 Both trains need version 5 of the links. The neighbour scans its store and spools the snapshot. A stolen neighbour can now read a train's whole store, and send a snapshot to one that lists no depot or names it, as it always could with a depot.

@@ -26,6 +26,8 @@ Three cases of `HandoverTest` failed with the test of a moment switched off. `St
 
 Its script passed in all three modes. In the simulator the handover was reported within 20 s for trains in a yard, at two depots, under load, after restarts and after a snapshot, and with real processes `--until-synced` passed through a rolling upgrade from 0b2edc2. No way to make it pass on an only copy was found.
 
+A later attack: A train whose only confirming depot was dead, emptied or old did not pass `--until-synced`, and logged `not handed over`. Nor did the command pass in any case of damage that left the only copies in `salvage/`. The one wrong pass followed the deletion told under L5. The script passes with `control`.
+
 ## Cost
 
 A lone depot with records and no linked train never passes. Nor does a replica of an older release, when this command asks it. Two more fields in the status.

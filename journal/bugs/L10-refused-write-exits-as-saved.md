@@ -25,6 +25,8 @@ The tests of the first mend were run on the code from before it, and failed.
 
 A conditional write at a restoring replica exits with 1, reads there with 4, and a write that gets a foreign 200 with 5. By reading, no refusal can follow the saving of a write. Nothing was found.
 
+A later attack: Its script passes with `control`. Failed conditions and bad arguments gave the documented exit codes, and changed nothing.
+
 ## Cost
 
 None.

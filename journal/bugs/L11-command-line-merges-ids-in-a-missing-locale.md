@@ -25,6 +25,8 @@ The tests of the first mend were run on the code from before it, and failed.
 
 Arguments and import lines that are not UTF-8, half a surrogate pair, a missing Latin-1 locale, a real U+FFFD, and ids with `@`, quotes or `${}` were tried. Each was saved as given, or refused.
 
+A later attack: Only its script was run, with `control`, and it passed.
+
 ## Cost
 
 None.

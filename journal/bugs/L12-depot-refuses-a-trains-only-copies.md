@@ -35,6 +35,8 @@ A train whose links each lasted under 5 s was never taken (`only-copies-need-a-l
 
 A later attack: With the train and the slow fellow on 0b2edc2, the only copies were taken after 27 s, and all converged. With stays of 4 s they were never taken, since the lead of 5 s began again on each link; that was mended and rechecked. With stays of 8 s they were taken after 27 s in one run, and not within 62 s in another, at a load of 185 and before that mend.
 
+A later attack: Only its script was run, with `control`, and it passed.
+
 ## Cost
 
 A train that brings skipped writes across a partition of over 25 s, or that can reach only a depot which is behind its log for that long, costs every replica on that side a snapshot. Trains at a depot that is cut off with new writes catch up write by write.

@@ -24,6 +24,8 @@ A depot remembers which peer confirmed what, and saves one that confirmed it all
 
 Only read, and its script was rerun and passed. Nothing was found.
 
+A later attack: A train's `unsent_writes` counted its writes beside another depot that lacked them, an emptied one and an old one, and after restarts. Nothing was found. The script passes with `control`.
+
 ## Cost
 
 A small map for each peer, on a depot, and one name in `memo`.

@@ -24,6 +24,8 @@ The only lock was on a file, and a second process makes a new file of that name.
 
 With `lock` deleted, ran `serve`, `verify` and `salvage` beside a running replica, also through a symbolic link: all are refused, and the segments are untouched. Reading showed that this build could still cut the log of a running 0b2edc2. That was mended, and rechecked with real processes.
 
+A later attack: With `lock` deleted, `restore` into the running replica's folder was refused. Nothing was found.
+
 ## Cost
 
 Three native calls, and one descriptor.

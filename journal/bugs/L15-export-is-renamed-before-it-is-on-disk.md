@@ -25,6 +25,8 @@ The tests of the first mend were run on the code from before it, and failed.
 
 The order of the syncs was only read, and no power was cut. Exports to a symbolic link and into a missing folder behaved soundly. A file's name of 240 characters is refused, since the temporary name is longer.
 
+A later attack: An export or a backup with `--overwrite` kept the good file when the replica was killed or stopped half-way, or the output could not grow. No power was cut. The script passes with `control`.
+
 ## Cost
 
 Two syncs for each export.

@@ -26,6 +26,8 @@ A clean stop closes the port for clients, turns trains away if another depot is 
 
 Its script passed. The mend had a new fault: while a depot handed over, its trains linked to it and were dropped again and again, so that failing over took 12 to 16 s. That was mended, and a recheck with real processes took 0.8 s.
 
+A later attack: A train, a train with a neighbour, one on a slow link, a lone depot and a hub were each stopped four times under load, by SIGTERM, SIGINT or SIGHUP, and wiped after `handed over`. None of some 180,000 confirmed writes was lost. The script passes with `control`.
+
 ## Cost
 
 A stop takes a round trip longer, and up to 15 s beside a peer that is slow or full.

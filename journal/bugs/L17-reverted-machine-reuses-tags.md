@@ -40,6 +40,8 @@ A later attack: When the depot's log had been cut past the first set, the train 
 
 A later attack: A reverted train that had settled its dispute with a neighbour settled it again with its depot, which brought a deleted record back; the first mend forgot that at a restart. Both were mended and rechecked. Moving to a second depot that was cut off from the first did no harm.
 
+A later attack: Only its script was run, with `control`, at 85565ec, and it passed.
+
 ## Cost
 
 One more clock in the lineage for each jump of a wall clock that is followed by a write. The rest is as in [S1](S1-forged-snapshot-erases-unsent-writes.md). A machine that must replace its store is `restoring` meanwhile.

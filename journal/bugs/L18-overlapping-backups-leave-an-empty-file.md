@@ -25,6 +25,8 @@ The tests of the first mend were run on the code from before it, and failed.
 
 The script was run again, and passed. The locks and the deleting of abandoned files were only read: the one race that was seen makes a command fail, and costs no good file.
 
+A later attack: Four exports, and four backups, with `--overwrite` ran at once to one file. All succeeded, and left a file of the right size.
+
 ## Cost
 
 None.

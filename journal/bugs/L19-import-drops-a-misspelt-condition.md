@@ -25,6 +25,8 @@ The tests of the first mend were run on the code from before it, and failed.
 
 Two objects on a line, a put without a body and a delete with one were refused, and an export was imported again. `"if_match":null`, which a script gets from a listed record, was dropped, and the record overwritten. That was mended and rechecked.
 
+A later attack: `import` took `"op":null` for a put, where a batch refuses it. That was mended and rechecked. A record that is split keeps its condition and its nulls.
+
 ## Cost
 
 A file with keys of its own must be stripped of them first.

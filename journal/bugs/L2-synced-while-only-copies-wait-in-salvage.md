@@ -29,6 +29,8 @@ Ran a train whose intact writes wait behind a gap: it says `restoring`, and coun
 
 With real processes a damaged train stayed `restoring` with 51 unsent writes, logged `not handed over`, and refused `accept-loss` until `tideline salvage` had been run. After the runbook's steps the depot had all 50 intact writes, and `--until-synced` passed only once `salvage/` had been moved away. Nothing was found.
 
+A later attack: Sixteen kinds of damage were done to a train with 101 unsent writes, and seven to a lone depot. If `log/` was lost and the store set aside, the train said `current`, 404 and no unsent write; that was mended and rechecked. In the others the state, `verify`, `accept-loss` and `salvage` were right.
+
 ## Cost
 
 A train that has lost one of its own writes stays `restoring` until an operator comes. A new file `printed` in a set-aside log.

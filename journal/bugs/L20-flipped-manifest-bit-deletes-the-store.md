@@ -26,6 +26,8 @@ The first form set the whole store aside whenever the log was empty, which an at
 
 The first mend took an ordinary kill in a new train's first install for damage, for good, and set a sound store aside after a kill in a flush together with any damage to the log. The second still let RocksDB delete the only tables, if the last record of the MANIFEST was a compaction's and the store had more tables than are opened at a start; that was shown on a store built by hand. Both were mended and rechecked.
 
+A later attack: A bad MANIFEST was combined with damaged, lost and older logs. The last cost the tables, as told under L5, and was mended and rechecked.
+
 ## Cost
 
 One read-only open at each start.

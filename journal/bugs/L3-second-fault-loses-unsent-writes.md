@@ -30,6 +30,8 @@ The first form kept both logs even on a full disk, and an attacker showed that t
 
 Restarted a train some 220 times, with kills at random file calls and damage to heads, lineage, memo, spans, tables and MANIFEST, and spoilt or refused sectors of running logs in a fleet of four, partly of 0b2edc2: no write was lost. Two regressions showed on a nearly full disk, in both of which intact unsent writes never left, though 0b2edc2 delivered them. The copy of the log took the room that the snapshot needed, and salvaged writes waited for the room that `salvage/` itself held. Both were mended and rechecked, the first also with no room at all, and with kills during the move.
 
+A later attack: A damaged log was combined with a lost store, a bad MANIFEST, a bad table and a lost `memo`. No intact write was deleted.
+
 ## Cost
 
 A start after damage copies up to 64 MB, and all unsent writes. `salvage/` stays until a peer has those, so for good on a depot that has none. A change feed meets a damaged segment until it has aged out. With less room than one segment, the last unsent writes may still need a snapshot.

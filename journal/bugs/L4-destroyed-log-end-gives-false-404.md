@@ -42,6 +42,8 @@ The copy lost nothing in 180 real kills at random file calls, with every unsynce
 
 A later attack: Five runs of four replicas that went back and forth between this build and 85565ec or 0b2edc2, with kills and cut links, lost nothing and converged. The stale sector copy that an older release leaves did no harm in them. They had no power cuts.
 
+A later attack: A real process was killed 220 times at a random file call, also while starting, and every sector with an unsynced change was then zeroed or filled with noise. No confirmed write was lost, where 85565ec lost four in its second round. Another 140 rounds alternated with 85565ec and 0b2edc2, with unsynced writes undone. Nothing was found.
+
 ## Cost
 
 Each commit has one more write of 4 KB, one of about 40 bytes, and a second fsync that runs beside the first. A seal has two more fsyncs. Three new files, which older releases ignore; the copies take 32 KB.

@@ -29,6 +29,8 @@ Trusting any log that was not empty had let one from an older copy get the store
 
 Deleted `log/`, `store/`, `CURRENT` or the lineage, and cut the lineage or the MANIFEST short: nothing was denied or lost. After a kill in a flush, L20's first mend set the sound store aside when `log/` was lost, and 100 unsent writes did not reach the depot. That was mended and rechecked.
 
+A later attack: With an older copy of `log/` and a bad MANIFEST, the store was set aside and then deleted, with 100 unsent writes in sound tables. And `salvage` of a store left out values that had lost a conflict, removals of fields, and nulls. Both were mended and rechecked, the first also on a lone depot.
+
 ## Cost
 
 The lineage is on disk twice, and read twice at a start. A flush that follows a new clock has one more fsync. What is printed from a store is a record's fields, not its writes, and may include a record whose delete had been reclaimed.

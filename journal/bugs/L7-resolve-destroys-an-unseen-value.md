@@ -28,6 +28,8 @@ The tests of the first mend were run on the code from before it, and failed.
 
 The first mend compared only the winner, and a choice of `null`, or a loser from the same replica, still destroyed an unseen value in both clients. `TidelineTest.resolvingReplacesNoValueThatArrivedSinceAndLost` holds that now. A bare `patch --resolves` without `--if-match` still can, as the help says.
 
+A later attack: In both clients `resolve` still erased an unseen value that had lost, if the choice was null, or if that value had been written at the same replica. That was mended and rechecked. The status page was only read.
+
 ## Cost
 
 One more read for each `resolve`, and a person must choose again when a new value has lost. In JavaScript the ids `.` and `..` cannot be read alone, so they cannot be resolved there, and get a clear error.

@@ -30,6 +30,8 @@ The tests of the first mend were run on the code from before it, and failed.
 
 In Chromium, a defect whose answer was lost was marked fixed, and logged again in the same words. The page took the 412 for success, and dropped it. That was mended and rechecked.
 
+A later attack: Only read, and its script was run with `control`, and passed. Nothing was found.
+
 ## Cost
 
 A defect that is corrected, and sent again after a lost answer, is listed twice.

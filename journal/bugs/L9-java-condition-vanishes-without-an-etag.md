@@ -29,6 +29,8 @@ An empty `If-Match`, an empty `--if-match` and a repeated key were all refused. 
 Later, a condition on an index and `"op":null` in an import were found to be dropped too, and are now refused (`ConditionalWritesTest.aConditionOnAnIndex…`, `CommandLineIT`).
 `If-Unmodified-Since` and the body of a delete are still ignored: RFC 9110 asks that of the first where there is no date of change, and gives the second no meaning.
 
+A later attack: Over fifty odd conditions, headers and lines were sent over HTTP and through the commands. The calls for indexes ignored `If-Match` and `If-None-Match`, which was mended and rechecked. `If-Unmodified-Since` and the body of a delete are still ignored, on purpose. The script passes with `control`.
+
 ## Cost
 
 TypeScript callers who meant `ifMatch: undefined` as no condition must leave it out.

@@ -29,6 +29,8 @@ The rest had checksums: the log, the store, the indexes, prepared, outgoing and 
 
 Read `SpillFile`'s change and listed the other classes that read files back, and reran the script with `--held`. Nothing was found.
 
+A later attack: One bit was flipped in each of 18 files of a stopped train with an index and unsent writes. Its digest and an indexed count stayed right, but that a bad `memo` made it `restoring`. The script passes with `--held --control`.
+
 ## Cost
 
 The kernel can no longer evict the cold part of the lineage. It stays in memory, at about 70 bytes for each restart in the fleet: some 60 MB a year for 2,400 replicas that restart daily. A damaged scratch file costs its transfer.

@@ -26,6 +26,8 @@ A depot whose lag has lasted a second sends its fellows a map of what it is late
 
 Only read, apart from the simulated chains and meshes told under W3 and W4.
 
+A later attack: The random chains, rings, stars and meshes told under W3 showed no other false `current`, by delta or by snapshot. The script passes with `control`.
+
 ## Cost
 
 That map, to each fellow, while a depot is behind. A depot of protocol version 2 or 3 neither sends nor takes it, so the bug remains at or below one.

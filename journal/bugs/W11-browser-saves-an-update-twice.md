@@ -35,6 +35,8 @@ Then 24 rounds of kills, full disks and failed writes, with 4,939 resent keys, w
 
 A later attack: The latest keys were still known after each kill, clean stop, and spell under 85565ec or 0b2edc2, in five runs. By reading, a power cut that destroys the sector which a receipt is going into takes the receipts before it too; that is recorded, and not mended.
 
+A later attack: Through 24 kills, stops and disk errors, each of 4,939 writes that were resent with their keys was saved once, and a copy's `wait_for=peer` was right. But a copy was saved again if the log had been set aside, an earlier receipt was damaged, or 45 full batches had come between. All three were mended and rechecked. No browser was used, but for the script's `control`, which passes.
+
 ## Cost
 
 Up to 4 MB of heap and 1.5 MB of disk, in two new files that earlier releases ignore. A commit in which some request has a key takes two fsyncs, and every write of `client-js` has one.

@@ -47,6 +47,8 @@ The votes held with a depot an hour and ten years ahead, and with its clock put 
 The second let any clock take the step, and the history check found a slow one putting the fleet 16 s ahead (`WrongWallClockTest.aClockThatIsSetBackPushesNoStampAhead`, which fails on it).
 It also found a train following its depot for the second before its own vote broke a tie. A train now waits to be told (`aTrainThatWillBreakTheTie…`, which failed before).
 
+A later attack: The vote held with a depot that was an hour or ten years ahead, also after it was put right while running, and reclaiming lost no write. In the wrong clock's own records an older reading still won if the error was under a day, which was mended and rechecked. It also won after a batch of 10,000 writes to such a record, which was not rechecked. A slow train that had restarted in an idle fleet lost to an older reading; that was mended and rechecked.
+
 ## Cost
 
 Until the wall clock has caught up with such a stamp, every `latest` write reads its record, and gets 503 if that is damaged. Every `keep` write reads it twice. That was not measured.

@@ -32,6 +32,8 @@ Where nothing names a gap, it is known to be filled in two other ways (`Salvager
 Found no way for a salvaged write to overtake another, by reading. It did find that if the newest segment was written by an older release and is damaged, the intact writes after the gap waited for an operator even when a depot has filled it, where 0b2edc2 delivered them.
 A second attack found that a replaced depot vouched for the gap, and then that a train never visited a depot which it knew by name. Both are mended, and their scripts pass. A retired depot is still awaited until it is off the train's list.
 
+A later attack: A folder of 0b2edc2 waited through a partition, and then delivered its writes in order. But a gap that nothing names was passed on the word of a depot that had since lost its disk, and a retired depot was awaited for ever. The first was mended and rechecked. That mend kept a train from ever visiting its other depot, which was mended and rechecked too. A retired depot must still be taken off the train's list, as the status now says.
+
 ## Cost
 
 A gap of which nothing is known is passed later than at 0b2edc2, which guessed. Such a train changes depot once for each that it lists. One that is gone for good must be taken off that list, as the status says. The rule trusts the wall clocks to tell which came first, the gap or a peer's restoring, and takes a peer of an older release to have kept its disk.

@@ -24,6 +24,8 @@ Silence was timed by the monotonic clock alone.
 
 Only read, and its script was rerun and passed. Nothing was found.
 
+A later attack: A hub and its train were suspended together for 20 s, and woken in both orders, cut off from the other depot. Both said `offline` at once, and reads with `wait_for=current` that had been sent meanwhile got 503. Nothing was found.
+
 ## Cost
 
 A wall clock that is set forward by 2 s or more ends that replica's links once. One more reading of the clocks for each answer. A freeze in which both clocks stand still is not noticed.

@@ -28,6 +28,8 @@ Two cases of `CopyDetectorTest` failed with the detector switched off. `rolled-b
 
 A copy that was taken during a replica's last run, and written back over the same files, was not noticed, and the train answered with a replaced value. That was mended, and rechecked with real processes and a clean stop. A copy from the last minute before a crash still passes, as the limits say.
 
+A later attack: Folders that were put back by `cp -a`, `cp -r` or `tar`, also from a copy of a running replica, started as `restoring`, across a restart too. One that lacked `log/place` answered with the replaced value.
+
 ## Cost
 
 A new file, and one small synced write a minute. A folder that is moved to another file system is `restoring` until it has caught up, and on a lone depot with no train that takes `accept-loss`.

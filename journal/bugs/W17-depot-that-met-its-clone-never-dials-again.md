@@ -28,6 +28,8 @@ An address is also served only by a link with the very run that last answered th
 
 With real processes, an address that had once answered under *another* linked depot's name was never dialled again, so that its depot said `current` and 404, and the fleet never converged. That is mended.
 
+A later attack: An address that had once answered under a linked fellow's name was never dialled again, so a depot said `current` and 404 with every link sound. That was mended and rechecked for a clone. Still open: the same happens if the one listed address leads for a moment to a real depot that has dialled in. The script passes with `control`.
+
 ## Cost
 
 A replica that lists itself, or one peer twice, greets it every 30 s. A depot greets a peer that has restarted once more, even if that one has dialled first.

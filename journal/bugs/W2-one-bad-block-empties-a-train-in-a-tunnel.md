@@ -38,6 +38,8 @@ Beside a bad block, reads, scans, queries, counts, exports and backups were righ
 
 A later attack: A store given up in the middle of a dispute over tags lost nothing. A train that lists only a neighbour never gave up a store with a bad block, which was mended (see C31).
 
+A later attack: A train's store and a depot's were replaced under load, with the other depot dead, also with kills and a SIGTERM during the replacement. No write was lost, no read gave 404, and no connection broke but by the kills. A folder that had been copied back stayed `restoring`, and writes to keys in the bad block were flushed and kept. Nothing was found.
+
 ## Cost
 
 Records in the bad block give 503 until a sound peer is linked, and so do scans across it. One new message, of version 4; an older peer, or one that has yet to find its own damage, is taken to be sound. A replacement waits 3 s longer.

@@ -24,6 +24,8 @@ A snapshot reaches the store first, and the log's maps after it. The feed learnt
 
 Nobody has tried to break this mend yet, but for the history check, which found the bug.
 
+A later attack: Four feeds (plain, slow, of one collection, and resumed after every fifth event) followed a train and a depot through 18 snapshots, five of them with a kill just after the install, while clients wrote down what they had read. No write came before its reset, and none was skipped or repeated. The same run on 0b2edc2 gave writes before their reset, so it reaches the case. Nothing was found.
+
 ## Cost
 
 A feed pauses from when a snapshot is shown until the log has been raised, and compares two maps for each stretch that it sends.

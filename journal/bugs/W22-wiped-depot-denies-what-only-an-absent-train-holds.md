@@ -19,6 +19,8 @@ None is possible while the word of one sound depot ends restoring. The only othe
 The proof: take two runs that differ only in whether the depot, while cut off from its fellows, saved a write that a train then took away. After the wipe every replica in reach has the same disk and hears the same in both. A fellow could tell it which trains it used to serve, but not which took anything, and one of 39 is always parked.
 One case was in reach, and is mended: the fellow is linked to a train that has announced writes of the asker's own, and has yet to take them. It now tells the asker of that as a lag, so its word does not count meanwhile.
 
+**One part has a mend left to try,** and no script of its own. In [seed 657](../checks/2027-01-05-second.md), the depot whose word was taken had been linked for 3 s to a train whose upload it still awaited. It holds its word back only if those are the asker's *own* writes, and these were the train's.
+
 ## Test
 
 Its script, which passes with `--control`.

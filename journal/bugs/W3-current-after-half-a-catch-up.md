@@ -32,6 +32,8 @@ Three cases of `BacklogTest` failed on the code before the mend. The four for re
 A backlog was forgotten one depot further on: once the depot in between was stopped, or its train failed over, real processes said `current` and 404 with 4,001 of 8,002 records. The simulator also showed a false `current` of 15 ms in a mesh of five, a claim that a power cut lost on a slow disk, and a train let off too early; all four were mended and rechecked. The first mend let two depots wait for each other after the holder was retired, which was mended and rechecked in the simulator too. Still open, and in the limits: a train that was cut short stays `catching-up` at a depot of version 3, even after the holder has come back empty.
 Later attacks showed that a link which came back for a second wiped out a relayed claim (`relayed-backlog-is-forgotten-at-a-relink`), and that nothing named a backlog behind one large block (`backlog-behind-one-large-block-is-forgotten`). Both were mended.
 
+A later attack: Over 40 random fleets of three to six depots had a stalled backlog, with kills, pauses and broken links. A relayed backlog was forgotten when its link came back for under 2 s, and a backlog behind one large block was never named; both gave `current` and 404, and were mended and rechecked. A depot that died under load, in four ways, left the others `current`. On a disk that was kept full, a train and a depot remembered a backlog across a kill and a stop; an upgraded folder had no room for that yet, which was mended and rechecked.
+
 ## Cost
 
 A depot that dies while it sends a backlog that nobody else has keeps its taker, and those behind that, `catching-up` until it is back or retired. Two small saves of `memo` for a link that brings a backlog, and up to two a second on a train whose depot is behind. A map each second to a late train, one every 2 s to any peer that is sent over 32 KB a second, and one before each message of over 256 KB. Protocol version 4, and more fields at the end of `memo`.

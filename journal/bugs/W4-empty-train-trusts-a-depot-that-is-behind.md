@@ -25,6 +25,8 @@ A depot marks its maps as no word while it is offline, or behind a linked depot 
 
 In the simulator one full or slow depot in a mesh of four could keep a replaced depot or a new train `restoring`, and healthy depots `catching-up`, for as long as it lasted, since a lag that had been shared for a moment stayed shared. That was mended, and rechecked on ten seeds of each case. No way to end restoring on a depot's word against rule 2 was found.
 
+A later attack: A train that was wiped beside a stalled backlog, in those random fleets, said `current` and 404 only through the fault told under W3. The script passes with `control`.
+
 ## Cost
 
 A new train stays `restoring` at a depot that is cut off or behind. With two depots of which one is dead, that lasts until the dead one is retired.

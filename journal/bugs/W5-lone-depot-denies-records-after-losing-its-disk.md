@@ -25,6 +25,8 @@ Only `--new-fleet` founds a fleet. Without it the depot needs a sound depot's wo
 
 Replacing a hub by the runbook revokes its certificate, which made its trains forget every depot that it had named, so the empty hub said `current` and 404 for a write that its spoke had confirmed. That was mended, and rechecked with real processes under TLS. A rolling upgrade from 0b2edc2 and back, for a hub and for a lone depot, with depots and trains wiped on the way, converged at every step.
 
+A later attack: A chain of three depots that all lost their disks restored from two trains, in two orders, and never gave 404. With no sound replica left, one `accept-loss` ended the wait for all. Both scripts pass in their control modes.
+
 ## Cost
 
 A new fleet needs the flag. A lone depot on a new or restored disk stays `restoring` until a sound train links, or `accept-loss`. One that lists an address at which nothing ever answers needs that taken out of its peers. It still cannot know of writes that only an absent train holds, if another train gives its word first.

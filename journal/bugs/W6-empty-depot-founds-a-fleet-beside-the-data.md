@@ -25,6 +25,8 @@ Founding also needs `--new-fleet`, and all that each linked replica had when its
 
 A depot on a new disk whose peer was dead for good was told to retire an address, which that command refuses, so it stayed `restoring`. The status now says to take that peer out, and following it was rechecked with real processes. The rules for `--new-fleet` were only read, and nothing was found in them.
 
+A later attack: `--new-fleet` was ignored in the environment, and refused in a config file. A depot without it named the ways out in its log and its 503s. The script passes with `control`.
+
 ## Cost
 
 When every depot has lost its disk and no train is sound, an operator must run `accept-loss`. Depots of older releases still found a fleet unasked.

@@ -25,6 +25,8 @@ A depot is `offline` without a link to any peer or fellow, until that link's fir
 
 Its first script was rerun and passed. In the simulator a depot that died under load left the other three, and their trains and a yard, `current` on ten seeds. Nothing was found.
 
+A later attack: A hub, and a depot that dials, said `offline` with their trains when cut off, across restarts, with the file `fleet` deleted, and after a retired fellow had come back and gone again. Nothing was found. Both scripts pass with `control`.
+
 ## Cost
 
 `wait_for=current` and `--until-synced` fail at the survivor of two depots, and on its trains, until the other is back or retired.

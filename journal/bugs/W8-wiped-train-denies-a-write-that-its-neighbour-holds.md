@@ -27,6 +27,8 @@ So are those in a depot's later map, once that falls due, if their clock is know
 Its script was rerun and passed. In the simulator a wiped train whose neighbour was then wiped too became `current` without an operator. Nothing was found.
 Own writes counted only at a handshake, so a replaced depot denied those that a train brought to its fellow later (`own-writes-heard-of-after-the-handshake-are-denied`). That was mended.
 
+A later attack: A wiped depot that had heard of its own writes from a train stayed `restoring` across a restart and a brief link. But own writes counted only at a handshake: heard of in a later map, they were denied with 404, and `If-None-Match` passed. That was mended and rechecked. The script passes with `--control`.
+
 ## Cost
 
 A stolen train can keep a peer `restoring` until it is revoked.

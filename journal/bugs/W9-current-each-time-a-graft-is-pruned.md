@@ -25,6 +25,8 @@ A named lag counts on a standby link too, if this depot lacks its witness, and l
 
 Only read, apart from the simulated meshes told under W3 and W4.
 
+A later attack: In the random fleets told under W3, depots below a stalled one said `current` and 404 for a moment whenever a link above them was made again, which a waiting `wait_for=current` caught. That was mended and rechecked. The script passes with `control`.
+
 ## Cost
 
 A depot sends its standby peers a map when a lag of a second or more ends.
