@@ -1,25 +1,25 @@
-# C40. An index that replays large records runs a small heap out of memory
+# C40. Indexes that replay large records run a small heap out of memory
 
-Status: open
+Status: mended
 
-Scripts: `index-replay-runs-a-small-heap-out-of-memory`
+Found by: CI, when `ExtremesIT` drew a fresh seed.
 
 ## How it showed
 
-`ExtremesIT` draws a fresh seed each time, and failed in CI at 07328b8 with 579119221678. Its depot, with a heap of 128 MB, died. That seed failed again 4 times of 4 there, and 3 of 3 at 85565ec, so it is older than the latest mends.
-**CI can fail by it again,** on other draws. The test is unchanged.
+`ExtremesIT` failed at 07328b8 with seed 579119221678. Its depot, with a heap of 128 MB, died soon after a restart. That seed failed every time there, and at 85565ec too, so the bug is older than the latest mends.
 
 ## Cause
 
-In the stacks that were read, `LogReplay` was sorting a stretch of the log for an index that a query was waiting for, and `SortBuffer` was growing its array to merge one large record. What else held the heap has not been looked at.
+After a crash each index replays the log from its own checkpoint, and up to eight did so at once, with more on the threads of queries. Each unpacked and sorted the same block for itself, whatever collection it was for, and no share of the heap covered that.
+The heap dump showed four threads in `LogReplay` with one block of 1.8 MB, for which they held 91 MB between them.
 
 ## Mend
 
-Not tried. It was found after the last mends.
+The indexes share a lock, and only its holder may have blocks of the log in hand. So a replay takes the memory of one block, however many indexes there are.
 
 ## Test
 
-Its script.
+`ExtremesIT.indexesThatAllReplayALargeBlockFitASmallHeap` is the draw that failed. The same command failed twice of twice just before the mend, and passed four times of four with it. The test that draws afresh is unchanged.
 
 ## Attack
 
@@ -27,4 +27,4 @@ None yet.
 
 ## Cost
 
-None yet.
+After a crash the indexes take turns to replay, where they used up to eight cores. Each has at most 4 million writes to go through, which takes about two seconds, and there may be 16. Queries that need an index wait meanwhile. This was not measured.

@@ -3,6 +3,7 @@ package tideline.query.index;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.concurrent.locks.Lock;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -72,9 +73,10 @@ final class IndexMaintainer {
     }
 
     /** Goes on from the files of an earlier run, if they are of use. Nothing may be writing to the store yet. */
-    void resume(Lineage lineage) {
+    void resume(Lineage lineage, Lock replayTurn) {
         if (checkpoint.load() instanceof IndexState state
-                && LogReplay.between(state.map(), store.applied(), log, lineage) instanceof LogReplay since) {
+                && LogReplay.between(state.map(), store.applied(), log, lineage, replayTurn)
+                        instanceof LogReplay since) {
             index.resume(state, since);
             hasUnloggedWork = true;
         } else {

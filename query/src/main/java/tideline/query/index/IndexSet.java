@@ -80,7 +80,8 @@ final class IndexSet implements DiskBudget.Holder, AutoCloseable {
         areConflictsWanted = Files.exists(folder.resolve(CONFLICTS));
         refresh();
         deleteFoldersOtherThan(maintainers.keySet());
-        maintainers.values().forEach(maintainer -> maintainer.resume(lineage));
+        Lock replayTurn = host.newLock();
+        maintainers.values().forEach(maintainer -> maintainer.resume(lineage, replayTurn));
         task.request();
     }
 

@@ -2,6 +2,7 @@ package tideline.query.index;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.locks.Lock;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -20,19 +21,21 @@ import tideline.store.row.WriteSorter;
  * is the store's.
  *
  * @param end of the log at the start, when the store had applied all of it
+ * @param turn shared by all indexes. They replay the same blocks, each of which may take tens of megabytes to sort, so
+ *     only one at a time may have any in hand.
  */
-record LogReplay(Log log, CausalContext saved, long end) {
+record LogReplay(Log log, CausalContext saved, long end, Lock turn) {
     private static final int READ_BYTES = 256 << 10;
 
     /** Null unless the log accounts for the whole difference, as it does not after a snapshot or with an older disk. */
-    static @Nullable LogReplay between(ClockMap saved, ClockMap applied, Log log, Lineage lineage) {
+    static @Nullable LogReplay between(ClockMap saved, ClockMap applied, Log log, Lineage lineage, Lock turn) {
         LogExtent extent = log.extent();
         CausalContext shown = new CausalContext(lineage, applied);
         if (!lineage.knows(saved) || !shown.covers(saved) || !shown.covers(extent.newest())) {
             return null;
         }
         CausalContext held = new CausalContext(lineage, saved);
-        return held.covers(extent.oldest()) ? new LogReplay(log, held, extent.end()) : null;
+        return held.covers(extent.oldest()) ? new LogReplay(log, held, extent.end(), turn) : null;
     }
 
     /** Returns false if some of them have left the log since. */
@@ -44,22 +47,27 @@ record LogReplay(Log log, CausalContext saved, long end) {
             return false;
         }
         while (position < end) {
-            if (!(log.read(position, end, saved, READ_BYTES) instanceof LogRead.Found(var blocks, long next))) {
-                return false;
-            }
-            // One at a time, since a read is measured as it is packed, and may unpack to a thousand times that.
-            for (Block block : blocks) {
-                for (SortedRun run : sift.apply(List.of(WriteSorter.blocks(List.of(block))))) {
-                    batch.add(run);
-                    gatheredBytes += run.sizeBytes();
+            turn.lock();
+            try {
+                if (!(log.read(position, end, saved, READ_BYTES) instanceof LogRead.Found(var blocks, long next))) {
+                    return false;
                 }
-                if (gatheredBytes >= batchBytes) {
-                    join.accept(batch);
-                    batch.clear();
-                    gatheredBytes = 0;
+                // One at a time, since a read is measured as it is packed, and may unpack to a thousand times that.
+                for (Block block : blocks) {
+                    for (SortedRun run : sift.apply(List.of(WriteSorter.blocks(List.of(block))))) {
+                        batch.add(run);
+                        gatheredBytes += run.sizeBytes();
+                    }
+                    if (gatheredBytes >= batchBytes) {
+                        join.accept(batch);
+                        batch.clear();
+                        gatheredBytes = 0;
+                    }
                 }
+                position = next;
+            } finally {
+                turn.unlock();
             }
-            position = next;
         }
         join.accept(batch);
         return true;

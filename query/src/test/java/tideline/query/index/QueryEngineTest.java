@@ -152,7 +152,7 @@ class QueryEngineTest {
                 note.accept(runs);
                 return runs;
             };
-            assertTrue(new LogReplay(log, saved, log.extent().end()).run(sift, 500_000, note));
+            assertTrue(new LogReplay(log, saved, log.extent().end(), host.newLock()).run(sift, 500_000, note));
             assertTrue(Collections.max(held) < 1_000_000, held::toString);
         }
     }
