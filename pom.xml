@@ -138,7 +138,8 @@
 
   <profiles>
     <profile>
-      <!-- -Dquick only builds. -->
+      <!-- -Dquick only builds, which saves the minutes that journal/suite-time.md counts. It is off so that a plain build
+           is a checked one. Turn it on to run the code without testing it. -->
       <id>quick</id>
       <activation><property><name>quick</name></property></activation>
       <properties><maven.test.skip>true</maven.test.skip></properties>

@@ -10,7 +10,11 @@ export interface Connection {
   token?: string | (() => string | Promise<string>);
   /** In place of the global one, for example to trust a fleet's own certificate authority in Node. */
   fetch?: (request: Request) => Promise<Response>;
-  /** Whether feeds and live queries use WebSockets. In a browser they do, so that they leave its connections to writes. */
+  /**
+   * Whether feeds and live queries use WebSockets. In a browser they do, since six streams would otherwise take all its
+   * connections and block every write. Elsewhere it is off, as there is no such limit and no gain was measured. Turn it on
+   * there if something between you and the replica limits connections. See journal/browsers.md.
+   */
   webSockets?: boolean;
 }
 

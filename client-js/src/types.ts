@@ -31,7 +31,8 @@ export type Patch<T> = { [Field in keyof T]?: T[Field] | null };
 export interface PartialOptions {
   /**
    * A restoring replica may lack any record, so it refuses most reads, and writes that have a condition, with 503. With
-   * this it goes by what it holds.
+   * this it goes by what it holds. It is off because "no such record" may then be wrong. Use it where part of the data
+   * is better than none, a gain that was not measured. See journal/bugs/L6-restoring-replica-answers-with-nothing.md.
    */
   allowPartial?: boolean;
 }

@@ -52,6 +52,9 @@ public final class Tideline implements AutoCloseable {
     /**
      * A view that takes a restoring replica's answers, which may lack any record, and has conditions checked against
      * what it holds. Without this, such a replica refuses both, and takes only plain writes.
+     *
+     * <p>It is off because "no such record" may then be wrong. Use it where part of the data is better than none, a gain
+     * that was not measured. See journal/bugs/L6-restoring-replica-answers-with-nothing.md.
      */
     public Tideline allowingPartial() {
         Wait wait = reads.condition();

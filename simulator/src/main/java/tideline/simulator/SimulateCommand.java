@@ -36,6 +36,11 @@ public final class SimulateCommand implements Callable<Integer> {
     @Option(names = "--failures", description = "Stop after this many have failed.")
     int mostFailures = 1;
 
+    /**
+     * Finds faults in the store, of which the stand-in hid four through 200,000 seeds. Off because a seed then takes
+     * about three CPU-seconds, against some hundredths. Turn it on after a change to the store or to snapshots. See
+     * journal/store-simulation.md.
+     */
     @Option(names = "--store", description = "Run the shipped store too, on RocksDB, in place of a quicker stand-in.")
     boolean runsStore;
 

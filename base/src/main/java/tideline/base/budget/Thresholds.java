@@ -17,7 +17,11 @@ public final class Thresholds {
         return areShrunken ? shrunken : shipped;
     }
 
-    /** Only for the simulator. A store that is made afterwards can be read only with the same thresholds. */
+    /**
+     * Lets a few hundred writes reach every path, a gain that was not measured by itself. Off because a store that is
+     * made afterwards can be read only with the same thresholds, so only the simulator turns it on. See
+     * journal/store-simulation.md.
+     */
     public static synchronized void shrink() {
         if (areInUse && !areShrunken) {
             throw new IllegalStateException("the shipped thresholds are already in use");

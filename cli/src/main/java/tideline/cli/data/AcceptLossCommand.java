@@ -12,6 +12,11 @@ import tideline.client.Tideline;
         name = "accept-loss",
         description = "Ends a replica's wait for writes that are gone. It deletes nothing. Needs admin access.")
 public final class AcceptLossCommand extends DataCommand {
+    /**
+     * Saves running salvage first, a gain that was not measured. Off because writes that could still be entered again
+     * would be given up unread. Turn it on only if nobody wants them. See
+     * journal/bugs/L2-synced-while-only-copies-wait-in-salvage.md.
+     */
     @Option(
             names = "--force",
             description = "Even if salvage/ has intact writes that 'tideline salvage' has not printed.")

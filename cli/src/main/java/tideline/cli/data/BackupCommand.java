@@ -17,6 +17,11 @@ public final class BackupCommand extends DataCommand {
     @Parameters(paramLabel = "FILE", description = "Appears only once the backup is whole, checked and on disk.")
     private Path file = Path.of("");
 
+    /**
+     * Lets a scheduled job use one name, a gain that has no figure. Off because the file may be the only copy of older
+     * data. Turn it on if the last backup is kept elsewhere or not needed. See
+     * journal/bugs/L18-overlapping-backups-leave-an-empty-file.md.
+     */
     @Option(names = "--overwrite", description = "Replace FILE if it exists.")
     private boolean overwrite;
 

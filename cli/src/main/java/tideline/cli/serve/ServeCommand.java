@@ -73,6 +73,12 @@ public final class ServeCommand implements Callable<Integer> {
     @Option(names = "--peer", split = ",", paramLabel = "HOST:PORT", description = "A depot; repeat it, best first.")
     List<String> peers = new ArrayList<>();
 
+    /**
+     * Lets trains see each other's writes in a tunnel, and fetch a backlog once between them: twelve took 181 MB over
+     * a yard's link, where one alone took 178 (BENCHMARKS.md). Off because it needs a port on the train, and uploads
+     * then wait behind a parent that is stuck. Turn it on where trains share a local network and a narrow link. See
+     * journal/neighbours.md.
+     */
     @Option(
             names = "--neighbour",
             split = ",",
@@ -80,16 +86,31 @@ public final class ServeCommand implements Callable<Integer> {
             description = "Another train to exchange writes with; repeatable. auto finds those on the local network.")
     List<String> neighbours = new ArrayList<>();
 
+    /**
+     * Keeps two fleets that can reach each other from merging their data, a gain that has no figure. Off because only
+     * the operator knows the name. Give it to every replica if a test fleet shares a network or a certificate
+     * authority with the real one. See journal/bugs/S10-stolen-train-names-depots-apart.md.
+     */
     @Option(names = "--fleet", paramLabel = "NAME", description = "Refuses the replicas of any other fleet.")
     @Nullable
     String fleet;
 
+    /**
+     * Lets an empty depot answer without catching up first, a gain that has no figure. Off because a depot cannot tell
+     * a new fleet from a lost disk, and would deny records that others hold. Turn it on for the first start of a
+     * fleet's first depot. See journal/bugs/W6-empty-depot-founds-a-fleet-beside-the-data.md.
+     */
     @Option(
             names = NEW_FLEET,
             description =
                     "Lets this depot found a fleet. Give it once, to one depot, and never to replace a lost disk.")
     boolean newFleet;
 
+    /**
+     * Makes a straggler known, since both ends say why it gets no writes. That gain was not measured. Off, at the
+     * oldest version, so that a fleet can be upgraded one replica at a time. Raise it on the depots once an upgrade is
+     * over. See journal/link-versions.md.
+     */
     @Option(
             names = "--min-peer-version",
             paramLabel = "N",
@@ -102,6 +123,12 @@ public final class ServeCommand implements Callable<Integer> {
     @Option(names = "--log-max-size", paramLabel = "SIZE", description = "Where the log is cut anyway (default: 64G).")
     String logMaxSize = "64G";
 
+    /**
+     * With auto, a train on a link of 300 Mbit/s is current within 60 s after nine hours out, against about 90 minutes
+     * with exact (BENCHMARKS.md). It is off for a depot, which could not give its trains the replaced writes that it
+     * had skipped. Turn it on there only if its own link is too slow for its gaps. A train takes exact if its change
+     * feed must show every write. See journal/compacted-transfers.md.
+     */
     @Option(
             names = "--catch-up",
             paramLabel = "MODE",
@@ -110,6 +137,11 @@ public final class ServeCommand implements Callable<Integer> {
     @Nullable
     CatchUpMode catchUp;
 
+    /**
+     * Leaves room on a depot's link for other traffic. That gain was not measured. Off because a depot finds out its
+     * link's rate by itself, and a limit can only slow its trains. Turn it on if the link is shared. See
+     * journal/depot-link.md.
+     */
     @Option(
             names = "--uplink",
             paramLabel = "RATE",
@@ -120,6 +152,11 @@ public final class ServeCommand implements Callable<Integer> {
     @Option(names = "--scrub-rate", paramLabel = "SIZE", description = "Read each second to find rot (default: 2M).")
     String scrubRate = "2M";
 
+    /**
+     * Reclaiming kept a full snapshot at 848 KB after 29 days, against 23,620 without. It is off only in a folder that
+     * 9e0b540 made, since that release cannot open a store that has reclaimed, nor be served by one after a long
+     * absence. Turn it on there once no such replica is left. See journal/reclaiming.md.
+     */
     @Option(
             names = "--reclaim-after",
             paramLabel = "TIME",
@@ -128,20 +165,45 @@ public final class ServeCommand implements Callable<Integer> {
     @Nullable
     String reclaimAfter;
 
+    /**
+     * Keeps strangers off the links, and lets a stolen train be revoked, a gain that has no figure. With its sockets
+     * it took 14 of a depot's 91 CPU-seconds in a storm. Off because it needs certificates, which a trial on loopback
+     * can do without. Turn it on for any real fleet. See journal/revocation.md and journal/storm.md.
+     */
     @Option(names = "--tls", paramLabel = "CERT_DIR", description = "Mutual TLS on links; see `tideline certs`.")
     @Nullable
     Path tls;
 
+    /**
+     * Keeps tokens and records from crossing the network in the clear. Neither that gain nor its cost was measured.
+     * Off because every client must then trust the fleet's authority. Turn it on if clients are on other machines. See
+     * journal/bugs/S11-revoked-key-collects-admin-token.md.
+     */
     @Option(names = "--http-tls", description = "Serves clients by HTTPS, with the same certificate.")
     boolean httpTls;
 
+    /**
+     * Says who may read, write and administer, a gain that has no figure. Off because the operator must make the
+     * secrets, and without them only this machine is served. Turn it on before --http leaves loopback. No journal
+     * entry weighs the default, but journal/browsers.md says how pages carry a token.
+     */
     @Option(names = "--tokens", paramLabel = "FILE", description = "Lines of: read|write|admin SECRET.")
     @Nullable
     Path tokens;
 
+    /**
+     * Saves making certificates and tokens, a gain that was not measured. Off because anybody who reaches a port could
+     * then read and change everything. Turn it on only for a rig or a demo on a closed network. No journal entry
+     * weighs it: see docs/security.md.
+     */
     @Option(names = "--insecure", description = "Goes beyond loopback without TLS or tokens. For rigs and demos.")
     boolean insecure;
 
+    /**
+     * Lets clients without tokens use an alias or a proxy, a gain that has no figure. Off because a web site could
+     * otherwise point its own name at the replica and read it. Give the names that you own, when they are refused.
+     * journal/independent-check.md has the check of that attack, under "isolation".
+     */
     @Option(
             names = "--allow-host",
             split = ",",
@@ -149,6 +211,10 @@ public final class ServeCommand implements Callable<Integer> {
             description = "A DNS name that clients without tokens call it by; repeatable.")
     List<String> allowedHosts = new ArrayList<>();
 
+    /**
+     * Lets a web page call the API, a gain that has no figure. Off because any site that a crew visits could otherwise
+     * do so. Give the origin of each of your own pages. See journal/browsers.md.
+     */
     @Option(
             names = "--allow-origin",
             split = ",",
@@ -156,6 +222,11 @@ public final class ServeCommand implements Callable<Integer> {
             description = "A web site whose pages may call the API; repeatable.")
     List<String> allowedOrigins = new ArrayList<>();
 
+    /**
+     * Keeps an old backup as it was, where the other depots would dial in and bring it up to date. That gain has no
+     * figure. Off because such a replica never converges. Turn it on only for a copy from which records are to be
+     * recovered. See journal/bugs.md, under this flag's name.
+     */
     @Option(names = "--isolated", description = "Neither dials nor accepts links, as for reading an old backup.")
     boolean isolated;
 

@@ -32,6 +32,11 @@ public final class TestbedOptions {
     @Nullable
     Path profile;
 
+    /**
+     * Saves minutes at full size, a gain that was not timed more closely. Off because samples can miss a wrong record.
+     * Turn it on for repeated timings of a build that has passed with digests. journal/benchmark-history.md says which
+     * runs had them.
+     */
     @Option(names = "--no-digest", description = "Checks samples only. A digest of 100 million records takes minutes.")
     boolean noDigest;
 }

@@ -38,6 +38,10 @@ public record PreparationPolicy(
 
     public static PreparationPolicy ofDepot(Duration retention) {
         long shardBytes = Math.clamp(HeapShare.PREPARING.bytes(), 2 * MIB, 96 * MIB);
+        // Eagerness lets a test of a few records reach prepared snapshots, and no gain in speed was measured. It is off
+        // because it ignores the free disk, and a store under 1 GB is scanned on demand in a few CPU-seconds. Turn it
+        // on
+        // only in tests. See journal/prepared-snapshots.md.
         return new PreparationPolicy(
                 retention, 0.4, 1, 4 << 20, shardBytes, Boolean.getBoolean("tideline.prepareEagerly"));
     }
