@@ -38,6 +38,7 @@ The storm's host was busy during its first pair of runs, and no link was capped.
 | While some stamp is far ahead, a `latest` write to a damaged record gets 503. | W13 |
 | A heavy request has up to 32 MB of reading done twice. One that replaces over four million values holds up other writes for seconds, and its collections' indexes are built again. | C26, C28 |
 | A commit with an `Idempotency-Key` takes a second fsync. | W11 |
+| A depot makes a TLS handshake with each of its peers every 30 s, though they are linked. | W17 |
 | A wall clock that is set forward by 2 s ends that replica's links once. | W15 |
 | A long queue at a full link moves towards equal shares. Beside a crowd of lagging live streams, backlogs take up to twice as much of it as before. | C3, C35 |
 | One slow transfer, or a stolen train, can make every depot keep tombstones for ten times `--reclaim-after`. | C22 |

@@ -26,7 +26,7 @@ final class Dialler {
     private static final long MAX_RETRY_MILLIS = 1_000;
     private static final long SHUN_MILLIS = 5_000;
 
-    /** A floating address may lead to this replica or to another of its peers at first, and to a third later. */
+    /** A floating address may lead to this replica or to any other depot at first, and to the right one later. */
     private static final long RECHECK_MILLIS = 30_000;
 
     /** How long an attempt that is being answered, if slowly, holds off the next. */
@@ -257,13 +257,16 @@ final class Dialler {
         if (!keepsAll) {
             return links.anyChosen(link -> link.role() == Role.DEPOT && isListed(link));
         }
-        if (sharesName(route)
-                && env.nowMillis() - route.answeredMillis >= RECHECK_MILLIS
-                && route.attempts.stream().noneMatch(Link::hasProceeded)) {
+        if (mayLeadElsewhere(route) && env.nowMillis() - route.answeredMillis >= RECHECK_MILLIS) {
             return false;
         }
         // A namesake will not do, and nor will a link to the peer's earlier run that is still timing out.
         return links.anyChosen(link -> isWithLastAnswerer(link, route));
+    }
+
+    /** A link outlives a change of address. A depot's peer may be its only way to a part of the fleet. */
+    private boolean mayLeadElsewhere(Route route) {
+        return env.isDepot() || (sharesName(route) && route.attempts.stream().noneMatch(Link::hasProceeded));
     }
 
     /** Anybody with a certificate can call, and say that it is a depot. */

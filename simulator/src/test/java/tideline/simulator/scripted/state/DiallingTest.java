@@ -42,6 +42,35 @@ class DiallingTest extends StateScript {
         assertLinks(hub, "depot-2");
     }
 
+    @RepeatedTest(SEEDS)
+    void orToADepotThatIsNotListedAndHadDialledIn() {
+        Machine hub = fleet.addDepot("depot-1", "depot-2");
+        Machine owner = fleet.addDepot("depot-2");
+        Machine caller = fleet.addDepot("depot-3", "depot-1");
+        fleet.converge();
+        owner.kill();
+        fleet.forward("depot-2", caller);
+        fleet.runFor(ofSeconds(15));
+
+        fleet.forward("depot-2", owner);
+        owner.start();
+
+        assertLinks(hub, "depot-2");
+    }
+
+    /** A connection outlives a change to the name that it was made by. */
+    @RepeatedTest(SEEDS)
+    void evenIfTheLinkThatWasMadeThereStaysUp() {
+        Machine hub = fleet.addDepot("depot-1", "depot-2");
+        fleet.forward("depot-2", fleet.addDepot("depot-3"));
+        fleet.runFor(ofSeconds(5));
+        assertLinks(hub, "depot-3");
+
+        fleet.addDepot("depot-2");
+
+        assertLinks(hub, "depot-2");
+    }
+
     /** Else a stolen train that calls itself a depot would keep it from ever hearing of the revocation. */
     @RepeatedTest(SEEDS)
     void aTrainDialsItsOwnDepotWhoeverHasCalledIt() {
