@@ -1,5 +1,6 @@
 package tideline.server;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static tideline.server.TestServer.eventually;
@@ -20,6 +21,7 @@ import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.clock.Tag;
 import tideline.server.Config.Security;
+import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.ReplicaSettings;
 import tideline.sync.model.Role;
 
@@ -119,6 +121,17 @@ class DefinedTwiceTest {
 
         assertTrue(lineageBytes("depot-2") < 100_000);
         requireConvergence(false);
+    }
+
+    /** An honest fellow may find a hole just as it is asked about its ancestry. */
+    @Test
+    void aLinkOutlivesALackingThatCrossesAQuestion() throws Exception {
+        give(one, new Clock(7, "x", List.of()));
+        one.put(note("own"), "{}").expect(200);
+
+        try (var peer = new Forger(one, ClockMap.EMPTY, Role.TRAIN, ProtocolVersions.NEWEST)) {
+            assertDoesNotThrow(() -> peer.explainAfterLacking(new Tag(7, 1), new Clock(8, "y", List.of())));
+        }
     }
 
     /** @param bySnapshot whether the first can give the second only a snapshot */

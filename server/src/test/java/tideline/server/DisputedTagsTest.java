@@ -26,6 +26,11 @@ import tideline.clock.Clock;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.clock.Tag;
+import tideline.record.Field;
+import tideline.record.Key;
+import tideline.record.Merge;
+import tideline.record.Op;
+import tideline.record.Write;
 import tideline.server.Config.Security;
 import tideline.server.certs.CertificateAuthority;
 import tideline.sync.metadata.LastContact;
@@ -38,6 +43,8 @@ import tideline.sync.model.Role;
  * those that it used itself before it was reverted, so a forger stands for both.
  */
 class DisputedTagsTest {
+    private static final String NOBODY = "127.0.0.1:1";
+
     @TempDir
     Path dir;
 
@@ -304,6 +311,94 @@ class DisputedTagsTest {
                     () -> ReplicaMetadata.load(depot.storage().disk()).lastContact() instanceof LastContact contact
                             && contact.unfinished().firstDisputed().equals(List.of(saved)));
         }
+    }
+
+    /** A neighbour's word confirms nothing, so the depot is still asked about the same tags. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void whatWasSettledWithANeighbourIsNotCopiedAgainFromTheDepot(boolean restarts) throws Exception {
+        forge(10);
+        saveTen();
+        try (var route = new Tunnel(depot.listenAddress());
+                var neighbour = startBeside("train-2", route, NOBODY)) {
+            neighbour.get(note("other-10") + "?wait_for=current&timeout=60s").expect(200);
+            route.enter();
+            train.close();
+            train = startBeside("train-1", tunnel, neighbour.listenAddress());
+            eventually("the train has both sets", () -> recordsAt(train) == 21 && recordsAt(neighbour) == 21);
+            train.call("DELETE", note("other-3") + "?wait_for=peer&timeout=60s", "")
+                    .expect(200);
+        }
+        if (restarts) {
+            restartTrain();
+        }
+        long clock = Lineage.parse(train.put(note("before"), "{}").tag()).clock();
+
+        tunnel.leave();
+
+        awaitBothHold(20);
+        train.get(note("other-3")).expect(404);
+        // A second dispute brings the record back only if it outruns the delete, but it always ends the clock.
+        assertEquals(clock, Lineage.parse(train.put(note("after"), "{}").tag()).clock());
+    }
+
+    /** The neighbour delivers both of the train's clocks, and the depot takes only the ticks that it seems to lack. */
+    @Test
+    void aLaterClockDoesNotHideAForgeryOfTheOneBefore() throws Exception {
+        try (var route = new Tunnel(depot.listenAddress());
+                var neighbour = startBeside("train-2", route, NOBODY)) {
+            neighbour.get(note("before") + "?wait_for=current&timeout=60s").expect(200);
+            route.enter();
+            forge(3);
+            saveTen();
+            train.close();
+            try (var coupling = new Tunnel(neighbour.listenAddress())) {
+                train = startBeside("train-1", tunnel, coupling.address());
+                train.put(note("later") + "?wait_for=peer&timeout=60s", "{}").expect(200);
+            }
+            route.leave();
+            eventually("the neighbour delivers", () -> depot.get(note("later")).status() == 200);
+        }
+
+        tunnel.leave();
+
+        awaitBothHold(1 + 3 + 10 + 1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4, 1", "3, 30000000"})
+    void copiesAreRefusedIfTheyAreMoreThanDifferOrUnpackToTooMuch(int copies, int bytesEach) throws Exception {
+        depot.put(note("a"), "{}").expect(200);
+        depot.put(note("b"), "{}").expect(200);
+        long clock = Lineage.parse(depot.put(note("c"), "{}").tag()).clock();
+        var claimed = ClockMap.of(List.of(new Tag(clock, 3)));
+        try (var thief = new Forger(depot, claimed, Role.TRAIN, ProtocolVersions.NEWEST)) {
+            var body = List.of(Field.of("by", '"' + "x".repeat(bytesEach) + '"'));
+            thief.disputeWith(LongStream.rangeClosed(1, copies)
+                    .mapToObj(tick -> new Write(
+                            new Tag(7, tick), tick, Op.PUT, Merge.LATEST, new Key("notes", "copy"), body, List.of()))
+                    .map(write -> thief.blockOf(List.of(write)).bytes())
+                    .toList());
+            thief.awaitEnd();
+        }
+
+        assertEquals(404, depot.get(note("copy")).status());
+    }
+
+    private TestServer startBeside(String name, Tunnel toDepot, String neighbour) throws Exception {
+        Config usual = TestServer.config(dir, name, Role.TRAIN, Security.LOOPBACK_ONLY, toDepot.address());
+        return new TestServer(new Config(
+                usual.replica().withNeighbours(List.of(neighbour)),
+                usual.data(),
+                usual.http(),
+                TestServer.ANY_PORT,
+                usual.logRetention(),
+                usual.logMaxBytes(),
+                usual.security()));
+    }
+
+    private static int recordsAt(TestServer replica) throws Exception {
+        return replica.get("/v1/digest").json().path("records").asInt();
     }
 
     private void forge(int writes) throws Exception {

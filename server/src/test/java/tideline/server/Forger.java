@@ -3,6 +3,7 @@ package tideline.server;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.Socket;
 import java.net.SocketException;
 import java.util.List;
@@ -42,11 +43,15 @@ final class Forger implements AutoCloseable {
     }
 
     Forger(TestServer victim, ClockMap claimed, Role role) throws IOException {
+        this(victim, claimed, role, 3);
+    }
+
+    Forger(TestServer victim, ClockMap claimed, Role role, int version) throws IOException {
         socket.connect(Address.parse(victim.listenAddress()).resolve());
         socket.setSoTimeout(60_000);
         Message.Hello hello = next(Message.Hello.class);
-        codec.agreeOn(3);
-        send(new Message.Hello(3, "stolen", role, socket.getLocalPort(), hello.membership()));
+        codec.agreeOn(version);
+        send(new Message.Hello(version, "stolen", role, socket.getLocalPort(), hello.membership()));
         send(new Message.MapAnnouncement(claimed, false, true, false));
         victimsMap = next(Message.MapAnnouncement.class).newest();
         send(new Message.CommonHeads(ClockMap.EMPTY, ClockMap.EMPTY));
@@ -108,6 +113,16 @@ final class Forger implements AutoCloseable {
         next(Message.VerdictReply.class);
     }
 
+    /** Asks for writes, and says that it lacks some before it defines the clock that it is asked about. Waits for the verdict. */
+    void explainAfterLacking(Tag lacked, Clock unknown) throws IOException {
+        ClockMap map = ClockMap.of(List.of(lacked, new Tag(unknown.id(), 1)));
+        send(new Message.Request(1, map, map, 0, 0));
+        next(Message.AncestryWanted.class);
+        send(new Message.Lacking(ClockMap.of(List.of(lacked))));
+        send(new Message.Ancestry(1, List.of(unknown), true));
+        next(Message.VerdictReply.class);
+    }
+
     /** Whether the victim logged it. If not, it has ended the link. */
     boolean upload(byte[] block) throws IOException {
         try {
@@ -159,6 +174,21 @@ final class Forger implements AutoCloseable {
         send(new Message.SnapshotSent(stream));
         while (next(Message.MapAnnouncement.class).newest().equals(victimsMap)) {
             beat();
+        }
+    }
+
+    /** Answers the victim's comparison: all of its writes differ, and these are the others. */
+    void disputeWith(List<byte[]> copies) throws IOException {
+        int asked = next(Message.CompareWrites.class).hashes().size();
+        send(new Message.WritesCompared(0, asked, copies));
+    }
+
+    /** Says nothing more, until the victim ends the link. */
+    void awaitEnd() throws IOException {
+        try {
+            socket.getInputStream().transferTo(OutputStream.nullOutputStream());
+        } catch (SocketException _) {
+            // A reset ends it too.
         }
     }
 

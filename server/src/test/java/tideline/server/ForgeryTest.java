@@ -3,10 +3,12 @@ package tideline.server;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTimeout;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static tideline.server.TestServer.eventually;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -213,6 +215,25 @@ class ForgeryTest {
                         .expect(200);
                 Thread.sleep(100);
             }
+        }
+    }
+
+    /** Working out a map afresh for each block took minutes. */
+    @Test
+    void aMessageWhoseBlocksEachOpenAClockHoldsUpNoWriteForLong() throws Exception {
+        List<byte[]> line = LongStream.rangeClosed(1, 40_000)
+                .mapToObj(id -> new Clock(id, "x", id == 1 ? List.of() : List.of(new Tag(id - 1, 1))))
+                .map(clock -> Forger.opening(clock, "n" + clock.id()))
+                .toList();
+        try (var thief = new Forger(depot, ClockMap.EMPTY)) {
+            thief.push(line);
+
+            assertTimeout(
+                    Duration.ofSeconds(30),
+                    () -> eventually(
+                            "it is shown, and writes are still saved",
+                            () -> depot.put(note("a"), "{}").status() == 200
+                                    && depot.get(note("n40000")).status() == 200));
         }
     }
 

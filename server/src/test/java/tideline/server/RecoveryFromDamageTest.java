@@ -22,7 +22,10 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tideline.base.disk.FileDisk;
 import tideline.base.disk.FileTrees;
+import tideline.clock.Lineage;
+import tideline.clock.Tag;
 import tideline.log.SalvagedLog;
 import tideline.server.Config.Security;
 import tideline.server.offline.UnplacedWrites;
@@ -141,6 +144,48 @@ class RecoveryFromDamageTest {
                 segment.truncate(segment.size() - 100);
             }
             assertMendsTo(before, depot);
+        }
+    }
+
+    /** Those do not read the spans, but they do wait for what the head of a set-aside log names. */
+    @Test
+    void aLostEndIsNamedWhereOlderReleasesLook() throws Exception {
+        Tag last;
+        try (var train = train(NOBODY)) {
+            write(train, 2, "");
+            last = Lineage.parse(train.put("/v1/records/notes/last", "{}").tag());
+        }
+        loseFlushes();
+        try (FileChannel segment = FileChannel.open(file(FIRST_SEGMENT), WRITE)) {
+            segment.truncate(segment.size() - 100);
+        }
+
+        train(NOBODY).close();
+
+        assertEquals(
+                List.of(last),
+                new SalvagedLog(new FileDisk(file("salvage/0000-log"))).known().heads());
+    }
+
+    @Test
+    void aKeyOutlivesTheLogThatItsWriteWasIn() throws Exception {
+        String path = "/v1/records/notes/resent";
+        try (var depot = TestServer.depot(dir, "depot")) {
+            String tag;
+            try (var train = train(depot.listenAddress())) {
+                tag = train.call("PUT", path + "?wait_for=peer&timeout=60s", "{}", "Idempotency-Key", "k")
+                        .tag();
+            }
+            sendSomeAndKeepSome(depot, 10, 1L << 30);
+            loseFlushes();
+            spoil(file(FIRST_SEGMENT), 50);
+
+            try (var train = train(depot.listenAddress())) {
+                train.get("/v1/status?wait_for=current&timeout=60s").expect(200);
+                assertEquals(
+                        tag,
+                        train.call("PUT", path, "{}", "Idempotency-Key", "k").tag());
+            }
         }
     }
 

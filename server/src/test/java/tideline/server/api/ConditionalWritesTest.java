@@ -178,6 +178,22 @@ class ConditionalWritesTest {
     }
 
     @Test
+    void aKeyOutlivesManyFullBatches(@TempDir Path other) throws Exception {
+        String path = "/v1/records/c/resent";
+        String batch = "{\"op\":\"delete\",\"collection\":\"c\",\"id\":\"gone\"}\n".repeat(10_000);
+        try (var replica = TestServer.depot(other, "busy")) {
+            String tag = replica.call("PUT", path, "{}", "Idempotency-Key", "k").tag();
+            for (int i = 0; i < 60; i++) {
+                replica.call("POST", "/v1/batch", batch, "Idempotency-Key", "batch-" + i)
+                        .expect(200);
+            }
+
+            assertEquals(
+                    tag, replica.call("PUT", path, "{}", "Idempotency-Key", "k").tag());
+        }
+    }
+
+    @Test
     void aCopyThatIsRefusedBeforeItsEditsAreKnownVouchesForNothing() throws Exception {
         String path = "/v1/records/c/cut-short";
         depot.call("PUT", path, "{}", "Idempotency-Key", "seen").expect(200);

@@ -1,12 +1,14 @@
 package tideline.server.api;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.stream.Collectors.joining;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tideline.server.TestServer;
@@ -78,6 +80,22 @@ class RestoringTest {
             }
             train.call("DELETE", DEFECT, "").tag();
             assertWithheld(train.get(DEFECT));
+        }
+    }
+
+    /** The last 10,000 are remembered. */
+    @Test
+    void aRecordThatIsPutAgainIsNotTheNextToBeForgotten() throws Exception {
+        String others = IntStream.range(0, 9_999)
+                .mapToObj("{\"op\":\"put\",\"collection\":\"notes\",\"id\":\"%d\",\"body\":{}}\n"::formatted)
+                .collect(joining());
+        try (var train = TestServer.train(dir, "train-1", NOBODY)) {
+            train.put(DEFECT, "{}").tag();
+            train.call("POST", "/v1/batch", others).expect(200);
+            String tag = train.put(DEFECT, "{}").tag();
+            train.put("/v1/records/defects/D2", "{}").tag();
+
+            assertEquals(tag, train.get(DEFECT).tag());
         }
     }
 

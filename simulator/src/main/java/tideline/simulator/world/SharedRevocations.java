@@ -8,9 +8,14 @@ import tideline.sync.host.Revocations;
 /** Revoked certificates that all of a fleet knows, so that no list need cross a link. */
 final class SharedRevocations implements Revocations {
     private final Set<String> certificates = new HashSet<>();
+    private long digest;
 
     void add(String certificate) {
         certificates.add(certificate);
+    }
+
+    void changeDigest() {
+        digest++;
     }
 
     @Override
@@ -20,7 +25,7 @@ final class SharedRevocations implements Revocations {
 
     @Override
     public long digest() {
-        return 0;
+        return digest;
     }
 
     @Override

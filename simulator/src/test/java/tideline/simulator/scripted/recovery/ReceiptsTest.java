@@ -14,6 +14,7 @@ import tideline.record.Merge;
 import tideline.record.Op;
 import tideline.record.Write;
 import tideline.simulator.scripted.Script;
+import tideline.simulator.store.MemoryDraft;
 import tideline.simulator.world.Machine;
 import tideline.sync.commit.ReceiptFile;
 import tideline.sync.model.WriteOutcome;
@@ -25,16 +26,12 @@ class ReceiptsTest extends Script {
 
     @RepeatedTest(SEEDS)
     void whereverThePowerIsCut() {
-        int operations = 0;
-        for (boolean survived = false; !survived; operations++) {
-            begin();
-            depot.cutPowerAfter(operations);
-            send("keyed");
-            fleet.runUntil(() -> !depot.isUp() || !outcomes.isEmpty());
-            survived = depot.isUp();
-            requireReceiptsToBeTrueAfterAPowerCut();
-        }
-        assertTrue(operations > 4, operations + " operations");
+        cutPowerAtEachOperation("keyed");
+    }
+
+    @RepeatedTest(SEEDS)
+    void alsoIfTheWriteIsDrafted() {
+        cutPowerAtEachOperation(MemoryDraft.HEAVY_ID);
     }
 
     @RepeatedTest(SEEDS)
@@ -64,6 +61,19 @@ class ReceiptsTest extends Script {
         List<String> keys = new ArrayList<>();
         ReceiptFile.read(depot.disk(), receipt -> keys.add(receipt.key()));
         assertEquals(List.of("second"), keys);
+    }
+
+    private void cutPowerAtEachOperation(String id) {
+        int operations = 0;
+        for (boolean survived = false; !survived; operations++) {
+            begin();
+            depot.cutPowerAfter(operations);
+            send(id);
+            fleet.runUntil(() -> !depot.isUp() || !outcomes.isEmpty());
+            survived = depot.isUp();
+            requireReceiptsToBeTrueAfterAPowerCut();
+        }
+        assertTrue(operations > 4, operations + " operations");
     }
 
     private void begin() {

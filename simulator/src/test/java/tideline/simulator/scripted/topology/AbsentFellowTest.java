@@ -8,18 +8,23 @@ import static tideline.sync.model.ReplicaState.OFFLINE;
 import static tideline.sync.model.ReplicaState.RESTORING;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.RepeatedTest;
+import tideline.clock.ClockMap;
 import tideline.log.LogLimits;
 import tideline.simulator.model.WriteSet;
 import tideline.simulator.scripted.Script;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
 import tideline.simulator.world.Socket;
+import tideline.sync.wire.Message;
 
 /** A depot that no peer line names is known to the others only because it has dialled them. */
 class AbsentFellowTest extends Script {
+    private static final String STAGED = "incoming-snapshot";
+
     @RepeatedTest(SEEDS)
     void aScrappedFellowIsForgottenAlthoughTheDepotKeepsRestarting() {
         Machine depot = fleet.addDepot("depot-1");
@@ -159,6 +164,46 @@ class AbsentFellowTest extends Script {
     }
 
     /** The train has had a snapshot at a depot that was cut off and is now lost, and has just reached depot-2. */
+    /** A thief's may lead to a map that nobody has, so no honest source could ever finish it. */
+    @RepeatedTest(SEEDS)
+    void whatARevokedTrainHadSentOfASnapshotIsThrownAway() {
+        Machine train = sendSomeOfASnapshot();
+        Machine depot = fleet.at("depot-2");
+        fleet.network().isolate(train);
+        fleet.runFor(ofSeconds(15));
+        assertTrue(depot.disk().list().contains(STAGED));
+
+        fleet.revokeWithNewDigest(train.certificate());
+        fleet.runFor(ofSeconds(5));
+
+        assertFalse(depot.disk().list().contains(STAGED));
+    }
+
+    /** A thief may have sent the pieces before, with other definitions. */
+    @RepeatedTest(SEEDS)
+    void aDepotHasEachPieceOfASnapshotDefineItsOwnClocks() {
+        Machine train = sendSomeOfASnapshot();
+        List<ClockMap> saidToBeKnown = new ArrayList<>();
+        fleet.network().eavesdrop((_, to, message) -> {
+            if (to == train && message instanceof Message.ResumeHints hints) {
+                saidToBeKnown.add(hints.knownClocks());
+            }
+        });
+
+        List.copyOf(train.sockets()).forEach(Socket::reset);
+        fleet.runUntil(() -> !saidToBeKnown.isEmpty());
+
+        assertEquals(List.of(ClockMap.EMPTY), saidToBeKnown);
+    }
+
+    private Machine sendSomeOfASnapshot() {
+        Machine train = strandOnlyCopies();
+        Machine depot = fleet.at("depot-2");
+        fleet.network().setRoute(depot, train, NetworkRoute.slow(1));
+        runUntilReceived(depot, 3, Message.Chunk.class::isInstance);
+        return train;
+    }
+
     private Machine strandOnlyCopies() {
         return strandOnlyCopies(() -> {});
     }
