@@ -24,7 +24,7 @@ Damage that turns its format into another number still does, since that is how a
 **In 2 random fleets on a branch, a replica said `current` without old writes of a depot's.** Those cannot be replayed. A search of 20,000 more found one such case, [W23](bugs/W23-current-between-two-parts-of-a-queued-backlog.md), which is mended. Whether they had the same cause is not known.
 
 **`SlowDepotTest`, `DepotLinkTest` and `FetcherTest` fail on other seeds.** They showed [faults of the scheduler](depot-link.md#faults-that-only-other-seeds-showed), and a train that gave up its snapshot to follow a neighbour
-whose log was too short, because a dialler's first map cannot say so (`FetcherTest.aTrainKeepsItsSnapshot…`). All are mended. `SlowDepotTest`'s depot was also, by chance, not always slow.
+whose log was too short, because a dialler's first map cannot say so (`FetcherTest.aTrainKeepsItsSnapshot…`, which fails without the second map). All are mended. `SlowDepotTest`'s depot was also, by chance, not always slow.
 
 **An index and a model disagreed twice in 13,700 queries, while writes went on.** No bug was found. That checker was not kept, but the guess was a record that changed and changed back, which a model cannot see if it goes by scans before and after.
 The audit's `indexed_answers_are_of_one_instant` holds each answer against one writer's whole history instead, on a depot and its train. In 13,851 answers every one was exactly that of some instant during the call. A model that goes by scans objected to 26 of those same answers.

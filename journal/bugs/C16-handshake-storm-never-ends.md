@@ -23,7 +23,7 @@ A depot no longer visits all its links for each train's heartbeat, handshakes sh
 
 ## Test
 
-`HandshakeStormTest` has a case for each end, and one for the state. The first fails at 0b2edc2, and the last with the first version. The second was not run without its mend. The script passed twice of twice on five cores of a machine with a load of 70 to 90: all 2,340 trains were level after 49 and 54 s,
+`HandshakeStormTest` has a case for each end, and one for the state. The first fails at 0b2edc2, and the last with the first version. The second fails if answers take no turn. The script passed twice of twice on five cores of a machine with a load of 70 to 90: all 2,340 trains were level after 49 and 54 s,
 no link ended, and a client waited 0.5 s at most. Those times are the depot's one thread at work, so a slower core would pass 60 s. The railway's own storm is of 700.
 
 ## Attack

@@ -19,7 +19,7 @@ No checkpoint is held beyond ten periods. A transfer that stands still for over 
 
 ## Test
 
-`InterruptedSnapshotTest.aWholeOneFinishesAtADepotThatHasNeverHeardOfIt…` failed with the holds ignored. `oneWhoseTunnelsOutlastTheTombstones…` covers the longer hold. The script passes: 5.7 MB crossed, in four stays, for a snapshot of 5.4 MB.
+`InterruptedSnapshotTest.aWholeOneFinishesAtADepotThatHasNeverHeardOfIt…` failed with the holds ignored. `oneWhoseTunnelsOutlastTheTombstones…` failed with the longer hold taken out. The script passes: 5.7 MB crossed, in four stays, for a snapshot of 5.4 MB.
 
 ## Attack
 

@@ -22,7 +22,7 @@ Conditions are checked on the view that the draft is made from, and again in the
 
 ## Test
 
-`HeavyWritesTest` has the order of answers, a clock that is left, and a power cut at every disk operation. It cannot be run without the mend, since it slows the new lane. See also [C26](C26-batch-of-small-puts-is-refused-with-room.md)'s tests, and `RecordEditsTest`.
+`HeavyWritesTest` has the order of answers, a clock that is left, and a power cut at every disk operation. It fails if drafts are made on the commit lane, if they hold back every other write or none, or if a draft is committed under a clock that has been left. See also [C26](C26-batch-of-small-puts-is-refused-with-room.md)'s tests, and `RecordEditsTest`.
 The script passes: on a busy machine a small write waited 2.3 s beside the batch with `keep`, and 3.6 s beside the same with `latest`.
 
 ## Attack

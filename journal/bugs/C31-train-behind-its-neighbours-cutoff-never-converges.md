@@ -23,7 +23,7 @@ Without certificates, such a train with a new disk could not even link. The same
 ## Test
 
 `NeighboursTest.suchTrainsTakeASnapshotFromANeighbour…`, with two such trains in a row and a delete that has been reclaimed, and `andSendOneIfTheirOwnLogHasLostUnsentWrites`. `train-behind-its-neighbours-cutoff-never-converges` passes in both modes.
-Both failed with the mend taken out. `oneWithANewDiskJoinsByTheNameOfItsFleet` covers the new disk.
+Both failed with the mend taken out. `oneWithANewDiskJoinsByTheNameOfItsFleet` covers the new disk, and fails if the name does not count.
 
 ## Attack
 

@@ -23,7 +23,7 @@ Live streams that lag by only a few large messages report nothing, so beside tho
 
 ## Attack
 
-Beside three trains whose live streams lagged, a returning train came compacted, twice of twice. That was mended, and the script then passed. Only that script holds it. Three other loads passed.
+Beside three trains whose live streams lagged, a returning train came compacted, twice of twice. That was mended, and the script then passed. `LinkMeterTest` fails without that mend; it tests the estimate, and no whole fleet. Three other loads passed.
 
 A later attack: With two fellows, fellows that come later, or three other returning trains, the train took every write. Beside three live streams that lag it came compacted, in one run before the scheduler's mends; in one run after them it did not.
 

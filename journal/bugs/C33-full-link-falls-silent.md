@@ -23,7 +23,7 @@ Turns for lagging streams were the other design. They need a memory of which lin
 ## Test
 
 `FullLinkTest` has the same link in network namespaces. Without the mend 81 of 120 readers fell silent. With it none did, in 18 runs on a busy machine that allowed only 7 s of silence.
-`CrowdPaceTest` has the cases in which pacing would do harm. The script passed three times of three.
+`CrowdPaceTest` has the cases in which pacing would do harm, and each fails with its guard taken out. The script passed three times of three.
 
 ## Attack
 

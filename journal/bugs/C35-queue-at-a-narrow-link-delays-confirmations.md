@@ -33,4 +33,4 @@ The first mend sent blocks in parts to every weak train, which cost nine times t
 ## Cost
 
 A backlog that starts beside others takes two more round trips to reach its rate. One that gets less than about 30 Mbit/s is sent smaller messages, and the depot unpacks a large block once for each part.
-The first version did that for any number of trains, and 700 weak ones cost the depot nine times the work (`WeakLinksTest.manyWeakTrainsAreSentWholeBlocks`).
+The first version did that for any number of trains, and 700 weak ones cost the depot nine times the work (`WeakLinksTest.manyWeakTrainsAreSentWholeBlocks`, which fails without the limit).

@@ -31,14 +31,14 @@ A start puts a lost sector back. If the disk refuses that sector, salvage reads 
 ## Test
 
 `LogCrashTest.norDoesAPowerCutThatDestroysTheSectorsBeingWritten` cuts the power at random steps of 400 histories, on a disk that then destroys any sector with an unsynced change. It and `SectorCopyTest` failed with the copy turned off.
-`LogDamageTest.aLostEndIsDamageAndIsLeftAsItIs` and `RecoveryFromDamageTest.aLostEndOfTheLogIsReportedAndMadeUpFor` failed with the check of the spans taken out. `SalvagedLogTest.aLostEndCanBeNamedToAnOlderRelease` covers the stand-in.
+`LogDamageTest.aLostEndIsDamageAndIsLeftAsItIs` and `RecoveryFromDamageTest.aLostEndOfTheLogIsReportedAndMadeUpFor` failed with the check of the spans taken out. `SalvagedLogTest.aLostEndCanBeNamedToAnOlderRelease` fails if no lost end is worked out, and `RecoveryFromDamageTest.aLostEndIsNamedWhere…` if the stand-in is not written.
 All three scripts pass, the last against 0b2edc2, and changed to cut the file short, since a zeroed sector now heals.
 Three runs of `check-history --mostly power,trap` (seeds 7001 to 7003) had 342 real power cuts, and every check held.
 
 ## Attack
 
 Gave a lone depot a zeroed or refused last sector, an emptied or deleted segment, and a refused `open-spans`: it never denied a confirmed write, and healed from its train. Some 90 restarts with kills, alternating with 0b2edc2, were never taken for damage. Reading showed that an `open-spans` which could not be written stayed out of date for good, and its mend was only read. It also found that going back to 0b2edc2 forgot a lost end, which has since been mended.
-The copy lost nothing in 180 real kills at random file calls, with every unsynced sector destroyed. The history check found that its first form read the sector back at a new segment, so that one refused read ended the process. It is now kept in memory (`SectorCopyTest.noCommitReadsAnything`).
+The copy lost nothing in 180 real kills at random file calls, with every unsynced sector destroyed. The history check found that its first form read the sector back at a new segment, so that one refused read ended the process. It is now kept in memory (`SectorCopyTest.noCommitReadsAnything`, which fails with that read put back).
 
 A later attack: Five runs of four replicas that went back and forth between this build and 85565ec or 0b2edc2, with kills and cut links, lost nothing and converged. The stale sector copy that an older release leaves did no harm in them. They had no power cuts.
 

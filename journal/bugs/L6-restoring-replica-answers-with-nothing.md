@@ -27,7 +27,7 @@ The tests of the first mend were run on the code from before it, and failed.
 
 ## Attack
 
-On a wiped train, the read routes, HEAD, `wait_for` with its own tag, a patched and a deleted record, conditions in a batch, and the commands with and without `--allow-partial` were tried. All answered as rule 1 says. A partial backup came up as restoring once it was restored. A record that was put again kept its old place among the 10,000, and so could get 503 at once. That is mended.
+On a wiped train, the read routes, HEAD, `wait_for` with its own tag, a patched and a deleted record, conditions in a batch, and the commands with and without `--allow-partial` were tried. All answered as rule 1 says. A partial backup came up as restoring once it was restored. A record that was put again kept its old place among the 10,000, and so could get 503 at once. That is mended (`RestoringTest.aRecordThatIsPutAgain…`, which fails without it).
 
 A later attack: Every read route in the OpenAPI file was called on a wiped train, and each answered as rule 1 says. A record that had just been put again could get 503, which was mended and rechecked. One that 10,000 later puts have pushed out still gets 503, though rule 1 has no such limit. The script passes with `control`.
 

@@ -36,6 +36,7 @@ That script needs a built 85565ec in `OLD_HOME`, so in CI it misses its case. Th
 
 `DisputedTagsTest` has forged deltas and snapshots, short and long, with and without a restart, and a disk that was rolled back. `ForgeryTest` has the first case, and `WriteRemainsTest` holds copies against the merge rules.
 `ForgedConfirmationTest` and two cases of `DisputedTagsTest` cover the cut of the log, a clean stop and `wait_for=peer`. The nine cases of forgery failed at 85565ec. Those four failed with their guards taken out.
+So did `aDisputeIsSavedWhileItWaits`, `aDisputeThatACrashCutShort…`, `afterACleanStopAClaim…`, and `copiesAreRefused…`, which has a case for each of the two bounds on a peer's copies.
 `forged-snapshot-erases-unsent-writes` passes, also with `--restart`. So do `no-room-for-the-copies`, also with no room at all, `claim-stops-short-of-the-last-tick` and `thiefs-delete-kills-later-writes`.
 
 ## Attack
@@ -43,7 +44,7 @@ That script needs a built 85565ec in `OLD_HOME`, so in CI it misses its case. Th
 A hand-made stolen train forged deltas under an honest train's clock. A claim that stopped short of the train's last tick lost 5 of 20 saved writes, the copy of a patch that sets nothing left two replicas different, and a later version that put off the copies lost all 20 to a cut of the log or a clean stop; all three were mended and rechecked (the first only in a fleet that has revoked somebody, the second only where no sent value of that clock stands). An honest fleet with a revocation, neighbours, cuts, wipes and snapshots took 116,000 writes with no clock given up wrongly.
 Against the comparison, a second attacker brought back a deleted record with no thief, by a rollback across a revocation at a depot of 85565ec; lost 20 of 20 writes that a peer had confirmed across a partition from the forgery; and held up a depot for 42 s with copies that unpack to 30 MB. The first and last were mended, and the second no longer loses writes.
 A kill during a dispute lost the writes that were yet to be copied, so disputes are now saved. A snapshot that named only a made-up successor of the clock hid its claim until the upload had begun, which was mended too.
-A later clock that a neighbour had delivered hid a forgery of the one before (`later-clock-hides-a-dispute`). The oldest unconfirmed clock is now the one that is compared, and only that script covers it.
+A later clock that a neighbour had delivered hid a forgery of the one before (`later-clock-hides-a-dispute`). The oldest unconfirmed clock is now the one that is compared, and `DisputedTagsTest.aLaterClockDoesNotHide…` fails if it is the newest.
 
 A later attack: With the comparison, a rolled-back train at a depot of 85565ec brought a deleted record back after a routine revocation; writes that a peer had confirmed across a partition from the forgery were lost; a made-up successor hid a claim; and copies that unpack to 30 MB held up a depot for 42 s. All were mended and rechecked, but forged writes across a partition still leave the replicas different, and the rollback still brings the record back if the train is restarted during its snapshot. Forged deltas and snapshots, long and short, with crashes, a cut log and a kill during 6,000 copies, lost nothing, except that a short forged snapshot lost 10 of 20 writes that a neighbour had. Five honest runs with cuts, kills, rolled-back images, restored folders and routine revocations (some with neighbours or an older depot) opened no dispute, and brought nothing back.
 

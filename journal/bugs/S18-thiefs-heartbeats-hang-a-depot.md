@@ -23,7 +23,7 @@ A link's frames get the loop for 10 ms, or for one frame, and then wait behind a
 ## Attack
 
 With real processes, frames that waited for their turn kept the memory that all links share, so that other links fell silent. That came with the first mend, is mended, and has a case in the test, which failed first.
-A depot also passed on more overdue writes than its fellow would take, which ended their link. It now sends a part. Only the attacker's script shows that.
+A depot also passed on more overdue writes than its fellow would take, which ended their link. It now sends a part. `RelayedOverdueTest` fails without that cap.
 
 A later attack: The first mend kept a 30 MB frame counted behind costly heartbeats, so that no other link's frames reached the loop, and a revocation took 10 to 24 s to arrive. A depot also passed on more overdue writes than its fellow would take. Both were mended, and the script passes. A thief's made-up backlogs and lags in a ring and a mesh of four depots, with flapping links and a restart, all ended with its revocation.
 

@@ -22,7 +22,7 @@ The first shows in the view of the fleet, and the second in `clock_map_entries`.
 
 ## Test
 
-`ExtremeFieldsTest.theMapsThatAThief…` fails without the mend. `MapGrowthTest` needs the new methods, so it could not be run without it. `made-up-clocks-after-a-revocation` passes.
+`ExtremeFieldsTest.theMapsThatAThief…` fails without the mend. The two cases of `MapGrowthTest` fail if every caller gets the fellows' room, and if the daily limit has no ceiling. `made-up-clocks-after-a-revocation` passes.
 
 ## Attack
 

@@ -26,7 +26,8 @@ Clocks that come with writes, or in a snapshot, are still kept without limit, as
 ## Attack
 
 Two more ways kept a depot from writing for over a minute. One named 40,000 clocks of a line in a map, after a `Lacking`, and each was walked. The source now ignores all that writer's heads, with no walk.
-The other was 40,000 blocks in one message, each opening a clock, for each of which two maps were worked out afresh. Both are now kept running (`AdvancingMap`, `PeerFrontier`). Only the attacker's script holds these.
+The other was 40,000 blocks in one message, each opening a clock, for each of which two maps were worked out afresh. Both are now kept running (`AdvancingMap`, `PeerFrontier`).
+`MapFootnotesTest` times out with the walk put back, and `ForgeryTest.aMessageWhoseBlocksEachOpenAClock…` with either map worked out afresh.
 
 A later attack: Both first scripts came from this attack, and the tangled one was run again and passes. After the mend, a `Lacking` followed by a map of 40,000 forked clocks, and a message of 40,000 blocks that each open a clock, each kept a depot from taking writes for over a minute after the revocation. Both were mended and rechecked.
 

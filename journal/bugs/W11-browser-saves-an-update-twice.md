@@ -26,7 +26,8 @@ The two pages use no key: their writes are conditional, and they no longer say "
 ## Test
 
 `ConditionalWritesTest.aRequestThatComesAgainWithItsKey…`, and "a request that is resent unseen" in `client-js`, which also restarts the replica between the two copies. `browser-saves-an-update-twice` passes.
-`ConditionalWritesTest.aKeyOutlivesARestart` and `aCopyThatIsRefused…` fail at 85565ec. `ReceiptsTest` cuts the power at every disk operation of such a write, and fills the disk between the receipt and the log.
+`ConditionalWritesTest.aKeyOutlivesARestart` and `aCopyThatIsRefused…` fail at 85565ec. `ReceiptsTest` cuts the power at every disk operation of such a write, also of a drafted one, and fills the disk between the receipt and the log.
+It fails if a receipt is not written, not synced, or not cut off, or if reading stops at a damaged one. `RecoveryFromDamageTest.aKeyOutlivesTheLog…` and `ConditionalWritesTest.aKeyOutlivesManyFullBatches` fail with their mends taken out.
 
 ## Attack
 

@@ -25,7 +25,7 @@ Where nothing names a gap, it is known to be filled in two other ways (`Salvager
 ## Test
 
 `SalvageTest.aWriteWaitsForOneThatItsAuthorHadRead…` and `SalvagedLogTest.whatFollowsAGapInTheNewestSegmentWaits…` failed with the test taken out. `salvaged-write-overtakes-what-it-followed` passes, also with `--control`.
-`SalvageTest.whereNothingNamesTheGap…`, `aDepotThatHasLostItsDiskSinceIsNoWitness`, `orUntilAPeerBringsBack…` and `orOnADepotUntil…` cover the gap that nothing names. All but the second failed with the mend taken out. The first form of `older-log-strands-intact-writes`, with a train, passes.
+`SalvageTest.whereNothingNamesTheGap…`, `aDepotThatHasLostItsDiskSinceIsNoWitness`, `orUntilAPeerBringsBack…` and `orOnADepotUntil…` cover the gap that nothing names. Each failed with its mend taken out. The first form of `older-log-strands-intact-writes`, with a train, passes.
 
 ## Attack
 

@@ -24,11 +24,11 @@ A flush that begins at a key in the bad block is saved all the same: RocksDB is 
 
 **One case needs an operator, and must.** If no log and no peer has some write of a damaged store, nothing can tell whether that write lay in the bad block. A snapshot without that block would claim the write, and deny its record for good.
 So the store is kept and served, and is refilled if the write's other holder comes back. A peer that needs its snapshot now says so in `waiting_for`, with the way out.
-A refusal is asked for again every two seconds, and forgotten once it is answered. The history check had seen two short faults, 30 s apart, count as one that had lasted (`StoreReplacementTest.twoShortRefusals…`).
+A refusal is asked for again every two seconds, and forgotten once it is answered. The history check had seen two short faults, 30 s apart, count as one that had lasted (`StoreReplacementTest.twoShortRefusals…`, which fails if an answered refusal is kept).
 
 ## Test
 
-`StoreFaultTest.onlyTheCallsThatNeedTheBlockFail…` failed when the store was given up at once, and `aTableThatCannotEvenBeOpened…` without its mend. `StoreReplacementTest`, whose `peersThatHoldItAllOnlyBetweenThemAreEnough` failed without its mend. The check in `--until-synced` has no ordinary test yet; an attacker's script for it passes. `one-bad-block-empties-a-train-in-a-tunnel` passes, also with `--control`.
+`StoreFaultTest.onlyTheCallsThatNeedTheBlockFail…` failed when the store was given up at once, and `aTableThatCannotEvenBeOpened…` without its mend. `StoreReplacementTest`, whose `peersThatHoldItAllOnlyBetweenThemAreEnough` failed without its mend. So did `HandoverTest.aFellowWhoseStoreIsDamaged…`, for the check in `--until-synced`. `one-bad-block-empties-a-train-in-a-tunnel` passes, also with `--control`.
 `StoreFaultTest.aTrainThatHasRefilledItsStoreAnswers…` and `aConnectionOutlivesTheReplacementOfTheStore`, `StoreDamageTest.aFlushThatBeginsInABadBlockIsStillSaved` and `StoreReplacementTest.aPeerThatWaitsForItsSnapshotSaysWhy` cover the later mends, and each failed with its own taken out.
 So did `RefusedSectorIT`, which refuses a real process the end of a table. `store-is-given-up-where-restoring-cannot-end` passes in all three modes, and `refused-table-end-empties-a-train-in-a-tunnel` needed no further mend.
 
