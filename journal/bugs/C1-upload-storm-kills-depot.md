@@ -26,7 +26,7 @@ Reserving a frame's length, and pausing the socket until there is room, was reje
 
 ## Test
 
-`LinkMemoryTest` (real sockets, a megabyte for all frames) and `UploadStormTest`. Both cases of the second fail at 0b2edc2; the first uses classes that are new. `upload-storm-kills-depot` passes (175 trains in 20 s, and with `700 2048` all 700 in 99 s, on a crowded machine), and so does `full-depot-dies-of-uploads`.
+`LinkMemoryTest` (real sockets, a megabyte for all frames) and `UploadStormTest`. Both cases of the second fail at 0b2edc2; of the first, `withNoRoomOnTheDiskEither…` fails if arriving frames may take any amount of memory. `upload-storm-kills-depot` passes (175 trains in 20 s, and with `700 2048` all 700 in 99 s, on a crowded machine), and so does `full-depot-dies-of-uploads`.
 
 ## Attack
 

@@ -18,7 +18,7 @@ A socket is given 32 KiB at a time (`FrameWriter`), so Netty holds no copy of a 
 
 ## Test
 
-`LinkMemoryTest.peersThatDoNotRead…` measures direct memory; it uses classes that are new, so it was not run at 0b2edc2. `lagging-streams-cut-healthy-train` passes: no link ended, and a write took 0.4 s at worst.
+`LinkMemoryTest.peersThatDoNotRead…` measures direct memory; it fails if frames stay in memory and go to the socket whole. `lagging-streams-cut-healthy-train` passes: no link ended, and a write took 0.4 s at worst.
 At full size (`700 2048`) it passes too: no link ended, and a write took 0.3 s. For that the stand-in trains needed a heap of 10 GB in place of the script's 3, in which they ran out of memory.
 
 ## Attack

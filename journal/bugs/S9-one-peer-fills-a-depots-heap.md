@@ -18,7 +18,7 @@ Unfinished frames come out of the share of [C1](C1-upload-storm-kills-depot.md),
 
 ## Test
 
-`LinkMemoryTest` (real sockets, a megabyte for all frames) and `UploadStormTest`. Both cases of the second fail at 0b2edc2; the first uses classes that are new. `one-peer-fills-a-depots-heap` passes.
+`LinkMemoryTest` (real sockets, a megabyte for all frames) and `UploadStormTest`. Both cases of the second fail at 0b2edc2; of the first, `withNoRoomOnTheDiskEither…` fails if arriving frames may take any amount of memory. `one-peer-fills-a-depots-heap` passes.
 
 ## Attack
 

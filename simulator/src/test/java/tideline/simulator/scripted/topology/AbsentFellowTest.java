@@ -185,7 +185,7 @@ class AbsentFellowTest extends Script {
         Machine train = sendSomeOfASnapshot();
         List<ClockMap> saidToBeKnown = new ArrayList<>();
         fleet.network().eavesdrop((_, to, message) -> {
-            if (to == train && message instanceof Message.ResumeHints hints) {
+            if (to.equals(train) && message instanceof Message.ResumeHints hints) {
                 saidToBeKnown.add(hints.knownClocks());
             }
         });
