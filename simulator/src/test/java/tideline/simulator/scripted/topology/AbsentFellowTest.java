@@ -163,7 +163,6 @@ class AbsentFellowTest extends Script {
         finish();
     }
 
-    /** The train has had a snapshot at a depot that was cut off and is now lost, and has just reached depot-2. */
     /** A thief's may lead to a map that nobody has, so no honest source could ever finish it. */
     @RepeatedTest(SEEDS)
     void whatARevokedTrainHadSentOfASnapshotIsThrownAway() {
@@ -204,6 +203,7 @@ class AbsentFellowTest extends Script {
         return train;
     }
 
+    /** The train has had a snapshot at a depot that was cut off and is now lost, and has just reached depot-2. */
     private Machine strandOnlyCopies() {
         return strandOnlyCopies(() -> {});
     }
