@@ -37,6 +37,7 @@ The storm's host was busy during its first pair of runs, and no link was capped.
 | After a link that ended with writes unacknowledged, confirmations wait for one more round trip. | S1, L17 |
 | While some stamp is far ahead, a `latest` write to a damaged record gets 503. | W13 |
 | A heavy request has up to 32 MB of reading done twice. One that replaces over four million values holds up other writes for seconds, and its collections' indexes are built again. | C26, C28 |
+| A `$regex` with alternatives, and a class or `(?`, has more steps, and may be slower or pass `regex_size`. | W25 |
 | A commit with an `Idempotency-Key` takes a second fsync. | W11 |
 | A depot makes a TLS handshake with each of its peers every 30 s, though they are linked. | W17 |
 | A wall clock that is set forward by 2 s ends that replica's links once. | W15 |

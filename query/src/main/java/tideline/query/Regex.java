@@ -32,11 +32,11 @@ final class Regex {
     private static final int CHARS_BETWEEN_CHECKS = 256;
 
     private final Pattern pattern;
-    private final int foldingSize;
+    private final int size;
 
-    private Regex(Pattern pattern, int foldingSize) {
+    private Regex(Pattern pattern, int size) {
         this.pattern = pattern;
-        this.foldingSize = foldingSize;
+        this.size = size;
     }
 
     static Regex parse(InputNode source, @Nullable InputNode options) {
@@ -58,7 +58,11 @@ final class Regex {
         }
         source.requireWithin(Limit.REGEX_SIZE, foldingSize);
         try {
-            return new Regex(Pattern.compile(text, flags), foldingSize);
+            // As it was given first, since the empty groups would make some faulty patterns sound.
+            Pattern given = Pattern.compile(text, flags);
+            String apart = RegexAlternatives.keptApart(text);
+            Pattern compiled = apart.equals(text) ? given : Pattern.compile(apart, flags);
+            return new Regex(compiled, Math.max(text.length(), compiled.programSize()) + foldingSize);
         } catch (PatternSyntaxException e) {
             throw source.wrong(e.getDescription() + ". Use RE2's syntax, which has no backreferences or lookaround.");
         }
@@ -66,7 +70,7 @@ final class Regex {
 
     /** What counts towards {@link Limit#REGEX_SIZE}. */
     int size() {
-        return Math.max(pattern.pattern().length(), pattern.programSize()) + foldingSize;
+        return size;
     }
 
     /** @param requireWanted is run now and then, and may throw */

@@ -6,7 +6,9 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.List;
 import java.util.concurrent.CancellationException;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -50,6 +52,40 @@ class RegexTest {
     void wideRangesThatIgnoreCaseAreFewSinceEachIsSlowToCompile() {
         assertTrue(regex("(?i)[\u4e00-\u9fa5]x").isFoundIn("\u4e2dX", () -> {}));
         assertThrows(BadQueryException.class, () -> regex("(?i)[" + "\u1c89-\uffff".repeat(11) + "]"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "D[0-9]+|[Dd]efect",
+                "[Dd]efect|D[0-9]+",
+                "D[0-9]+|(?i:d)efect",
+                "(?:D|d)efect|D12",
+                "(?i)^(?:defect|(?-i)D12)",
+                "^(?:x?|aD12|a[Dd]efect)$",
+                "D{2}1|[Dd]{2}e"
+            })
+    void alternativesThatBeginAlikeKeepTheirOwnCase(String pattern) {
+        for (String text : List.of("defect", "Defect", "D12", "d12", "adefect", "ad12", "dde", "dd1")) {
+            assertEquals(
+                    Pattern.compile(pattern).matcher(text).find(),
+                    regex(pattern).isFoundIn(text, () -> {}),
+                    text);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"[|]", "[]|]", "[[:digit:]|]", "[\\]|]", "[\\d-[:digit:]|]", "\\|[a]?", "[a]?\\Q|\\E", "[a]?\\Q|"
+            })
+    void aBarThatIsOnlyACharacterStaysOne(String pattern) {
+        assertTrue(regex(pattern).isFoundIn("|", () -> {}));
+        assertFalse(regex(pattern).isFoundIn("(?:)", () -> {}));
+    }
+
+    @Test
+    void aRepeatOfNothingIsStillRefused() {
+        assertThrows(BadQueryException.class, () -> regex("[a]|*"));
     }
 
     @Test
