@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -20,6 +21,7 @@ import tideline.clock.CausalContext;
 import tideline.clock.Tag;
 import tideline.record.Edit;
 import tideline.record.Field;
+import tideline.record.Precondition;
 import tideline.server.api.call.BlockingReplica;
 import tideline.server.http.Problem;
 import tideline.server.http.Response;
@@ -170,11 +172,11 @@ public final class RepeatedWrites {
     }
 
     /** Part of a request's identity, so that a key which is used again for another write does not make that pass for saved. */
-    private static String hashOf(List<Edit> edits) {
+    static String hashOf(List<Edit> edits) {
         MessageDigest hash = Checksums.sha256();
         var out = new ByteWriter();
         for (Edit edit : edits) {
-            out.string(edit.op() + " " + edit.merge() + " " + edit.resolves() + " " + edit.precondition());
+            out.string(edit.op() + " " + edit.merge() + " " + edit.resolves() + " " + inOrder(edit.precondition()));
             out.string(edit.key().collection())
                     .string(edit.key().id())
                     .varLong(edit.fields().size());
@@ -186,5 +188,12 @@ public final class RepeatedWrites {
             out.clear();
         }
         return HexFormat.of().formatHex(hash.digest(), 0, 12);
+    }
+
+    /** A set's own order differs from one process to the next. */
+    private static Precondition inOrder(Precondition condition) {
+        return condition instanceof Precondition.Unchanged(var entityTags)
+                ? new Precondition.Unchanged(new TreeSet<>(entityTags))
+                : condition;
     }
 }
