@@ -36,6 +36,9 @@ const openDefects = (conditions) => ({
 
 let stopWatching = () => {};
 let newest;
+/** Whether `newest` came over a connection that still seems to work. If not, it is shown, but not vouched for. */
+let isFresh = false;
+let isUnreachable = false;
 let dangerous = [];
 let disputed = [];
 let problemUntil = 0;
@@ -43,13 +46,24 @@ let problemUntil = 0;
 let isRestoring;
 
 function watchLine() {
-  stopWatching();
   newest = undefined;
-  draw();
-  stopWatching = watch({ ...openDefects(), sort: [{ logged_at: "desc" }], limit: MOST_SHOWN }, (page) => {
+  watchAfresh();
+}
+
+function watchAfresh() {
+  stopWatching();
+  doubtNewest();
+  const show = (page) => {
     newest = page;
+    isFresh = true;
     draw();
-  });
+  };
+  stopWatching = watch({ ...openDefects(), sort: [{ logged_at: "desc" }], limit: MOST_SHOWN }, show, doubtNewest);
+}
+
+function doubtNewest() {
+  isFresh = false;
+  draw();
 }
 
 /** The list has the newest defects, and above them any other that is dangerous or disputed, however old. */
@@ -62,7 +76,7 @@ function draw() {
   redraw("defects", listed, defectCard);
   redraw("conflicts", disputed, (record) => disputesOf(record).map((writes) => conflictCard(record, writes)));
   byId("incomplete").hidden = !isRestoring;
-  byId("note").textContent = newest && isRestoring === false ? noteBelow(listed) : "";
+  byId("note").textContent = isFresh && isRestoring === false ? noteBelow(listed) : "";
 }
 
 function noteBelow(listed) {
@@ -192,9 +206,23 @@ async function allPages(fetchPage) {
   return records;
 }
 
-async function refresh() {
+/** Whatever kept one call from the replica may have ended the live query too, without a sign. */
+async function askStatus() {
   try {
     const status = await call("GET", "status");
+    if (isUnreachable) watchAfresh();
+    isUnreachable = false;
+    return status;
+  } catch (error) {
+    isUnreachable = true;
+    doubtNewest();
+    throw error;
+  }
+}
+
+async function refresh() {
+  try {
+    const status = await askStatus();
     // The list that is shown was made while it was restoring, and a new one may not be due yet.
     if (isRestoring && status.state !== "restoring") watchLine();
     isRestoring = status.state === "restoring";
@@ -205,7 +233,7 @@ async function refresh() {
     dangerous = await allPages((bookmark) => call("POST", evenIfPartial("query"), { ...query, bookmark }));
     disputed = conflicted.filter((record) => disputesOf(record).length).sort((a, b) => severityOf(b) - severityOf(a));
     draw();
-    showSync(status.state, status.unsent_writes);
+    showSync(status.state === "current" && !isFresh ? "catching-up" : status.state, status.unsent_writes);
     // The list now shows what was saved, so a complaint that there has been time to read is out of date.
     if (Date.now() > problemUntil) byId("problem").hidden = true;
   } catch {

@@ -26,6 +26,7 @@ export const evenIfPartial = (path, parameters) => `${path}?${new URLSearchParam
 export async function send(method, path, body) {
   const answer = await fetch(`${url}/v1/${path}`, {
     method,
+    cache: "no-store",
     headers: token ? { Authorization: `Bearer ${token}` } : {},
     body: body && JSON.stringify(body),
     signal: AbortSignal.timeout(PATIENCE_MILLIS),
@@ -37,29 +38,52 @@ export async function send(method, path, body) {
 }
 
 /**
- * Calls `show` with a query's result, now and whenever it changes. Returns a function that stops it.
+ * Calls `show` with a query's result, now and whenever it changes, and `lose` when the last one may be out of date.
+ * Returns a function that stops it.
  *
  * It uses a WebSocket, because each EventSource would take one of the six connections that a browser allows to a host,
  * over all its tabs, and the sixth would leave none for writes.
  */
-export function watch(query, show) {
+export function watch(query, show, lose) {
   let socket;
+  let timer;
   let stopped = false;
-  const retry = () => stopped || setTimeout(open, RETRY_MILLIS);
+  let silenceMillis = PATIENCE_MILLIS;
+  const close = () => {
+    clearTimeout(timer);
+    if (socket) Object.assign(socket, { onmessage: null, onclose: null }).close();
+  };
+  const retry = () => {
+    if (stopped) return;
+    close();
+    lose();
+    timer = setTimeout(open, RETRY_MILLIS);
+  };
   // A WebSocket cannot send the token. It takes a ticket instead, and a new one each time, since they soon expire.
   const open = () =>
     call("POST", "tickets").then(({ ticket }) => {
       if (stopped) return;
       const path = evenIfPartial("query/live", { q: JSON.stringify(query), ticket });
+      const read = resultReader(show);
       socket = new WebSocket(`${url.replace(/^http/, "ws")}/v1/${path}`);
       socket.binaryType = "arraybuffer";
-      socket.onmessage = resultReader(show);
       socket.onclose = retry;
+      // A machine that loses power closes nothing. One that runs says something every five seconds, between queries.
+      socket.onmessage = (message) => {
+        clearTimeout(timer);
+        timer = setTimeout(retry, silenceMillis);
+        read(message);
+      };
+      // So if even the first answer is late, the query may just be slow.
+      timer = setTimeout(() => {
+        silenceMillis *= 2;
+        retry();
+      }, silenceMillis);
     }, retry);
   open();
   return () => {
     stopped = true;
-    socket?.close();
+    close();
   };
 }
 

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -203,6 +204,55 @@ class CrewPageIT {
         } finally {
             defects.delete("odd");
         }
+    }
+
+    @Test
+    void aLiveQueryThatFallsSilentIsOpenedAgain() {
+        watchOverASocketThatDies();
+
+        logOnLine30("Loose clip");
+
+        browser.awaitText("#defects", "Loose clip");
+    }
+
+    @Test
+    void afterAnOutageThePageIsUpToDateOnlyWithAFreshList() {
+        watchOverASocketThatDies();
+        browser.run("window.realFetch = fetch; window.fetch = () => Promise.reject(new TypeError('no power'))");
+        browser.awaitText("#sync", "does not answer");
+        logOnLine30("Bent sign");
+
+        browser.run("window.fetch = realFetch");
+
+        browser.awaitText("#sync", "Up to date");
+        assertEquals(true, browser.run("return defects.textContent.includes('Bent sign')"));
+    }
+
+    @AfterEach
+    void clearLine30() {
+        train.client().write(Edit.delete(DEFECTS, "unheard"));
+    }
+
+    /** As when the replica's machine loses power: nothing more arrives, not even a close. */
+    private static void watchOverASocketThatDies() {
+        browser.run("""
+                window.WebSocket = class extends WebSocket {
+                  constructor(url) {
+                    super(url);
+                    window.socket = this;
+                    this.addEventListener("message", (event) => this.isDead && event.stopImmediatePropagation());
+                  }
+                };
+                """);
+        logOnLine30("Worn paint");
+        browser.click("#line option[value='30']");
+        browser.awaitText("#defects", "Worn paint");
+        browser.run("socket.isDead = true");
+    }
+
+    private static void logOnLine30(String note) {
+        Json defect = Json.of(Map.of("line", 30, "status", "open", "note", note, "severity", 3));
+        train.client().write(Edit.put(DEFECTS, "unheard", defect));
     }
 
     private static void log(String note) {

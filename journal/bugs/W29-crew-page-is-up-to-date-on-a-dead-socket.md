@@ -1,0 +1,32 @@
+# W29. The crews' page says "Up to date" beside a list that no longer changes
+
+Status: mended
+
+Scripts: none
+
+## How it showed
+
+The tester of the clients and the API found it. The replica's machine lost power and came back. A minute after a defect had been logged, the page still said "Up to date" and "Nothing is open on this line".
+
+## Cause
+
+The list comes over a WebSocket on which the page sends nothing, and it opened another only when that closed. A machine that loses power closes nothing. The page's polls recovered, and vouched for the old list.
+
+## Mend
+
+The page opens the socket again after 15 s of silence, since the replica sends something every five, and as soon as the replica answers after a failed poll. Until a fresh result has come it still shows the old list, but says "Catching up", and not that nothing is open.
+If even the first answer is late the query may just be slow, so that wait doubles.
+
+The two clients have no such words to get wrong, and are unchanged. A live query says nothing while it runs, so TypeScript takes its connection for dead only after 5 minutes, and Java after 30.
+
+## Test
+
+`CrewPageIT.aLiveQueryThatFallsSilent…` and `afterAnOutage…` failed without the mend. The tester's script passes.
+
+## Attack
+
+Nobody has tried to break this mend yet.
+
+## Cost
+
+The page says "Catching up" for up to a second after it is loaded, or its line is changed. If only the socket dies, and no poll fails, the old list is vouched for for up to 15 s.
