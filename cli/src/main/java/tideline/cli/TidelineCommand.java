@@ -126,6 +126,8 @@ public final class TidelineCommand {
         (named.isEmpty() ? COMMANDS : named).forEach(tideline::addSubcommand);
         return tideline.registerConverter(Duration.class, TidelineCommand::duration)
                 .setExpandAtFiles(false)
+                // Or an id that starts with -h would print the help, and exit as if it had been saved.
+                .setPosixClusteredShortOptionsAllowed(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setParameterExceptionHandler(TidelineCommand::misused)
                 .setExecutionExceptionHandler(TidelineCommand::failed);

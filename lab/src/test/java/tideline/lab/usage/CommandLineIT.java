@@ -204,6 +204,11 @@ class CommandLineIT {
     }
 
     @Test
+    void anIdThatStartsLikeTheOptionForHelpIsNotReportedAsSaved() throws Exception {
+        assertEquals(2, exitCode(GuardedDepot.WRITE_TOKEN, "put", "dashes", "-hK3x9", "{}"));
+    }
+
+    @Test
     void anImportThatStopsSaysWhereToGoOn() throws Exception {
         String lines = IntStream.rangeClosed(1, 6000)
                 .mapToObj(n -> "{\"collection\":\"bulk\",\"id\":\"" + n + "\",\"body\":{\"n\":" + n + ".0}}\n")

@@ -1,0 +1,29 @@
+# L21. A write to an id that starts with `-h` exits with 0, and saves nothing
+
+Status: mended
+
+Scripts: none
+
+## How it showed
+
+The tester of the clients and the API found it. `tideline put defects -hK3x9 JSON` printed the help and exited with 0. One random base64url id in 4,096 starts so.
+
+## Cause
+
+The parser took the id for several short options in one word, of which the first asks for help, and then passed over the rest.
+
+## Mend
+
+Short options can no longer be run together; `-h` is the only one. Such an id is refused with 2, like any other that starts with a dash, unless it comes after `--`. The ids `-h` and `--help` themselves still ask for help.
+
+## Test
+
+`CommandLineIT.anIdThatStartsLike…` failed without the mend. The tester's script passes.
+
+## Attack
+
+Nobody has tried to break this mend yet.
+
+## Cost
+
+None.
