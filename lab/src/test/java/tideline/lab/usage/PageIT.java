@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -103,6 +104,33 @@ class PageIT {
                     office.get("late").orElseThrow().body());
         } finally {
             office.delete("late");
+        }
+    }
+
+    @Test
+    void settlingAllOfALaterPageOfConflictsLeadsBackToTheFirst() {
+        SmallFleet.Train train = fleet.trains().getFirst();
+        Records<Json> office = fleet.depot().records("a-many", Json.class);
+        List<String> ids = IntStream.rangeClosed(10, 60).mapToObj(n -> "D" + n).toList();
+        train.link().cut();
+        train.link().reset();
+        List<Tag> inTunnel = ids.stream()
+                .map(id -> train.client().records("a-many", Json.class).patch(id, Map.of("severity", 1)))
+                .toList();
+        ids.forEach(id -> office.patch(id, Map.of("severity", 2)));
+        train.link().heal();
+        fleet.depot().after(inTunnel.getLast(), PATIENCE).digest();
+        try {
+            browser.open(fleet.depotUrl() + "/?many#conflicts");
+            browser.awaitText("#record h2", "D10");
+            browser.click("#next-page");
+            browser.awaitText("#record h2", "D60");
+
+            browser.click("#record .choice.busy button");
+
+            browser.awaitText("#record h2", "D10");
+        } finally {
+            ids.forEach(office::delete);
         }
     }
 

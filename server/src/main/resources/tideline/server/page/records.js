@@ -24,13 +24,16 @@ export function openRecords(onlyThoseWithConflicts) {
   showPage();
 }
 
-async function showPage(after, chosen) {
+/** `isFirst` says that there is nothing to show before `after`. */
+async function showPage(after, chosen, isFirst = !after) {
   const request = ++latestRequest;
   byId("record-note").textContent = "Looking…";
   const page = await fetchPage(after).catch((error) => ({ records: [], problem: error.message }));
   if (request !== latestRequest) return;
   // A page of conflicts may have nothing to show, and not be the last.
-  if (!page.records.length && page.next) return showPage(page.next);
+  if (!page.records.length && page.next) return showPage(page.next, undefined, isFirst);
+  // That a later page has become empty says nothing of the earlier ones.
+  if (!page.records.length && !isFirst && !page.problem) return showPage();
 
   const rows = page.records.map((record) => row(record, () => showPage(after, record)));
   byId("record-list").replaceChildren(...rows.map((button) => element("li", {}, button)));
