@@ -22,7 +22,8 @@ export interface Connection {
 export type Http = Client<paths>;
 
 export function connect({ url, token, fetch }: Connection): Http {
-  const http = createClient<paths>({ baseUrl: url, fetch });
+  // Older replicas let a browser keep their answers, and show them again after its Back button.
+  const http = createClient<paths>({ baseUrl: url, fetch, cache: "no-store" });
   http.use({
     async onRequest({ request }) {
       const secret = typeof token === "function" ? await token() : token;

@@ -60,3 +60,13 @@ test(
     assert.equal((await stock.get("rails"))?.body.taken, 12);
   },
 );
+
+test("no read is answered from a browser's cache, whatever an older replica allows", async () => {
+  let mode;
+  const fetch = async (request: Request) => {
+    mode = request.cache;
+    return new Response("{}", { status: 404, headers: { "Tideline-State": "current" } });
+  };
+  await new Tideline({ url: "http://replica", fetch }).collection("notes").get("N1");
+  assert.equal(mode, "no-store");
+});

@@ -8,6 +8,7 @@ import static tideline.server.api.auth.Tokens.Access.WRITE;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
@@ -235,7 +236,11 @@ public final class HttpApi implements Handler {
             String methods = String.join(", ", allowed);
             throw new Problem(405, "Use one of " + methods + " here.", Map.of("Allow", methods));
         }
-        // Not a 404, which would say that the record does not exist.
+        // Neither gets a 404, which would say that the record does not exist.
+        if (Collections.indexOfSubList(path, List.of("v1", "records")) > 0) {
+            throw Problem.badRequest(
+                    "The path has something before /v1/records. Give the replica's URL without a path.");
+        }
         if (path.size() > 4 && path.get(1).equals("records")) {
             throw Problem.badRequest("The path goes on after the id. Write a '/' in an id as %2F.");
         }

@@ -89,10 +89,9 @@ public final class Tokens {
 
     public Response issueTicket() {
         return JsonOutput.object(200, json -> {
-                    json.writeStringField("ticket", tickets.issue());
-                    json.writeNumberField("expires_in_seconds", Tickets.LIFETIME.toSeconds());
-                })
-                .header("Cache-Control", "no-store");
+            json.writeStringField("ticket", tickets.issue());
+            json.writeNumberField("expires_in_seconds", Tickets.LIFETIME.toSeconds());
+        });
     }
 
     private void require(Access needed, @Nullable String authorization) {

@@ -71,12 +71,11 @@ public final class ChangeFeeds {
         String collection = call.collectionFilter();
         Cursor start = start(call);
         call.request().join(feeds);
-        Response response = Response.of(200, "text/event-stream", out -> {
+        return Response.of(200, "text/event-stream", out -> {
             try (var events = SpooledOutput.streaming(spools, call.request(), out)) {
                 new FeedSubscription(replica, this, call.request(), collection, events).follow(start);
             }
         });
-        return response.header("Cache-Control", "no-store");
     }
 
     FeedEpochs feedEpochs() {

@@ -9,7 +9,8 @@ public final class StateHeader {
 
     private StateHeader() {}
 
+    /** That holds only now. A browser would show a stored answer again after its Back button, without asking. */
     public static Response stamp(Response response, ReplicaState state) {
-        return response.header(NAME, state.toString());
+        return response.header(NAME, state.toString()).header("Cache-Control", "no-store");
     }
 }

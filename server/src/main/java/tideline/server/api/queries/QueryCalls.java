@@ -84,11 +84,10 @@ public final class QueryCalls {
         Request request = call.request();
         request.join(liveQueries);
         var query = new PendingQuery(text.getBytes(UTF_8), request, scheduler);
-        Response response = Response.of(
+        return Response.of(
                 200,
                 "text/event-stream",
                 out -> new LiveQuery(replica, call, out).follow(receiver -> run(query, request, receiver, out)));
-        return response.header("Cache-Control", "no-store");
     }
 
     public Response conflicts(Call call) throws IOException {

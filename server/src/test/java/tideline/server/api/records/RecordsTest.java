@@ -44,6 +44,14 @@ class RecordsTest {
         assertEquals("up", depot.get(path).json().at("/body/site/side").asText());
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"records/cached/1", "records/cached/missing", "records/cached", "conflicts", "status"})
+    void noCacheMayKeepAnAnswer(String path) throws Exception {
+        depot.put("/v1/records/cached/1", "{}").expect(200);
+
+        assertEquals("no-store", depot.get("/v1/" + path).header("Cache-Control"));
+    }
+
     @Test
     void putReplacesPatchEditsAndDeleteRemoves() throws Exception {
         String path = "/v1/records/life/1";

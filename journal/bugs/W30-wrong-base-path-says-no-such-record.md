@@ -1,0 +1,29 @@
+# W30. A URL that ends in `/v1` makes every record seem missing
+
+Status: mended
+
+Scripts: none
+
+## How it showed
+
+The tester of the clients and the API found it. `tideline get --url http://host:7400/v1` exited with 3, "no such record", for a record that was there. Both clients read such an answer in the same way.
+
+## Cause
+
+The replica answered "There is no such call" with 404, which for a record's path means that the record does not exist.
+
+## Mend
+
+An unknown path that has something before `/v1/records` gets 400, which says to give the URL without a path. That serves older clients too.
+
+## Test
+
+A case of `BadInputTest` failed without the mend. The tester's script passes.
+
+## Attack
+
+Nobody has tried to break this mend yet.
+
+## Cost
+
+None.
