@@ -173,6 +173,7 @@ class PageIT {
         browser.awaitText(".conflict", "Which severity is right?");
         assertEquals(List.of(), browser.overflowingText());
         browser.click(".choices button:last-child");
+        browser.awaitNone(".conflict");
         browser.awaitText("#defects [data-severity='5']", MARKUP);
         Tag chosen = train.client()
                 .records("line-defects", Json.class)
