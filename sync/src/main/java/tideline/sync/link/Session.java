@@ -1,8 +1,6 @@
 package tideline.sync.link;
 
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -116,7 +114,6 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
     private final TimeExchange time;
     private final TagCheck tagCheck;
     private final TagWitness witness;
-    private final Map<String, ClockMap> heldByWriter = new HashMap<>();
     private final WriteTally tally = new WriteTally();
     private final @Nullable OutdatedPeer outdatedPeer;
 
@@ -532,12 +529,6 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
 
     public boolean hasUnsoundStore() {
         return hasUnsoundStore;
-    }
-
-    /** One writer's part of the peer's map, as it was when this was first asked. */
-    public ClockMap heldOf(String writer) {
-        return heldByWriter.computeIfAbsent(
-                writer, _ -> heard.announcement().newest().writtenBy(writer, env.lineage()));
     }
 
     /** See {@link RevocationExchange#isSettled}. */

@@ -89,6 +89,15 @@ public record Wait(Reason reason, @Nullable String peer, String message) {
                         .formatted(depot, holder, holder));
     }
 
+    public static Wait behindUploads(String depot) {
+        return new Wait(
+                Reason.BACKLOG,
+                depot,
+                ("trains have yet to deliver writes to %s, which this disk may once have held. The links in its status show which."
+                                + " To do without them, run %s here")
+                        .formatted(depot, ACCEPT_LOSS));
+    }
+
     public static Wait behindRestoring(String depot) {
         return new Wait(Reason.DEPOT, depot, depot + " is restoring, and its own status says why");
     }

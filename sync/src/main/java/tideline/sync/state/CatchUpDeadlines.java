@@ -148,6 +148,11 @@ public final class CatchUpDeadlines {
         return metMillis;
     }
 
+    /** All that the peer had announced by this time is readable here. */
+    public long deliveredMillis(boolean countsPositions, long nowMillis) {
+        return maps.isEmpty() && (positions.isEmpty() || !countsPositions) ? nowMillis : metMillis;
+    }
+
     /** Whether this replica has caught up with the peer at a time when that was sound. */
     boolean hasVouched() {
         return vouched;

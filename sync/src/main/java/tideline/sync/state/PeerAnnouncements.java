@@ -205,6 +205,12 @@ public final class PeerAnnouncements {
                 && (!sharesLag() || !absentDepots().isEmpty());
     }
 
+    /** Whether the peer is a depot whose trains may be bringing writes that this replica has lost, or has yet to say. */
+    boolean mayAwaitUploads() {
+        return role == Role.DEPOT
+                && (!(status() instanceof PeerStatus status) || status.lags().contains(UpstreamLag.UPLOADS));
+    }
+
     boolean sharesLag() {
         return peersLag.shared() != null;
     }

@@ -9,6 +9,7 @@ import tideline.sync.metadata.KnownDepots;
 import tideline.sync.metadata.SavedGaps.Doubt;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.state.Surroundings.LinkedPeer;
+import tideline.sync.wire.Message.Heartbeat;
 import tideline.sync.wire.Message.PeerStatus;
 
 /**
@@ -27,6 +28,7 @@ final class Restoration {
     private final Salvager salvager;
     private int radius;
     private boolean hasCaughtUp;
+    private long firstWordMillis = CatchUpDeadlines.NEVER;
 
     Restoration(Environment env, KnownGaps gaps, FleetMembership fleet, KnownDepots depots, Salvager salvager) {
         this.env = env;
@@ -51,6 +53,7 @@ final class Restoration {
         if (!isRestoring && !gaps.needsRestoring()) {
             radius = 0;
             hasCaughtUp = false;
+            firstWordMillis = CatchUpDeadlines.NEVER;
             return;
         }
         List<? extends LinkedPeer> linked = around.linked();
@@ -72,7 +75,8 @@ final class Restoration {
         }
         // A relayed lag holds restoring up only while it is for a linked depot, and then it is not level.
         boolean holdsAll = gaps.open().stream().allMatch(claim -> claim.kind() == Claim.Kind.RELAYED);
-        if (holdsAll && (hasDepotsWord || (radius == WHOLE_FLEET_RADIUS && mayDoWithoutDepot(around)))) {
+        boolean hasWord = hasDepotsWord || (radius == WHOLE_FLEET_RADIUS && mayDoWithoutDepot(around));
+        if (holdsAll && hasWord && haveOthersHadTimeToLink()) {
             if (!hasDepotsWord) {
                 fleet.found();
             }
@@ -114,8 +118,20 @@ final class Restoration {
                                         && (isBlind || !peer.mayKnowMoreDepotsThan(inReach))));
     }
 
+    /**
+     * A depot that has just started, or whose links have just healed, can have somebody's word before its trains have dialled
+     * again. A new fleet is spared the wait.
+     */
+    private boolean haveOthersHadTimeToLink() {
+        firstWordMillis = Math.min(firstWordMillis, env.nowMillis());
+        return !env.isDepot()
+                || gaps.mayFound()
+                || env.newest().isEmpty()
+                || env.nowMillis() - firstWordMillis >= Heartbeat.REDIAL_MILLIS;
+    }
+
     private boolean isLevel(LinkedPeer peer) {
-        return peer.heard().isLevel(env.nowMillis());
+        return peer.heard().isLevel(env.nowMillis()) && !peer.heard().mayAwaitUploads();
     }
 
     /** One more than the least of its neighbours', and 0 if any of them has something to restore from. */

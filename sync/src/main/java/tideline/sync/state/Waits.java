@@ -53,6 +53,11 @@ record Waits(Environment env, KnownGaps gaps, KnownDepots depots, Restoration re
 
     private void addWaitsOf(LinkedPeer depot, List<Wait> waits) {
         String name = depot.holder().name();
+        if (gaps.needsRestoring()
+                && depot.heard().status() != null
+                && depot.heard().mayAwaitUploads()) {
+            waits.add(Wait.behindUploads(name));
+        }
         if (depot.isJudgedAsStreaming() && depot.heard().status() instanceof PeerStatus status) {
             if (status.state() == ReplicaState.RESTORING) {
                 waits.add(Wait.behindRestoring(name));

@@ -30,7 +30,7 @@ final class HeartbeatSender {
     private static final long NOT_BEHIND = Long.MAX_VALUE;
 
     /**
-     * @param by null if it is owed by a depot that is no longer linked
+     * @param by null if it is owed by trains, or by a depot that is no longer linked
      * @param absent the depots that it is for, if they are no longer linked
      */
     private record Owed(@Nullable Session by, UpstreamLag lag, List<String> absent) {}
@@ -38,6 +38,7 @@ final class HeartbeatSender {
     private final Environment env;
     private final ReplicaStateTracker stateTracker;
     private final Surroundings around;
+    private final AwaitedUploads uploads;
     private boolean toldRestoring;
     private long behindSinceMillis = NOT_BEHIND;
 
@@ -45,6 +46,7 @@ final class HeartbeatSender {
         this.around = around;
         this.env = env;
         this.stateTracker = stateTracker;
+        this.uploads = new AwaitedUploads(env);
         this.toldRestoring = stateTracker.isRestoring();
     }
 
@@ -62,11 +64,13 @@ final class HeartbeatSender {
         List<Owed> owed = owed(sessions);
         noteWhetherBehind(owed, sessions);
         boolean isInTouch = isInTouch(sessions);
+        // What was uploaded is due there at once. A train learns that from the position in the heartbeat.
+        uploads.review(sessions).stream()
+                .filter(Session::isDepot)
+                .forEach(asker -> asker.told().sendMap(true));
         for (Session session : sessions) {
             session.sendHeartbeatIfDue(
-                    report,
-                    root,
-                    lagsFor(session, withOwnWritesOf(session, owed, sessions), report.cutOff(), isInTouch));
+                    report, root, lagsFor(session, withUploadsFor(session, owed), report.cutOff(), isInTouch));
         }
     }
 
@@ -154,24 +158,11 @@ final class HeartbeatSender {
         return owed;
     }
 
-    /** A fellow that is restoring must not take this depot's word while a train is bringing writes of that fellow's own. */
-    private List<Owed> withOwnWritesOf(Session fellow, List<Owed> owed, List<Session> sessions) {
-        if (!fellow.isDepot() || !fellow.heard().announcement().restoring()) {
-            return owed;
-        }
-        for (Session train : sessions) {
-            ClockMap held = train.isDepot()
-                    ? ClockMap.EMPTY
-                    : train.heldOf(fellow.link().name());
-            for (Tag write : held.heads()) {
-                if (!env.logged().covers(write) && !fellow.heldByPeer().covers(write)) {
-                    return Stream.concat(
-                                    Stream.of(new Owed(train, new UpstreamLag(write, 1), List.of())), owed.stream())
-                            .toList();
-                }
-            }
-        }
-        return owed;
+    private List<Owed> withUploadsFor(Session peer, List<Owed> owed) {
+        return uploads.holdsUp(peer)
+                ? Stream.concat(Stream.of(new Owed(null, UpstreamLag.UPLOADS, List.of())), owed.stream())
+                        .toList()
+                : owed;
     }
 
     /** A depot on standby learns from a map whether a lag was withdrawn because its writes have come, or are gone. */

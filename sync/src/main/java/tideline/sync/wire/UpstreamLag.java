@@ -15,4 +15,7 @@ public record UpstreamLag(Tag witness, int hops) {
 
     public static final int MAX_HOPS = 32;
     public static final int MOST_IN_A_HEARTBEAT = 4;
+
+    /** To a peer that is restoring: the sender's trains have yet to deliver. It has no hop left, so it reaches no other depot. */
+    public static final UpstreamLag UPLOADS = new UpstreamLag(UNNAMED, MAX_HOPS);
 }

@@ -1,0 +1,97 @@
+package tideline.sync.topology;
+
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import tideline.sync.host.Environment;
+import tideline.sync.link.Session;
+import tideline.sync.model.ReplicaState;
+import tideline.sync.wire.Message.Heartbeat;
+import tideline.sync.wire.Message.PeerStatus;
+
+/**
+ * On a depot: which of its restoring peers, the <em>askers</em>, must wait for its trains' uploads. A train may be bringing
+ * writes that an asker once held, and that no depot has. It had those before that peer asked, so each train is waited for
+ * only until it has once delivered what it announced then or since. No steady load or stream of arrivals prolongs that.
+ */
+final class AwaitedUploads {
+    /** Without certificates a caller can make up names. A train that is forgotten is only waited for once more. */
+    private static final int MOST_TRAINS = 16_384;
+
+    private static final class Train {
+        final String name;
+
+        /** All that it had announced by then is here. */
+        long deliveredMillis = Long.MIN_VALUE;
+
+        long linkedMillis;
+
+        Train(String name) {
+            this.name = name;
+        }
+    }
+
+    private final Environment env;
+    private final Map<String, Train> trains = new LinkedHashMap<>();
+    private Map<Session, Long> askedMillis = Map.of();
+
+    /** Two, since an asker does not wait for its own upload. */
+    private List<Train> furthestBehind = List.of();
+
+    AwaitedUploads(Environment env) {
+        this.env = env;
+    }
+
+    /** Returns the askers whose wait has just ended. */
+    List<Session> review(List<Session> sessions) {
+        List<Session> waiting =
+                askedMillis.keySet().stream().filter(this::holdsUp).toList();
+        Map<Session, Long> before = askedMillis;
+        askedMillis = new LinkedHashMap<>();
+        for (Session session : sessions) {
+            if (isRestoring(session)) {
+                askedMillis.put(session, before.getOrDefault(session, env.nowMillis()));
+            }
+        }
+        if (askedMillis.isEmpty() || trains.size() > MOST_TRAINS) {
+            trains.clear();
+        }
+        if (!askedMillis.isEmpty()) {
+            sessions.stream()
+                    .filter(session -> !session.isDepot() && !session.isSuperseded())
+                    .forEach(this::note);
+        }
+        furthestBehind = trains.values().stream()
+                .filter(train -> train.deliveredMillis < env.nowMillis())
+                .filter(train -> env.nowMillis() - train.linkedMillis < Heartbeat.REDIAL_MILLIS)
+                .sorted(Comparator.comparingLong(train -> train.deliveredMillis))
+                .limit(2)
+                .toList();
+        return waiting.stream()
+                .filter(asker -> askedMillis.containsKey(asker) && !holdsUp(asker))
+                .toList();
+    }
+
+    boolean holdsUp(Session peer) {
+        return askedMillis.get(peer) instanceof Long asked
+                && furthestBehind.stream()
+                        .anyMatch(train -> train.deliveredMillis < asked
+                                && !train.name.equals(peer.link().name()));
+    }
+
+    /** What a train has written since it linked here can have gone nowhere else, unless it has neighbours. */
+    private void note(Session session) {
+        Train train = trains.computeIfAbsent(session.link().name(), Train::new);
+        boolean hasNeighbours = session.neighbouring().peerPlace() != null;
+        long deliveredMillis = session.heard().deadlines().deliveredMillis(hasNeighbours, env.nowMillis());
+        train.deliveredMillis = Math.max(train.deliveredMillis, deliveredMillis);
+        train.linkedMillis = env.nowMillis();
+    }
+
+    private static boolean isRestoring(Session session) {
+        return session.heard().status() instanceof PeerStatus status
+                ? status.state() == ReplicaState.RESTORING
+                : session.heard().announcement().restoring();
+    }
+}
