@@ -113,6 +113,11 @@ public final class FleetTracker {
         return roster.isRetired(name);
     }
 
+    /** All that any report has seen, and that are not retired. */
+    public List<String> depots() {
+        return roster.depots();
+    }
+
     /** This depot, and those that a chain of reported links leads to. */
     public List<String> depotsInReach() {
         return table.all().stream()

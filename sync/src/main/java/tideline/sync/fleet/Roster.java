@@ -69,6 +69,14 @@ final class Roster {
                 .isPresent();
     }
 
+    List<String> depots() {
+        return entries().values().stream()
+                .map(Entry::sighting)
+                .filter(sighting -> sighting.build().role() == Role.DEPOT)
+                .map(Sighting::name)
+                .toList();
+    }
+
     FleetView view() {
         var estimate = new RetentionEstimate(env.log().extent(), env.log().limits(), env.steadyWallMillis());
         Set<String> reporting = table.all().stream()

@@ -7,6 +7,7 @@ import tideline.clock.ClockMap;
 import tideline.sync.catchup.Outbound;
 import tideline.sync.host.Environment;
 import tideline.sync.model.ReplicaState;
+import tideline.sync.model.Role;
 import tideline.sync.state.PeerAnnouncements;
 import tideline.sync.wire.Message.Heartbeat;
 import tideline.sync.wire.Message.MapAnnouncement;
@@ -100,12 +101,17 @@ public final class OwnAnnouncements {
         return !isRestoring.getAsBoolean() && !isUnsound;
     }
 
-    /** A peer that is restoring is given that word as soon as it is true, with a map that has what was caught up on. */
+    /**
+     * A peer that is restoring is given that word as soon as it is true, with a map that has what was caught up on. A depot
+     * is also told when it is taken back, since it may have been given before this one knew that the peer had lost its disk.
+     */
     void noteSoundness(boolean isSound) {
         isUnsound = !isSound;
         boolean isWanted = heard.status() instanceof PeerStatus theirs && theirs.state() == ReplicaState.RESTORING;
         if (isWanted && map.restoring() && isOwedNothing()) {
             sendMap(true);
+        } else if (isWanted && !map.restoring() && isUnsound && peer.role() == Role.DEPOT) {
+            sendMap(false);
         }
     }
 

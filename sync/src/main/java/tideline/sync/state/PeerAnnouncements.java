@@ -218,6 +218,7 @@ public final class PeerAnnouncements {
     /** Whether this replica holds a map that the peer gave while it was sound, and the peer is sound still. */
     boolean hasGivenWord() {
         return deadlines.hasVouched()
+                && !announcement.restoring()
                 && status() instanceof PeerStatus status
                 && status.state() != ReplicaState.RESTORING
                 && !isCutOff()

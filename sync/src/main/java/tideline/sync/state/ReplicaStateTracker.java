@@ -148,6 +148,12 @@ public final class ReplicaStateTracker {
         return new Report(state(), isCutOff(), restoration.radius());
     }
 
+    /** Whether this is a depot whose linked fellows are all restoring, while another is out of reach. */
+    public boolean mayHaveMissedWrites(Surroundings around) {
+        return depots.isAnyLinked()
+                && !restoration.awaitedBeforeGivingWord(around).isEmpty();
+    }
+
     public List<AbsentBacklog> absentBacklogs(Surroundings around) {
         return gaps.open().stream()
                 .filter(claim -> claim.kind().isOfDepot()

@@ -1,6 +1,7 @@
 package tideline.sync.state;
 
 import java.util.List;
+import java.util.stream.Stream;
 import tideline.sync.commit.Salvager;
 import tideline.sync.host.Environment;
 import tideline.sync.metadata.Claim;
@@ -101,6 +102,29 @@ final class Restoration {
     List<String> depotsOutOfReach(Surroundings around) {
         List<String> inReach = around.depotsInReach();
         return depots.names().stream().filter(name -> !inReach.contains(name)).toList();
+    }
+
+    /** Those, and any others that its view of the fleet has, unless an old release may be hiding that they are in reach. */
+    List<String> allDepotsOutOfReach(Surroundings around) {
+        List<String> inReach = around.depotsInReach();
+        List<String> inView = around.isReachUnknown() ? List.of() : around.depotsInView();
+        return Stream.concat(depots.names().stream(), inView.stream())
+                .filter(name -> !inReach.contains(name))
+                .distinct()
+                .toList();
+    }
+
+    /**
+     * The depots that must be in reach before this one gives its word. A fellow that is restoring may have nothing to tell
+     * it, so with no other it is as good as offline, and any that is away may have been given writes since.
+     */
+    List<String> awaitedBeforeGivingWord(Surroundings around) {
+        boolean hasSoundFellow = around.linked().stream()
+                .anyMatch(peer -> peer.isDepot()
+                        && !peer.isSuperseded()
+                        && peer.heard().status() instanceof PeerStatus status
+                        && status.state() != ReplicaState.RESTORING);
+        return !env.isDepot() || hasSoundFellow ? List.of() : allDepotsOutOfReach(around);
     }
 
     private boolean mayDoWithoutDepot(Surroundings around) {

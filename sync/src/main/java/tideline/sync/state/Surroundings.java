@@ -43,6 +43,9 @@ public interface Surroundings {
 
     boolean isLinked(String name);
 
+    /** Those in a depot's view of the fleet, linked or not. */
+    List<String> depotsInView();
+
     /** This depot, and those that it is linked to directly or through others. */
     List<String> depotsInReach();
 

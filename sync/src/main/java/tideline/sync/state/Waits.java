@@ -44,6 +44,14 @@ record Waits(Environment env, KnownGaps gaps, KnownDepots depots, Restoration re
             missing.addAll(restoration.depotsOutOfReach(around));
             missing.forEach(name -> waits.add(Wait.forDepot(name)));
         }
+        if (env.isDepot() && depots.isAnyLinked()) {
+            boolean isWordWithheld = gaps.needsRestoring()
+                    && around.linked().stream()
+                            .filter(Waits::isSoundDepot)
+                            .anyMatch(depot -> depot.heard().announcement().restoring());
+            (isWordWithheld ? restoration.allDepotsOutOfReach(around) : restoration.awaitedBeforeGivingWord(around))
+                    .forEach(name -> waits.add(Wait.forDepot(name)));
+        }
         around.linked().stream()
                 .filter(LinkedPeer::mayBeUnableToServe)
                 .forEach(peer -> waits.add(Wait.behindDamagedStore(peer.holder().name())));

@@ -181,6 +181,7 @@ final class HeartbeatSender {
     /** Until a depot's first heartbeat, nobody knows what it is missing itself. */
     private boolean isInTouch(List<Session> sessions) {
         return !stateTracker.report().cutOff()
+                && !stateTracker.mayHaveMissedWrites(around)
                 && sessions.stream()
                         .noneMatch(
                                 session -> session.isDepot() && session.heard().heartbeat() == null);

@@ -57,6 +57,11 @@ record LinkedSurroundings(
     }
 
     @Override
+    public List<String> depotsInView() {
+        return fleetTracker == null ? List.of() : fleetTracker.depots();
+    }
+
+    @Override
     public List<String> depotsInReach() {
         Set<String> names = new TreeSet<>(fleetTracker == null ? List.of() : fleetTracker.depotsInReach());
         linked().stream()

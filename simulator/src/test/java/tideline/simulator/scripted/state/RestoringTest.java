@@ -12,6 +12,7 @@ import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
 import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.ReplicaEvent;
+import tideline.sync.model.Wait;
 
 /** Whose word ends restoring, and whose does not. */
 class RestoringTest extends StateScript {
@@ -41,6 +42,56 @@ class RestoringTest extends StateScript {
         wipe(train);
 
         stay(RESTORING, ofSeconds(40), train);
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void norADepotOfOneThatWasOfflineUntilItLinkedWithThisOne() {
+        replaceTheFirstWhileOnlyTheSecondHasItsWrites(addDepots(3));
+    }
+
+    @RepeatedTest(SEEDS)
+    void evenIfThatKnowsOfTheOthersOnlyThroughTheHub() {
+        replaceTheFirstWhileOnlyTheSecondHasItsWrites(addStar());
+    }
+
+    @RepeatedTest(SEEDS)
+    void untilTheOneThatIsAwayIsRetired() {
+        List<Machine> depots = addStar();
+        Machine hub = depots.getFirst();
+        fleet.converge();
+        save(hub, 5);
+        fleet.runFor(ofSeconds(5));
+        fleet.scrap(depots.get(1));
+        wipe(hub);
+        stay(RESTORING, ofSeconds(20), hub);
+
+        fleet.retire("depot-2", hub);
+
+        become(CURRENT, hub, depots.getLast());
+    }
+
+    /** Nothing tells an address that was mistyped from one at which a depot was started while the train was away. */
+    @RepeatedTest(SEEDS)
+    void emptyDepotsWaitForAnAddressThoughTheirTrainNamesNoDepotThere() {
+        Machine first = fleet.addDepot("depot-1");
+        Machine train = fleet.addTrain("train-1", "depot-1");
+        fleet.converge();
+        save(train, 5);
+        fleet.converge();
+        Runnable exit = fleet.network().isolate(train);
+        Machine added = fleet.addDepot("depot-3", "depot-1");
+        Machine second = fleet.addDepot("depot-2", "depot-1", "depot-3");
+        become(CURRENT, first, second, added);
+        save(first, 5);
+        runUntilCaughtUp(added);
+        fleet.network().isolate(added);
+
+        wipe(first);
+        wipe(second);
+        exit.run();
+
+        stay(RESTORING, ofSeconds(60), first, second);
         finish();
     }
 
@@ -225,6 +276,29 @@ class RestoringTest extends StateScript {
         train.start();
 
         stay(RESTORING, BEYOND_RETENTION, train);
+        finish();
+    }
+
+    private List<Machine> addStar() {
+        return List.of(
+                fleet.addDepot("depot-1"), fleet.addDepot("depot-2", "depot-1"), fleet.addDepot("depot-3", "depot-1"));
+    }
+
+    private void replaceTheFirstWhileOnlyTheSecondHasItsWrites(List<Machine> depots) {
+        Machine replaced = depots.getFirst();
+        fleet.converge();
+        fleet.runFor(ofSeconds(5));
+        Runnable exit = fleet.network().isolate(depots.getLast());
+        fleet.runFor(ofSeconds(12));
+        save(replaced, 5);
+        runUntilCaughtUp(depots.get(1));
+        fleet.network().isolate(depots.get(1));
+
+        wipe(replaced);
+        exit.run();
+
+        stay(RESTORING, ofSeconds(40), replaced);
+        assertTrue(replaced.status().waitingFor().contains(Wait.forDepot("depot-2")), fleet::toString);
         finish();
     }
 }
