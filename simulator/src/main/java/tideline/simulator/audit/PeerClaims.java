@@ -3,6 +3,7 @@ package tideline.simulator.audit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import tideline.simulator.model.WriteSet;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.Role;
@@ -32,6 +33,7 @@ public final class PeerClaims {
 
     private WriteSet backlog = WriteSet.EMPTY;
     private WriteSet lackedByPeer = WriteSet.EMPTY;
+    private @Nullable WriteSet relayedWord;
     private long heardMillis;
     private boolean greeted;
     private boolean up;
@@ -70,6 +72,10 @@ public final class PeerClaims {
             peerIsCutOff = heartbeat.status().cutOff();
             wasEverSound |= !peerIsRestoring && (!isToDepot() || (!peerIsCutOff && lackedByPeer.isEmpty()));
             owed.add(new Owed(announced, nowMillis + GRACE_MILLIS, true, false));
+            if (heartbeat.status().state() == ReplicaState.CURRENT
+                    || heartbeat.status().newFleetRadius() > 0) {
+                relayedWord = relayedWord == null ? announced : relayedWord;
+            }
             lapse();
         }
         up |= message instanceof CommonHeads;
@@ -128,6 +134,11 @@ public final class PeerClaims {
     /** Whether the replica has shown all that the peer held at a time when that was sound. */
     boolean hasVouched() {
         return vouched && wasEverSound;
+    }
+
+    /** Whether the replica shows all that a neighbour held at a time when that was current, or keeping up with one that was. */
+    boolean hasRelayedWord(WriteSet shown) {
+        return relayedWord != null && shown.containsAll(relayedWord);
     }
 
     void crossOff(WriteSet shown) {

@@ -22,6 +22,7 @@ public final class StateAudit {
     private final Ledger ledger;
     private final ReplicaSettings settings;
     private final List<PeerClaims> links = new ArrayList<>();
+    private final List<PeerClaims> neighbours = new ArrayList<>();
 
     /** By the peer's name: what it held as its last link came up, which must be shown whatever becomes of that link. */
     private final Map<String, Debt> debts = new LinkedHashMap<>();
@@ -41,9 +42,11 @@ public final class StateAudit {
 
     public PeerClaims listenTo(String peerName, Role peerRole, BooleanSupplier mayHaveLapsed) {
         PeerClaims link = new PeerClaims(settings.role(), peerName, peerRole, mayHaveLapsed);
-        // What a neighbour says has no bearing on the state.
+        // What a neighbour says has no bearing on the state, but that it can restore a train which lists no depot.
         if (settings.role() == Role.DEPOT || peerRole == Role.DEPOT) {
             links.add(link);
+        } else if (neverRestored && settings.peers().isEmpty()) {
+            neighbours.add(link);
         }
         return link;
     }
@@ -80,6 +83,7 @@ public final class StateAudit {
     }
 
     public void check(ReplicaState state, WriteSet shown, long nowMillis) {
+        neverRestored = neverRestored && neighbours.stream().noneMatch(link -> link.hasRelayedWord(shown));
         boolean linkedToDepot = false;
         for (PeerClaims link : links) {
             if (neverRestored) {

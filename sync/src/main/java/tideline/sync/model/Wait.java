@@ -33,6 +33,13 @@ public record Wait(Reason reason, @Nullable String peer, String message) {
                 "its disk may lack writes, so it must catch up from a depot that is not restoring, offline or behind");
     }
 
+    public static Wait forCurrentNeighbour() {
+        return new Wait(
+                Reason.SOUND_REPLICA,
+                null,
+                "its disk may lack writes and it lists no depot, so it must keep up for some seconds with neighbours that lead to a train which is current");
+    }
+
     public static Wait forSoundReplica() {
         return new Wait(
                 Reason.SOUND_REPLICA,

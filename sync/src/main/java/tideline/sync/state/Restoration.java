@@ -16,7 +16,8 @@ import tideline.sync.wire.Message.PeerStatus;
 /**
  * Decides when restoring ends. The replica must hold all that it knows itself to lack, be level with its links, and have
  * somebody's <em>word</em> that there is no more. That is a sound depot's. A depot with none in reach may take a sound
- * train's, or an operator's that the fleet is new, or that of its own salvaged log.
+ * train's, or an operator's that the fleet is new, or that of its own salvaged log. A train that lists no depot has it
+ * {@linkplain RelayedWord from its neighbours}.
  */
 final class Restoration {
     /** No chain of depots is longer, so by this radius every reachable depot has been counted. */
@@ -27,6 +28,7 @@ final class Restoration {
     private final FleetMembership fleet;
     private final KnownDepots depots;
     private final Salvager salvager;
+    private final RelayedWord relayed = new RelayedWord();
     private int radius;
     private boolean hasCaughtUp;
     private long firstWordMillis = CatchUpDeadlines.NEVER;
@@ -41,7 +43,7 @@ final class Restoration {
 
     /** See {@link PeerStatus#newFleetRadius}. */
     int radius() {
-        return radius;
+        return env.isDepot() ? radius : relayed.hops();
     }
 
     /** Whether it has had all that its links will bring, though it may still lack writes that it knows of. */
@@ -51,6 +53,7 @@ final class Restoration {
 
     /** @param isRestoring what the replica is telling its peers */
     void review(Surroundings around, boolean isRestoring) {
+        relayed.review(around.onlySource(), env.nowMillis());
         if (!isRestoring && !gaps.needsRestoring()) {
             radius = 0;
             hasCaughtUp = false;
@@ -68,8 +71,9 @@ final class Restoration {
         if (!gaps.needsRestoring() || !linked.stream().allMatch(this::isLevel)) {
             return;
         }
-        boolean hasDepotsWord =
-                linked.stream().anyMatch(peer -> peer.isDepot() && peer.heard().hasGivenWord());
+        boolean hasDepotsWord = linked.stream()
+                        .anyMatch(peer -> peer.isDepot() && peer.heard().hasGivenWord())
+                || (relayed.isGiven() && around.streamingNeighbours().stream().allMatch(this::isLevel));
         hasCaughtUp |= hasDepotsWord || (hasHeardFromAll && radiusAmong(linked) > 0);
         if (hasDepotsWord) {
             gaps.dropTrainsBacklogs();

@@ -1,6 +1,7 @@
 package tideline.sync.state;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tideline.sync.metadata.Claim;
 
 /** What the links say at this moment, as far as it bears on the state. */
@@ -31,6 +32,13 @@ public interface Surroundings {
 
     /** All but neighbours, whose word says nothing about the fleet. */
     List<? extends LinkedPeer> linked();
+
+    /** The neighbour that this train streams with, if it lists no depot. */
+    @Nullable
+    LinkedPeer onlySource();
+
+    /** Its parent and its children. */
+    List<? extends LinkedPeer> streamingNeighbours();
 
     /** Whether some train is as good as linked, and has yet to be looked at. */
     boolean hasUnfinishedHandshakes();

@@ -25,6 +25,10 @@ record Waits(Environment env, KnownGaps gaps, KnownDepots depots, Restoration re
                 gaps.needsRestoring() && around.linked().stream().noneMatch(Waits::isSoundDepot);
         if (restoration.knowsOfLoss() && (lacksSoundDepot || isAnyLost())) {
             waits.add(Wait.forLostWrites());
+        } else if (gaps.needsRestoring()
+                && env.settings().hasNeighbours()
+                && env.settings().peers().isEmpty()) {
+            waits.add(Wait.forCurrentNeighbour());
         } else if (gaps.needsRestoring() && !(restoration.hasCaughtUp() && !lacksSoundDepot)) {
             waits.add(
                     !env.isDepot() || !lacksSoundDepot

@@ -35,6 +35,23 @@ record LinkedSurroundings(
     }
 
     @Override
+    public @Nullable Session onlySource() {
+        return env.isDepot() || !env.settings().peers().isEmpty()
+                ? null
+                : streamingNeighbours().stream()
+                        .filter(Session::isWanted)
+                        .findFirst()
+                        .orElse(null);
+    }
+
+    @Override
+    public List<Session> streamingNeighbours() {
+        return table.sessions().stream()
+                .filter(session -> session.link().isNeighbour() && session.isStreaming())
+                .toList();
+    }
+
+    @Override
     public boolean hasUnfinishedHandshakes() {
         return handshakes.hasUnfinished();
     }

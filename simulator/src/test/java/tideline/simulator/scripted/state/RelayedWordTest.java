@@ -1,0 +1,107 @@
+package tideline.simulator.scripted.state;
+
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static tideline.sync.model.ReplicaState.OFFLINE;
+import static tideline.sync.model.ReplicaState.RESTORING;
+
+import java.util.List;
+import org.junit.jupiter.api.RepeatedTest;
+import tideline.simulator.model.WriteSet;
+import tideline.simulator.world.Machine;
+import tideline.simulator.world.NetworkRoute;
+import tideline.sync.model.ReplicaSettings;
+import tideline.sync.model.Wait;
+
+/** A train that lists no depot is restored by way of its neighbours, and only by those that lead to a current train. */
+class RelayedWordTest extends StateScript {
+    private Machine depot;
+    private Machine engine;
+    private Machine coach;
+    private Machine last;
+
+    @RepeatedTest(SEEDS)
+    void twoInARowAreRestoredUnderLoad() {
+        coupleUp();
+        keepWriting(depot, engine, last);
+        fleet.runFor(BEYOND_RETENTION);
+        WriteSet once = coach.shown();
+        keepWriting(depot, engine);
+        fleet.runFor(ofSeconds(2));
+
+        wipe(coach);
+        wipe(last);
+
+        become(OFFLINE, coach, last);
+        assertTrue(last.shown().containsAll(once), fleet::toString);
+    }
+
+    @RepeatedTest(SEEDS)
+    void butNotWhileTheEngineIsInATunnel() {
+        coupleUp();
+        Runnable exit = fleet.network().separate(engine, depot);
+        fleet.runFor(ofSeconds(12));
+
+        wipe(last);
+
+        stay(RESTORING, ofSeconds(60), last);
+        assertEquals(List.of(Wait.forCurrentNeighbour()), last.status().waitingFor());
+        exit.run();
+        become(OFFLINE, last);
+    }
+
+    @RepeatedTest(SEEDS)
+    void norWhileATrainOnTheWayIsBehind() {
+        coupleUp();
+        Runnable couple = fleet.network().separate(engine, coach);
+        saveBacklog(depot);
+        saveBacklog(depot);
+        fleet.network().setRoute(engine, coach, NetworkRoute.slow(1));
+        wipe(last);
+
+        couple.run();
+
+        isRestoredWhole(last);
+    }
+
+    @RepeatedTest(SEEDS)
+    void norWhileItsChildIsBringingWritesThatItHeld() {
+        coupleUp();
+        Runnable couple = fleet.network().separate(engine, coach);
+        saveBacklog(last);
+        saveBacklog(last);
+        runUntilCaughtUp(coach);
+        fleet.network().setRoute(coach, last, NetworkRoute.slow(1));
+        wipe(coach);
+
+        couple.run();
+
+        isRestoredWhole(coach);
+    }
+
+    /** Only the engine lists a depot, and the last coach reaches only the first. */
+    private void coupleUp() {
+        fleet.name("railway");
+        depot = addDepotWithWitness();
+        List<Machine> trains = addYard(3, "depot-1");
+        engine = trains.get(0);
+        coach = trains.get(1);
+        last = trains.get(2);
+        fleet.network().separate(engine, last);
+        for (Machine each : List.of(coach, last)) {
+            ReplicaSettings was = each.settings();
+            each.restartWith(new ReplicaSettings(was.name(), was.role(), was.address(), List.of(), was.fleet())
+                    .withNeighbours(was.neighbours())
+                    .withTuning(was.tuning()));
+        }
+        save(depot, 5);
+        runUntilCaughtUp(last);
+    }
+
+    private void isRestoredWhole(Machine train) {
+        WriteSet all = fleet.clients().saved();
+        fleet.runUntil(() -> train.isUp() && train.state() != RESTORING);
+        assertTrue(train.shown().containsAll(all), fleet::toString);
+    }
+}
