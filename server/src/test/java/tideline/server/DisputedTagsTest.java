@@ -279,7 +279,8 @@ class DisputedTagsTest {
                 ClockMap.of(List.of(saved)),
                 0,
                 List.of(),
-                new LastContact.Unfinished(List.of(saved), List.of(), false));
+                new LastContact.Unfinished(List.of(saved), List.of(), false),
+                false);
         new ReplicaMetadata(
                         memo.restoring(),
                         memo.membership(),

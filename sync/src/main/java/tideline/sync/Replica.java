@@ -256,6 +256,7 @@ public final class Replica {
     public void noteBackedUp(ClockMap writes) {
         env.loop().requireCurrent();
         confirmations.handedOut().add(confirmations.ownPartOf(writes));
+        metadataSaver.saveIfDue();
     }
 
     /** For damage that a client's call has met. From any thread. */
@@ -448,7 +449,8 @@ public final class Replica {
             scrubber.advance(state(), links);
             // A replica that is restoring may have been told of a clock that hides a claim to its tags.
             boolean isInContact = links.isInContact() && !confirmations.areInDoubt() && !gaps.needsRestoring();
-            if (confirmations.handedOut().noteContact(isInContact)
+            if (confirmations.handedOut().noteContact(isInContact, links.hasAny())
+                    || (links.hasAny() && metadataSaver.stillSaysUnlinked())
                     || !confirmations.disputes().isEmpty()
                     || gaps.needsRestoring() != metadataSaver.stillSaysRestoring()
                     || !metadataSaver.hasSaved(gaps.revision())) {

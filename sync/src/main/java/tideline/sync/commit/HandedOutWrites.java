@@ -26,12 +26,13 @@ public final class HandedOutWrites {
     private ClockMap map;
     private long revocationsAtContact;
     private boolean isInContact;
+    private boolean hasLinks;
 
     /** @param saved null unless the last run ended while it was cut off */
     HandedOutWrites(Environment env, ClockMap written, @Nullable LastContact saved) {
         this.env = env;
         unaccounted = env.causalContext(saved == null ? written : ClockMap.EMPTY);
-        map = saved == null ? written : written.meet(env.causalContext(saved.handedOut()));
+        map = saved == null || saved.hadLinks() ? written : written.meet(env.causalContext(saved.handedOut()));
         revocationsAtContact = saved == null ? revocations() : saved.revocations();
         ended.addAll(saved == null ? List.of() : saved.ended());
     }
@@ -49,10 +50,12 @@ public final class HandedOutWrites {
 
     /**
      * @param isHeard whether any peer but a neighbour is being heard, and nothing that peers say is in doubt
+     * @param isLinked whether any link is up, be it a neighbour's or one that has fallen silent
      * @return whether that is news which should be saved
      */
-    public boolean noteContact(boolean isHeard) {
-        boolean isNews = isHeard != isInContact && !map.isEmpty();
+    public boolean noteContact(boolean isHeard, boolean isLinked) {
+        boolean isNews = (isHeard != isInContact || isLinked != hasLinks) && !map.isEmpty();
+        hasLinks = isLinked;
         isInContact = isHeard;
         revocationsAtContact = isHeard ? revocations() : revocationsAtContact;
         return isNews;
@@ -69,12 +72,14 @@ public final class HandedOutWrites {
                         map,
                         revocationsAtContact,
                         clocks().filter(ended::contains).toList(),
-                        disputes);
+                        disputes,
+                        hasLinks);
     }
 
     /** The replica is stopping, and writes no more. */
     public void noteStop() {
         isInContact = false;
+        hasLinks = false;
         clocks().filter(this::hasSeenAllOf).forEach(ended::add);
     }
 

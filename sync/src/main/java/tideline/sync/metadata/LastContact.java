@@ -12,8 +12,10 @@ import tideline.clock.Tag;
  * @param handedOut those of its own writes that may have left it
  * @param revocations the digest of the certificates that were revoked when it was last in contact
  * @param ended those of that map's clocks whose process stopped cleanly, so that no later tick of theirs was ever used
+ * @param hadLinks whether it could still hand out writes, so that after a crash any may have left it
  */
-public record LastContact(ClockMap handedOut, long revocations, List<Long> ended, Unfinished unfinished) {
+public record LastContact(
+        ClockMap handedOut, long revocations, List<Long> ended, Unfinished unfinished, boolean hadLinks) {
     /**
      * Disputes over tags, which a later link would not find again once the first copies have gone out.
      *
@@ -30,7 +32,8 @@ public record LastContact(ClockMap handedOut, long revocations, List<Long> ended
                 ClockMap.readFrom(in),
                 in.fixedLong(),
                 in.list(ByteReader::fixedLong),
-                new Unfinished(in.list(Tag::readFrom), in.list(Tag::readFrom), in.bool()));
+                new Unfinished(in.list(Tag::readFrom), in.list(Tag::readFrom), in.bool()),
+                in.remaining() > 0 && in.bool());
     }
 
     void writeTo(ByteWriter out) {
@@ -38,6 +41,7 @@ public record LastContact(ClockMap handedOut, long revocations, List<Long> ended
         out.fixedLong(revocations).list(ended, (clock, _) -> out.fixedLong(clock));
         out.list(unfinished.firstDisputed(), Tag::writeTo)
                 .list(unfinished.settled(), Tag::writeTo)
-                .bool(unfinished.lacksTheirs());
+                .bool(unfinished.lacksTheirs())
+                .bool(hadLinks);
     }
 }

@@ -53,6 +53,11 @@ public final class MetadataSaver {
         return !failed && (saved == null || saved.restoring());
     }
 
+    /** Whether a crash now would bring the replica back sure of which writes have never left it. */
+    public boolean stillSaysUnlinked() {
+        return saved != null && allHandedOutIn(saved) != null;
+    }
+
     /** Whether a crash now would keep what the replica knew of its gaps at that revision. */
     public boolean hasSaved(long gapsRevision) {
         return savedRevision >= gapsRevision;
@@ -100,12 +105,20 @@ public final class MetadataSaver {
         return metadata.lastContact() instanceof LastContact contact ? contact.unfinished() : null;
     }
 
+    /** Null unless it says that no other write can have left the replica. A copy of one that has may undo a delete. */
+    private static @Nullable ClockMap allHandedOutIn(ReplicaMetadata metadata) {
+        return metadata.lastContact() instanceof LastContact contact && !contact.hadLinks()
+                ? contact.handedOut()
+                : null;
+    }
+
     private boolean isUrgent(ReplicaMetadata metadata, boolean atRest) {
         return saved == null
                 || wantsRoom
                 || !hasSaved(revision.getAsLong())
                 || saved.restoring() != metadata.restoring()
                 || !Objects.equals(unfinishedIn(saved), unfinishedIn(metadata))
+                || !Objects.equals(allHandedOutIn(saved), allHandedOutIn(metadata))
                 || !saved.membership().equals(metadata.membership())
                 || !saved.contacts().equals(metadata.contacts())
                 || !saved.depots().equals(metadata.depots())

@@ -251,6 +251,11 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
                 .anyMatch(session -> session.link().isAnswering());
     }
 
+    /** Whether any link is up, by which writes could leave. */
+    public boolean hasAny() {
+        return !table.sessions().isEmpty();
+    }
+
     /** Whether any peer but a neighbour is being heard. */
     public boolean isInContact() {
         return table.sessions().stream()

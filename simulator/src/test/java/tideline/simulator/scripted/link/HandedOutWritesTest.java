@@ -1,0 +1,83 @@
+package tideline.simulator.scripted.link;
+
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
+
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.RepeatedTest;
+import tideline.record.Field;
+import tideline.record.Merge;
+import tideline.record.Op;
+import tideline.simulator.scripted.Yard;
+import tideline.simulator.world.Machine;
+import tideline.sync.model.ReplicaEvent;
+import tideline.sync.model.ReplicaState;
+
+/** A replica writes again only what it is sure never left it, since a copy of any other write may undo a delete. */
+class HandedOutWritesTest extends Yard {
+    private Machine depot;
+
+    @BeforeEach
+    void addDepot() {
+        fleet.reclaimAfter(20_000);
+        depot = addDepotWithWitness();
+    }
+
+    @RepeatedTest(SEEDS)
+    void aCrashJustAfterANeighbourTookAWriteAndARevocationBringNothingBack() {
+        List<Machine> trains = addYard(2, "depot-1");
+        Machine train = trains.getFirst();
+        save(train, 5);
+        fleet.converge();
+        Runnable exit = fleet.cutOffFromDepots(trains);
+        fleet.runFor(ofSeconds(20));
+        saveAndCrash(train);
+        exit.run();
+
+        returnsAfterADeleteAndARevocation(train);
+    }
+
+    @RepeatedTest(SEEDS)
+    void norDoesOneWhileItIsRestoring() {
+        Machine fellow = fleet.addDepot("depot-2", "depot-1");
+        fleet.converge();
+        Runnable exit = fleet.network().isolate(fellow);
+        fleet.runFor(ofSeconds(12));
+        Machine train = fleet.addTrain("train-1", "depot-1");
+        fleet.runFor(ofSeconds(2));
+        save(train, 5);
+        fleet.runFor(ofSeconds(20));
+        assertEquals(ReplicaState.RESTORING, train.state());
+        saveAndCrash(train);
+        exit.run();
+
+        returnsAfterADeleteAndARevocation(train);
+    }
+
+    /** The first write is noted at once, and the second would have been only some seconds later. */
+    private void saveAndCrash(Machine train) {
+        for (String id : List.of("scratch", "crack")) {
+            save(train, Op.PUT, Merge.KEEP, id, Field.of("v", "1"));
+            fleet.runFor(ofSeconds(1));
+        }
+        train.cutPower();
+    }
+
+    private void returnsAfterADeleteAndARevocation(Machine train) {
+        runUntilCaughtUp(depot);
+        save(depot, Op.DELETE, Merge.KEEP, "crack");
+        fleet.revokeWithNewDigest("a spare train's");
+        keepWriting(depot);
+        fleet.runFor(BEYOND_RETENTION.multipliedBy(2));
+
+        train.start();
+
+        fleet.runFor(ofSeconds(40));
+        assertFalse(wasReported(ReplicaEvent.TagsDisputed.class));
+        assertNull(read(depot, "crack"));
+        finish();
+    }
+}
