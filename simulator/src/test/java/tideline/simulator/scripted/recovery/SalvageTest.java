@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
 import tideline.log.LogLimits;
@@ -225,6 +226,35 @@ class SalvageTest extends Script {
         leaveTunnel.run();
         runUntilCaughtUp(train);
         finish();
+    }
+
+    /** The view of the fleet does not say that a train has lost its disk, so it cannot stand in for meeting that train. */
+    @RepeatedTest(SEEDS)
+    void andAWriterThatIsCurrentAtAnotherDepotProvesNothing() {
+        List<Runnable> mend = Stream.of(near, fleet.at("depot-2"))
+                .map(depot -> fleet.network().separate(depot, far))
+                .toList();
+        Runnable comeNear = fleet.network().separate(train, near);
+        fleet.runFor(ofSeconds(15));
+        closureOffset = far.process().log().extent().sizeBytes();
+        save(train, Op.PUT, Merge.KEEP, "closure", Field.of("line", "1"));
+        runUntilCaughtUp(far);
+        fleet.network().separate(train, far);
+        save(far, Op.PUT, Merge.KEEP, "work", Field.of("under", "1"));
+        far.damageLog(log -> {
+            spoilClosure(log);
+            log.delete("open-spans");
+        });
+        far.loseStore();
+        far.start();
+        train.restore(DiskImage.blank());
+        train.start();
+
+        comeNear.run();
+        mend.forEach(Runnable::run);
+        fleet.runFor(ofSeconds(90));
+
+        assertNull(read(far, "work"));
     }
 
     @RepeatedTest(SEEDS)
