@@ -48,7 +48,10 @@ public final class KnownDepots {
         this.env = env;
         for (KnownDepot depot : saved) {
             long atMillis = env.nowMillis() - depot.absentMillis();
-            put(depot.name(), new Sighting(depot.version(), atMillis, false, depot.certificate()));
+            // A train that was seeded from a depot's backup has no fellows, and must drop the names that its depot has
+            // dropped.
+            int version = env.isDepot() ? depot.version() : HEARSAY;
+            put(depot.name(), new Sighting(version, atMillis, false, depot.certificate()));
         }
     }
 

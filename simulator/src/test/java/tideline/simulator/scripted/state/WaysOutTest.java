@@ -166,6 +166,26 @@ class WaysOutTest extends StateScript {
         finish();
     }
 
+    @RepeatedTest(SEEDS)
+    void aTrainThatWasSeededFromADepotForgetsOneThatIsRetired() {
+        Machine hub = fleet.addDepot("depot-1");
+        Machine spoke = fleet.addDepot("depot-2", "depot-1");
+        Machine train = fleet.addTrain("train-1", "depot-1");
+        fleet.converge();
+        fleet.runFor(ofSeconds(2));
+        train.restore(hub.backUp());
+        train.start();
+        fleet.scrap(spoke);
+        fleet.runFor(ofSeconds(15));
+        fleet.retire("depot-2", hub);
+        fleet.converge();
+        fleet.runFor(ofSeconds(2));
+
+        wipe(hub);
+
+        become(CURRENT, hub, train);
+    }
+
     /** The train never meets that depot again, and nor does its present one. */
     @RepeatedTest(SEEDS)
     void aTrainIsLetOffOnceTheDepotThatCutItShortIsBackOnANewDisk() {
