@@ -29,7 +29,9 @@ The storm's host was busy during its first pair of runs, and no link was capped.
 | The survivor of two depots says `offline`, as do its trains, and a new train there stays `restoring`, until the other is back or retired. | W4, W7 |
 | A depot that dies while it sends a backlog which nobody else has keeps its takers `catching-up`, until it is back or retired. | W3 |
 | A replica that has lost a write of its own stays `restoring` until an operator comes. Writes behind a gap of which nothing is known wait until a train has met all its depots, or any other replica every writer. | L2, W14 |
-| A stolen train can keep a peer `restoring` until it is revoked. | W8 |
+| A stolen train can keep a peer `restoring` until it is revoked, and so any replica that restores beside its depot. | W8, W22 |
+| A replica that is restoring waits for the slowest upload at its depots. A depot takes 2.5 s longer in any case. | W22 |
+| A hub on a new disk, or one of three depots, stays `restoring` until every other depot is back or retired. | W24 |
 | Names that were retired at a depot which is later revoked must be retired again, unless its fellows list it as a peer. | S17 |
 | While a depot's disk is full and its memory for frames is too, trains on weak links are cut in mid-message, and dial again. | C37 |
 | A clean stop takes up to 15 s. `--until-synced` never passes on a lone depot with no train. | L1, L16 |
@@ -63,5 +65,6 @@ The storm's host was busy during its first pair of runs, and no link was capped.
 | Version 5 of the links has `HoldReclaiming` and `ResumeHints`, and snapshots between neighbours. `log/reclaim` has more at its end. | C12, C22, C31 |
 | Version 5 also has `Fingerprints`, `Ancestors` and `Lacking`, and takes maps of 450,000 heads. `log/lineage` may name a clock again, with no parents, after a theft; earlier releases then cannot open it. | S15, S19 |
 | A new file `log/memo-room`, of about 72 bytes for each writer, which earlier releases ignore. | W3 |
+| Heartbeats give new meanings to a lag with no hops left, and to the radius between neighbours. `log/memo` has one more byte. | W22, C31, W28 |
 | The log's times of arrival count running time. | C34 |
 | The API has `allow_partial`, `Idempotency-Key`, `POST /v1/accept-loss` and more fields in the status. The clients believe no answer without `Tideline-State`. | L6, W11, W18 |

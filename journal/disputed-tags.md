@@ -13,7 +13,7 @@ But a disk that was merely rolled back hears the very same map from honest peers
 | no longer has them in its log, and its records show that it never had the writer's | the writer writes its own again. It can get the other set only with a new store, so it then cuts its log, and gives its store up as if that were damaged. |
 | cannot tell: it is of an older release, or has reclaimed tombstones beyond those ticks | see below |
 
-**When nobody can tell,** the writer goes by what it knows that it never handed out. It saves that in `memo` whenever it is cut off. It writes again if the peer's claim goes beyond that, and a disk that was rolled back or copied is not the likely cause:
+**When nobody can tell,** the writer goes by what it knows that it never handed out. It saves that in `memo` whenever it is cut off, and after a crash believes it only if no link was up ([W28](bugs/W28-crash-and-revocation-bring-back-a-deleted-record.md)). It writes again if the peer's claim goes beyond that, and a disk that was rolled back or copied is not the likely cause:
 either somebody has been revoked since the writer was last in contact, or the claim has ticks beyond the last of a clock that is this process's, or whose process stopped cleanly. It first catches up, so as to copy only what still stands. It waits no longer than for a whole snapshot, a clean stop, or 30 s in which no depot sends a backlog.
 
 An open dispute is saved too, and taken up again after a crash. A replica also leaves its clock when it hears of a revocation, so that nothing which the thief said of that clock can touch a later write.
@@ -29,7 +29,7 @@ And it keeps in mind the writes that it made while it was out of touch before th
 **What is left.** Take a peer that holds the tags, has reclaimed beyond them, and has none of the records. It says just the same whether it never had those writes, or had them from a later state or a copy of this disk and has seen them deleted.
 No rule can be right in both cases, and the one above errs so:
 
-- It *loses* writes that a forged snapshot claims, if the writer crashed within 2.5 s of last hearing a depot, or had already handed them to a neighbour or a dying link. So it does if it links before anybody is revoked, and has crashed or made more writes than were claimed.
+- It *loses* writes that a forged snapshot claims, if the writer crashed while any link was up, or had already handed them to a neighbour or a dying link. So it does if it links before anybody is revoked, and has crashed or made more writes than were claimed.
 - It *loses* writes of a reverted machine that made more of them before it linked than it lost, if that was longer ago than `--reclaim-after`, or its depot is of an older release.
 - It *brings back* replaced values, on an image that was taken while it was cut off with unsent writes, and is rolled back across a revocation and by more than `--reclaim-after`.
 

@@ -15,11 +15,17 @@ A depot takes a train's word only once every peer that it lists has answered, si
 
 ## Mend
 
-Not tried. It was found after the last mends. Taking the address out ends the wait at once. The trains know the depots' names, so a depot might do without an address once every depot that they name is in reach.
+Tried, and not kept. The trains know the depots' names, so the attempt let a depot do without an address at which nobody had ever answered, once every depot that the trains name was in reach.
+That gave a wrong answer at once, on all three seeds of this case. A train enters a tunnel. Two depots are added, one of which lists the other, and more is written. The listed one is then cut off, the rest lose their disks, and the train comes back.
+It names only the first depot, so the empty ones left `restoring` on its word, without writes that they had confirmed and that the listed depot still held.
+
+**No rule can do both.** Take that run, and one in which the listed depot was never started, and nothing was written meanwhile. The empty depots have the same settings in both, the train has the same disk, and the address is as silent.
+So whatever ends the wait in the second gives a wrong answer in the first. It would not help to tell trains more, since the train was away when the depot was added. Only an operator knows which it is.
+The status names the address. Taking it out ends the wait, and so does `accept-loss` on one depot.
 
 ## Test
 
-Its script.
+Its script. `RestoringTest.emptyDepotsWaitForAnAddressThoughTheirTrainNamesNoDepotThere` is the case that the attempt failed.
 
 ## Attack
 

@@ -23,7 +23,7 @@ It leaves its clock when it hears of a revocation, which also ends a forged tomb
 
 Until the copies are made no confirmation counts, so the originals stay in the log, and `wait_for=peer` waits until a peer has the copies. On a full disk the confirmations of what has been copied do count, and the log makes room as it goes.
 
-**What is left** mostly cannot be told from an honest fleet. A forged snapshot still erases the writes of a train that crashed within 2.5 s of last hearing its depot, or that had handed them to a neighbour or a dying link, if its claim stops short. Depots of an older release never give a train the forged writes, so it differs from them in those records.
+**What is left** mostly cannot be told from an honest fleet. A forged snapshot still erases the writes of a train that crashed while any link was up, or that had handed them to a neighbour or a dying link, if its claim stops short. Depots of an older release never give a train the forged writes, so it differs from them in those records.
 So it does if the train links before anybody is revoked, and has crashed or made more writes than were claimed, which the script shows.
 Writes that a peer confirmed across a partition from the forgery are [saved in most cases](../disputed-tags.md), but the forged ones then stay on their own side (`forged-tags-meet-confirmed-writes depot-writes`).
 Writes that wait in `salvage/` are not compared at all, so a forgery and a disk fault in the same tunnel lose them (`store-given-up-during-a-dispute table`). Keeping that folder, if somebody has been revoked, has yet to be tried.

@@ -9,22 +9,32 @@ Scripts: `wiped-depot-denies-what-only-an-absent-train-holds`
 In [the history check](../checks/2027-01-05.md), seeds 406 and 512 (B19, B20). A depot with a restored or empty disk caught up from a sound fellow, and said `current` without writes that it had once held.
 It was `restoring` again once a train showed it writes of its own.
 
+In [seed 657](../checks/2027-01-05-second.md) the train was in reach: it had been linked for 3 s to the depot whose word was taken, and was still uploading. The author of that check found all three.
+
 ## Cause
 
-Nothing that it can reach knows of those writes. All that it sees is the same as if they had never been made.
+Where the train is away, nothing that the replica can reach knows of those writes. All that it sees is the same as if they had never been made.
+Where it was in reach, the depot held its word back only for the asker's *own* writes.
 
 ## Mend
 
-None is possible while the word of one sound depot ends restoring. The only other way is to wait for every train that it might have served, and so for any length of time, giving 503 meanwhile.
+**For trains out of reach** none is possible while the word of one sound depot ends restoring. The only other way is to wait for every train that it might have served, and so for any length of time, giving 503 meanwhile.
 The proof: take two runs that differ only in whether the depot, while cut off from its fellows, saved a write that a train then took away. After the wipe every replica in reach has the same disk and hears the same in both. A fellow could tell it which trains it used to serve, but not which took anything, and one of 39 is always parked.
-One case was in reach, and is mended: the fellow is linked to a train that has announced writes of the asker's own, and has yet to take them. It now tells the asker of that as a lag, so its word does not count meanwhile.
 
-**One part has a mend left to try,** and no script of its own. In [seed 657](../checks/2027-01-05-second.md), the depot whose word was taken had been linked for 3 s to a train whose upload it still awaited. It holds its word back only if those are the asker's *own* writes, and these were the train's.
+**Trains in reach are now waited for.** A depot tells each restoring peer, depot or train, while any of its trains has yet to deliver what it has announced (`AwaitedUploads`). The asker does not leave `restoring` while any linked depot says so.
+
+- Whatever the asker once held, a train had before the asker linked. So each train is waited for only until it has once delivered what it announced then or since, and neither load nor trains that keep arriving can prolong the wait.
+- The news is a lag that names no write and has no hop left. So it needs no new message, is not saved, and reaches no other depot. The lag for the asker's own writes, which did spread, is gone.
+- A train counts for 2.5 s after its link ends, in case that was only reset. For the same reason a depot waits 2.5 s after the first word that it could take, so that its own trains and its other fellows have time to dial. It does not if it holds no write at all, or was given `--new-fleet`.
+
+**What is left.** Besides trains that are linked to nobody, two kinds are not waited for, and neither has been tried. One is a train at a depot that the asker has no link to, since the question would have to be passed on.
+The other is a neighbour of a train that lists depots, unless it holds that train's own writes. A restoring train serves no neighbour, so it would wait for an upload that cannot begin.
 
 ## Test
 
-Its script, which passes with `--control`.
-`RestoringTest.aDepotGivesNoWordWhileItsTrainIsBringingTheAskersOwnWrites` failed before that.
+Its script shows the train that is away, and passes with `--control`.
+Six of the seven cases of `AwaitedUploadsTest` failed on every seed without the mend. The seventh is for the opposite fault. `RestoringTest.aDepotGivesNoWordWhileItsTrainIsBringingTheAskersOwnWrites` still passes.
+With real processes, a script had a train upload 2 MB at 1 Mbit/s. A depot with one fellow, a depot with two, and a new train each said `current` and 404 before the mend, and none did after it.
 
 ## Attack
 
@@ -32,4 +42,5 @@ None yet.
 
 ## Cost
 
-A stolen train can keep a depot `restoring` from a fellow, until it is revoked.
+A depot takes 2.5 s longer to restore. A new or restored replica waits for the slowest upload at any depot that it is linked to, however thin that link is, or if that depot's disk is full.
+A stolen train that announces writes and never sends them can keep those replicas `restoring` until it is revoked. The status names the depot, and `accept-loss` ends the wait. A depot of an earlier release waits for no train.

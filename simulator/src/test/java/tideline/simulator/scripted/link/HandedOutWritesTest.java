@@ -1,5 +1,6 @@
 package tideline.simulator.scripted.link;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -57,11 +58,11 @@ class HandedOutWritesTest extends Yard {
         returnsAfterADeleteAndARevocation(train);
     }
 
-    /** The first write is noted at once, and the second would have been only some seconds later. */
+    /** The first write is noted at once, and the others would have been only some seconds later. */
     private void saveAndCrash(Machine train) {
-        for (String id : List.of("scratch", "crack")) {
+        for (String id : List.of("scratch", "more", "crack")) {
             save(train, Op.PUT, Merge.KEEP, id, Field.of("v", "1"));
-            fleet.runFor(ofSeconds(1));
+            fleet.runFor(ofMillis(400));
         }
         train.cutPower();
     }

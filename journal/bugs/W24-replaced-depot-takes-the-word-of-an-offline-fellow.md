@@ -1,0 +1,33 @@
+# W24. A replaced depot takes the word of a fellow that was offline until they linked
+
+Status: mended
+
+Scripts: none
+
+## How it showed
+
+The tester of the operator's tools replaced a depot as the runbook says, while a third depot was cut off. The first had handed its writes over to the second. It came back empty and reached the third first, said `current`, and gave 404 for a write of its own that a peer had confirmed.
+In a mesh that lasted for as long as the second depot was paused. In a star it took no fault at all, but only that the stale depot dialled 0.4 s sooner.
+
+## Cause
+
+An offline depot gives no word. But any link to a depot ended its being offline, even one to the empty asker, which had nothing to tell it.
+
+## Mend
+
+A depot whose linked fellows are all restoring gives no word while any other depot that it knows of is out of reach (`Restoration.awaitedBeforeGivingWord`). It goes by its view of the fleet as well as by its fellows, since a spoke has only ever met its hub.
+It also takes back a word that it gave before it knew that the asker was restoring, and the asker goes by its latest map. The status of both names the depots that are missing.
+
+Two stale depots that are linked to each other are not offline, and their word counts as it always has.
+
+## Test
+
+`RestoringTest.norADepotOfOneThatWasOfflineUntilItLinkedWithThisOne`, `evenIfThatKnowsOfTheOthersOnlyThroughTheHub` and `untilTheOneThatIsAwayIsRetired` failed on every seed without the mend. The tester's script passes, for the mesh and for the star.
+
+## Attack
+
+None yet.
+
+## Cost
+
+A hub on a new disk stays `restoring` until every spoke is back or retired, as does one of three depots while another is away. That includes any depot that a thief has made up and put in the view, which must be retired by name. `accept-loss` also ends the wait.

@@ -1,0 +1,35 @@
+# W28. A crash and a routine revocation bring back a deleted record
+
+Status: mended
+
+Scripts: none
+
+## How it showed
+
+A train in a tunnel handed writes to its neighbour, and was killed within 5 s. The neighbour delivered them, and they were deleted or replaced. Some other certificate was revoked, and the train stayed off for longer than `--reclaim-after`.
+When it came back it wrote them all again, so 20 of 20 deleted records returned to every replica. It took no thief and no old disk. A train that uploaded while it was restoring did the same.
+The tester of the operator's tools and the tester of the core each found it.
+
+## Cause
+
+The mend of [S1](S1-forged-snapshot-erases-unsent-writes.md). A writer [writes again](../disputed-tags.md) what a peer claims to hold, if it knows that it never handed that out and somebody has been revoked.
+It saved what it had handed out whenever it was not in contact with a depot, and the next start took that for the whole account. But writes still leave then: to neighbours, over a silent link, or while it is restoring. Those were saved only every 5 s.
+
+## Mend
+
+The account now says whether any link was up (`LastContact.hadLinks`). If one was, the next start takes every write in the log to have been handed out.
+That is saved as soon as a link comes up, and so is a change to an account that has no links, such as a backup makes.
+
+The first writes on a link do not wait for that save, since a failing disk must not keep the only copies from leaving. So a crash between the two, which is normally the time of one fsync, can still leave a false account.
+
+## Test
+
+Both cases of `HandedOutWritesTest` failed on every seed without the mend. Both testers' scripts pass.
+
+## Attack
+
+None yet.
+
+## Cost
+
+One more byte in `memo`, which is saved once more when the last link ends and when the first comes up. A train that crashes while any link is up no longer defends its writes against a forged snapshot whose claim stops short of its last tick.
