@@ -2,6 +2,7 @@ import { conflictTags, wouldReplaceUnseen } from "./conflicts.js";
 import { isRefusal, Refused } from "./errors.js";
 import { follow } from "./events.js";
 import { allowing, answerTo, type Http, paged, waiting } from "./http.js";
+import { queryAsJson } from "./json.js";
 import type { Page, Path, Query, Selector } from "./query.js";
 import type { components } from "./schema.js";
 import type { OpenStream } from "./streams.js";
@@ -49,7 +50,8 @@ export class Collection<T extends object = Body> {
         this.#http.GET("/v1/records/{collection}/{id}", { params, signal }),
         signal,
       );
-      return { ...(data as Stored<T>), etag: response.headers.get("ETag")! };
+      // A proxy that compresses marks it as weak, and it would then match nothing.
+      return { ...(data as Stored<T>), etag: response.headers.get("ETag")?.replace(/^W\//, "")! };
     } catch (error) {
       if (isRefusal(error, 404)) return undefined;
       throw error;
@@ -80,7 +82,7 @@ export class Collection<T extends object = Body> {
 
   /** A query's page as it is now, and again whenever it changes or a lost connection is back. */
   async *live(query: Query<T>, options: StreamOptions & PartialOptions = {}): AsyncGenerator<Page<T>, void> {
-    const q = JSON.stringify({ ...query, collection: this.name });
+    const q = queryAsJson({ ...query, collection: this.name });
     const open = (_: unknown, signal: AbortSignal) =>
       this.#openStream({ path: "/v1/query/live", query: { q, ...allowing(options) } }, signal);
     for await (const { data } of follow(open, LIVE_SILENCE_MILLIS, options)) yield JSON.parse(data);
@@ -166,7 +168,9 @@ export class Collection<T extends object = Body> {
   async #ask(query: Query<T> & { count?: boolean }, options: ReadOptions) {
     const { signal } = options;
     const body = { ...query, collection: this.name } as components["schemas"]["Query"];
-    const call = this.#http.POST("/v1/query", { params: { query: waiting(options) }, body, signal });
+    const text = queryAsJson(body);
+    const params = { query: waiting(options) };
+    const call = this.#http.POST("/v1/query", { params, body, bodySerializer: () => text, signal });
     return (await answerTo(call, signal)).data;
   }
 

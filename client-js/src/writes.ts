@@ -1,5 +1,6 @@
 import { NoAnswer, Refused } from "./errors.js";
 import { allowing, answerTo, type Http } from "./http.js";
+import { writesAsJson } from "./json.js";
 import type { components } from "./schema.js";
 import type { BatchLine, BatchOptions, Tag } from "./types.js";
 
@@ -41,13 +42,9 @@ function mayHaveForgotten({ headers }: Response, sentMillis: number): boolean {
   return Number(headers.get("Tideline-Keys-Kept-Millis") ?? Infinity) <= Date.now() - sentMillis;
 }
 
-/** Refuses what JSON would change in silence. It leaves out `undefined`, and turns `NaN` into a `null` that removes a field. */
+/** JSON would leave out a condition that is `undefined`. */
 function asJson(lines: readonly BatchLine[]): string {
   if (lines.some((line) => "if_match" in line && typeof line.if_match !== "string"))
     throw new TypeError("Nothing was saved, because there is no ETag to match. Only a record from `get` has one.");
-  return JSON.stringify(lines, (name, value) => {
-    if (typeof value === "number" && !Number.isFinite(value))
-      throw new TypeError(`Nothing was saved, because "${name}" is ${value}, which JSON cannot hold.`);
-    return value;
-  });
+  return writesAsJson(lines);
 }

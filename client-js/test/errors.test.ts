@@ -70,3 +70,23 @@ test("no read is answered from a browser's cache, whatever an older replica allo
   await new Tideline({ url: "http://replica", fetch }).collection("notes").get("N1");
   assert.equal(mode, "no-store");
 });
+
+test("a value that JSON would change is neither saved nor asked for", async () => {
+  const fetch = async () => Response.json({ tags: [], count: 0 }, { headers: { "Tideline-State": "current" } });
+  const notes = new Tideline({ url: "http://replica", fetch }).collection<Record<string, any>>("notes");
+  for (const value of [new Date("31/01/2026"), new Set([1]), new Map([[1, 2]]), [undefined]])
+    await assert.rejects(notes.patch("N1", { value }), TypeError);
+  for (const line of [undefined, NaN, { $gt: undefined }]) {
+    await assert.rejects(notes.count({ line }), TypeError);
+    await assert.rejects(notes.live({ selector: { line } }).next(), TypeError);
+  }
+
+  await notes.patch("N1", { at: new Date(0), gone: null, unchanged: undefined });
+  await notes.query({ selector: { line: null }, bookmark: undefined });
+});
+
+test("an ETag that a proxy has marked as weak is given as the replica made it", async () => {
+  const fetch = async () => Response.json({}, { headers: { "Tideline-State": "current", ETag: 'W/"7"' } });
+  const note = await new Tideline({ url: "http://replica", fetch }).collection("notes").get("N1");
+  assert.equal(note?.etag, '"7"');
+});

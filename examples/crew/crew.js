@@ -154,7 +154,8 @@ function set(seen, fields) {
       id: seen.id,
       body,
       resolves: tagsToSettle(seen, Object.keys(chosen)),
-      if_match: answer.headers.get("ETag"),
+      // A proxy that compresses marks it as weak, and it would then match nothing.
+      if_match: answer.headers.get("ETag").replace(/^W\//, ""),
     });
   });
 }

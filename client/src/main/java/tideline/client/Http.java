@@ -143,8 +143,7 @@ final class Http implements AutoCloseable {
     private Answer exchange(HttpUriRequestBase request) {
         try {
             ClassicHttpResponse response = open(request);
-            Header etag = response.getFirstHeader("ETag");
-            return new Answer(response.getCode(), readAndClose(response), etag == null ? null : etag.getValue());
+            return new Answer(response.getCode(), readAndClose(response), entityTagOf(response));
         } catch (IOException e) {
             throw new NoAnswer(endpoint, e);
         }
@@ -161,6 +160,12 @@ final class Http implements AutoCloseable {
             throw refusal(response.getCode(), readAndClose(response));
         }
         return response;
+    }
+
+    /** A proxy that compresses marks it as weak, and it would then match nothing. */
+    private static @Nullable String entityTagOf(ClassicHttpResponse response) {
+        Header etag = response.getFirstHeader("ETag");
+        return etag == null ? null : etag.getValue().replaceFirst("^W/", "");
     }
 
     private static String readAndClose(ClassicHttpResponse response) throws IOException {

@@ -20,6 +20,7 @@ final class ScriptedReplica implements AutoCloseable {
     private record Answer(int status, String body, boolean cutShort, boolean isProxys) {}
 
     final List<Request> requests = new CopyOnWriteArrayList<>();
+    volatile String etagPrefix = "";
     final Tideline client;
 
     private final Queue<Answer> answers = new ConcurrentLinkedQueue<>();
@@ -49,7 +50,7 @@ final class ScriptedReplica implements AutoCloseable {
                 exchange.getRequestHeaders().getFirst("Last-Event-ID"),
                 new String(exchange.getRequestBody().readAllBytes(), UTF_8)));
         Answer answer = answers.remove();
-        exchange.getResponseHeaders().set("ETag", "e" + requests.size());
+        exchange.getResponseHeaders().set("ETag", etagPrefix + "e" + requests.size());
         if (!answer.isProxys()) {
             exchange.getResponseHeaders().set("Tideline-State", "current");
         }

@@ -60,6 +60,14 @@ class TidelineTest {
     }
 
     @Test
+    void anETagThatAProxyHasMarkedAsWeakIsGivenAsTheReplicaMadeIt() {
+        replica.etagPrefix = "W/";
+        replica.answers(200, "{\"id\":\"D1\",\"body\":{\"severity\":2},\"tag\":\"a:1:2\",\"conflicts\":{}}");
+
+        assertEquals("e1", defects.get("D1").orElseThrow().etag());
+    }
+
+    @Test
     void resolvingNamesTheConflictsThatWereSeenOnThatField() {
         String record = """
                 {"id":"../a b","body":{"severity":2,"crew":7},"tag":"a:1:2","conflicts":{

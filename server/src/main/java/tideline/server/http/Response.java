@@ -16,6 +16,11 @@ public record Response(int status, HttpHeaders headers, Body body) {
         return new Response(status, new DefaultHttpHeaders().set("Content-Type", contentType), body);
     }
 
+    /** Without that header, nginx holds events back until its buffer is full. */
+    public static Response ofEvents(Body body) {
+        return of(200, "text/event-stream", body).header("X-Accel-Buffering", "no");
+    }
+
     public Response header(String name, String value) {
         headers.set(name, value);
         return this;

@@ -27,7 +27,8 @@ export async function getExactly(path, parameters) {
 export async function getRecord(collection, id) {
   if (id === "." || id === "..") throw new Refusal("A browser cannot ask for this id. Use the command line.");
   const answer = await send(`v1/records/${collection}/${encodeURIComponent(id)}`);
-  return { ...parseRecords(await answer.text()), etag: answer.headers.get("ETag") };
+  // A proxy that compresses marks an ETag as weak, and it would then match nothing.
+  return { ...parseRecords(await answer.text()), etag: answer.headers.get("ETag")?.replace(/^W\//, "") };
 }
 
 export async function postExactly(path, body) {

@@ -71,7 +71,7 @@ public final class ChangeFeeds {
         String collection = call.collectionFilter();
         Cursor start = start(call);
         call.request().join(feeds);
-        return Response.of(200, "text/event-stream", out -> {
+        return Response.ofEvents(out -> {
             try (var events = SpooledOutput.streaming(spools, call.request(), out)) {
                 new FeedSubscription(replica, this, call.request(), collection, events).follow(start);
             }

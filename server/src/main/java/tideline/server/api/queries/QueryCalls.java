@@ -84,9 +84,7 @@ public final class QueryCalls {
         Request request = call.request();
         request.join(liveQueries);
         var query = new PendingQuery(text.getBytes(UTF_8), request, scheduler);
-        return Response.of(
-                200,
-                "text/event-stream",
+        return Response.ofEvents(
                 out -> new LiveQuery(replica, call, out).follow(receiver -> run(query, request, receiver, out)));
     }
 

@@ -6,6 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.net.URLEncoder;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
@@ -50,6 +52,17 @@ class RecordsTest {
         depot.put("/v1/records/cached/1", "{}").expect(200);
 
         assertEquals("no-store", depot.get("/v1/" + path).header("Cache-Control"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"changes", "query/live?q=%7B%22collection%22:%22cached%22%7D"})
+    void norMayAProxyHoldEventsBack(String path) throws Exception {
+        var request = HttpRequest.newBuilder(depot.uri("/v1/" + path)).build();
+        var answer = TestServer.HTTP.send(request, BodyHandlers.ofInputStream());
+        answer.body().close();
+
+        assertEquals(List.of("no"), answer.headers().allValues("X-Accel-Buffering"));
+        assertEquals(List.of("no-store"), answer.headers().allValues("Cache-Control"));
     }
 
     @Test

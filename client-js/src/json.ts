@@ -1,0 +1,23 @@
+// JSON that refuses what `JSON.stringify` would change in silence.
+
+/** A `null` in a patch removes its field, and that is what `NaN` and an invalid date would become. */
+export const writesAsJson = (lines: unknown) => stringify(lines, "saved", false);
+
+/** A condition that is `undefined` would be left out, so that the query matched more than was meant. */
+export function queryAsJson(query: { collection: string; selector?: unknown }): string {
+  stringify(query.selector ?? {}, "asked", true);
+  return stringify(query, "asked", false);
+}
+
+function stringify(whole: unknown, done: string, needsEveryMember: boolean): string {
+  return JSON.stringify(whole, function (this: Record<string, unknown>, name, value) {
+    const refuse = (what: unknown) => {
+      throw new TypeError(`Nothing was ${done}, because "${name}" is ${what}, which JSON cannot hold.`);
+    };
+    if (typeof value === "number" && !Number.isFinite(value)) refuse(value);
+    if (value === null && this[name] instanceof Date) refuse("an invalid date");
+    if (value instanceof Set || value instanceof Map) refuse(`a ${value.constructor.name}`);
+    if (value === undefined && (needsEveryMember || Array.isArray(this))) refuse(value);
+    return value;
+  });
+}
