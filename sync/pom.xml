@@ -10,6 +10,7 @@
   <dependencies>
     <dependency><groupId>tideline</groupId><artifactId>tideline-log</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>tideline</groupId><artifactId>tideline-store-api</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>tideline</groupId><artifactId>tideline-testkit</artifactId><version>${project.version}</version><scope>test</scope></dependency>
     <dependency><groupId>com.code-intelligence</groupId><artifactId>jazzer-junit</artifactId></dependency>
   </dependencies>
 </project>

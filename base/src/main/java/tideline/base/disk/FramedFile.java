@@ -46,11 +46,17 @@ public final class FramedFile implements AutoCloseable {
                 : null;
     }
 
+    /** What goes in front of a frame. */
+    public static byte[] headerOf(byte[] frame) {
+        return new ByteWriter()
+                .fixedInt(frame.length)
+                .fixedInt(Checksums.of(frame, 0, frame.length))
+                .toBytes();
+    }
+
     /** @param frame at least one byte */
     public void append(byte[] frame) {
-        int checksum = Checksums.of(frame, 0, frame.length);
-        file.write(
-                end, new ByteWriter().fixedInt(frame.length).fixedInt(checksum).toBytes());
+        file.write(end, headerOf(frame));
         file.write(end + HEADER_BYTES, frame);
         end = offsetAfter(end, frame);
     }
@@ -70,14 +76,6 @@ public final class FramedFile implements AutoCloseable {
         end = offset;
         file.truncate(end);
         sync();
-    }
-
-    /** As {@link #cutAt}, for a caller that will sync, and to whom frames that come back do no harm until then. */
-    public void resumeAt(long offset) {
-        end = offset;
-        if (file.size() > end) {
-            file.truncate(end);
-        }
     }
 
     public void syncIfDue() {

@@ -1,0 +1,137 @@
+package tideline.sync.commit;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import tideline.base.disk.DiskFullException;
+import tideline.clock.Tag;
+import tideline.testkit.MemoryDisk;
+import tideline.testkit.PowerCut;
+
+/** On a disk whose power cuts destroy the sectors that are being written. */
+class ReceiptFileTest {
+    private static final int SECTOR_BYTES = 256;
+
+    private final Map<String, Receipt> logged = new LinkedHashMap<>();
+
+    /** Those of commits that found the disk full, until their ticks are given to other writes. */
+    private final List<Receipt> refused = new ArrayList<>();
+
+    private final List<Receipt> takenBack = new ArrayList<>();
+
+    private MemoryDisk disk;
+    private ReceiptFile file;
+    private long clock;
+    private long lastTick;
+
+    @Test
+    void noFaultCostsAReceiptWhoseWritesWereLoggedOrBringsBackOneWhoseTicksWereUsedAgain() {
+        for (int seed = 0; seed < 200; seed++) {
+            Random random = new Random(seed);
+            begin();
+            for (int step = 0; step < 60; step++) {
+                switch (random.nextInt(8)) {
+                    case 0, 1, 2 -> disk.failAfter(random.nextInt(24));
+                    case 3 -> disk.failNextSync();
+                    case 4 -> disk.capacity(disk.usedBytes() + random.nextInt(200));
+                    default -> {}
+                }
+                try {
+                    commit(random.nextInt(5), random.nextInt(5) > 0);
+                } catch (PowerCut _) {
+                    // Or only the process dies, and what it left unsynced is still in danger.
+                    if (random.nextBoolean()) {
+                        disk.crash(random);
+                    }
+                    restart();
+                } catch (DiskFullException _) {
+                    // The commit is refused.
+                }
+                disk.disarm();
+                disk.capacity(Long.MAX_VALUE);
+                requireTrue("seed " + seed + ", step " + step);
+            }
+        }
+    }
+
+    @Test
+    void aWriteThatFailsCostsNoEarlierReceipt() {
+        begin();
+        commit(20, true);
+        commit(1, true);
+        disk.failNextWriteTo("receipts");
+        commit(1, true);
+        assertFalse(disk.awaitsFailingWrite());
+        requireTrue("");
+    }
+
+    @Test
+    void aReceiptThatACrashMadeVoidDoesNotHideItsSuccessorInTheNextFile() {
+        String fillsTheFile = "resent".repeat(140_000);
+        begin();
+        file.write(List.of(receipt(fillsTheFile, 1)));
+        restart();
+        Receipt again = receipt(fillsTheFile, 1);
+        file.write(List.of(again));
+        file.keep();
+        logged.put(again.key(), again);
+
+        assertTrue(disk.list().contains("receipts-older"));
+        requireTrue("at once");
+        restart();
+        commit(1, true);
+        requireTrue("after a restart");
+    }
+
+    private void begin() {
+        disk = new MemoryDisk();
+        disk.sectorBytes(SECTOR_BYTES);
+        logged.clear();
+        takenBack.clear();
+        restart();
+    }
+
+    private void restart() {
+        file = new ReceiptFile(disk);
+        clock++;
+        lastTick = 0;
+        refused.clear();
+    }
+
+    private Receipt receipt(String key, long tick) {
+        return Receipt.of(key, List.of(new Tag(clock, tick)));
+    }
+
+    private void commit(int keys, boolean logHasRoom) {
+        List<Receipt> receipts = new ArrayList<>();
+        for (int i = 1; i <= keys; i++) {
+            receipts.add(receipt("key " + (logged.size() + i) + " after " + refused.size(), lastTick + i));
+        }
+        refused.addAll(receipts);
+        file.write(receipts);
+        if (logHasRoom) {
+            file.keep();
+            lastTick += 5;
+            receipts.forEach(receipt -> logged.put(receipt.key(), receipt));
+            refused.removeAll(receipts);
+            takenBack.addAll(refused);
+            refused.clear();
+        }
+    }
+
+    private void requireTrue(String when) {
+        Map<String, Receipt> found = new HashMap<>();
+        ReceiptFile.read(disk, receipt -> found.put(receipt.key(), receipt));
+        logged.forEach((key, receipt) -> assertEquals(receipt, found.get(key), when));
+        takenBack.forEach(receipt -> assertNotEquals(receipt, found.get(receipt.key()), when));
+    }
+}
