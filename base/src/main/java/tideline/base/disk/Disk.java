@@ -71,6 +71,14 @@ public interface Disk {
         syncFolder();
     }
 
+    /**
+     * As {@link #replace}, with zeros that can later be overwritten though the disk is full. Not every file system that
+     * copies on write allows that, and none does while a snapshot shares them.
+     */
+    default void reserve(String name, int sizeBytes) {
+        replace(name, new byte[sizeBytes]);
+    }
+
     interface File extends AutoCloseable {
         long size();
 

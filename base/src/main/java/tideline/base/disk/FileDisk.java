@@ -96,6 +96,14 @@ public final class FileDisk implements Disk {
         return SECTOR_BYTES;
     }
 
+    @Override
+    public void reserve(String name, int sizeBytes) {
+        delete(name + DRAFT);
+        open(name + DRAFT).close();
+        CopyOnWrite.turnOff(folder.resolve(name + DRAFT));
+        replace(name, new byte[sizeBytes]);
+    }
+
     private void createDurably(Path path) {
         Path parent = path.getParent();
         if (parent != null && !Files.isDirectory(path)) {

@@ -22,14 +22,16 @@ final class MemoRoom {
     private static final String NAME = "memo-room";
     private static final int SECTOR_BYTES = 4096;
 
-    /** With less, it does not grow, since the log needs what there is. */
+    /** With less, it is not made anew, since the log needs what there is. */
     private static final int LEAST_FREE_BYTES = 4 << 20;
 
     private record Kept(int number, byte[] memo) {}
 
     private final Disk disk;
     private boolean mayBeInUse = true;
-    private int sizeBytes;
+
+    /** By this run. */
+    private int reservedBytes;
 
     MemoRoom(Disk disk) {
         this.disk = disk;
@@ -56,7 +58,7 @@ final class MemoRoom {
             return;
         }
         int wantedBytes = 2 * Math.ceilDiv(memo.length + spareBytes, SECTOR_BYTES) * SECTOR_BYTES;
-        if (mayBeInUse || sizeBytes < wantedBytes) {
+        if (mayBeInUse || reservedBytes < wantedBytes) {
             mayBeInUse = !DiskRoom.suffices(() -> clear(wantedBytes));
         }
     }
@@ -85,16 +87,15 @@ final class MemoRoom {
 
     /** A later memo may have the same bytes as the base had. */
     private void clear(int wantedBytes) {
-        byte[] room = disk.readIfAble(NAME);
-        int hadBytes = room == null ? 0 : room.length;
-        sizeBytes = disk.usableBytes() < LEAST_FREE_BYTES ? hadBytes : Math.max(wantedBytes, hadBytes);
-        byte[] empty = new byte[sizeBytes];
-        if (sizeBytes > 0 && !Arrays.equals(room, empty)) {
+        if (disk.usableBytes() >= LEAST_FREE_BYTES) {
+            // Always a new file, since one that was copied here, or that a snapshot shares, may not be overwritten.
+            disk.reserve(NAME, wantedBytes);
+            reservedBytes = wantedBytes;
+        } else if (disk.readIfAble(NAME) instanceof byte[] room && !Arrays.equals(room, new byte[room.length])) {
             try (Disk.File file = disk.open(NAME)) {
-                file.write(0, empty);
+                file.write(0, new byte[room.length]);
                 file.sync();
             }
-            disk.syncFolder();
         }
     }
 
