@@ -133,6 +133,7 @@ record StoredReplica(Replica replica, Storage storage, RocksStore store, Lineage
             var stored = new StoredReplica(
                     Replica.open(settingsFor(config, folder), host, storage), storage, store, lineageCopy);
             damage.forEach(stored.replica()::noteDamage);
+            store.onDetour(stored.replica()::noteDamage);
             opened.keepOpen();
             return stored;
         }

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Options;
@@ -76,6 +77,7 @@ public final class RocksStore implements Store {
     private final ParallelBlockSorter parallelBlockSorter;
     private final HotRecordCache hot;
     private final LiveValueCache liveValueCache;
+    private final RocksDatabase database;
     private final MemtableSet memtables;
     private final BackgroundTask flusher;
     private final BlobCompactor blobs;
@@ -102,8 +104,8 @@ public final class RocksStore implements Store {
         this.parallelBlockSorter =
                 new ParallelBlockSorter(workers, budget.backlogBytes() * 2 / 3, liveValueCache.tombstones());
         // RocksDB starts its compaction threads here, and they inherit the worker's low priority.
-        this.memtables = new MemtableSet(
-                WorkerPool.await(workers.supply(() -> RocksDatabase.open(folder, host))), lineage, workers, host);
+        this.database = WorkerPool.await(workers.supply(() -> RocksDatabase.open(folder, host)));
+        this.memtables = new MemtableSet(database, lineage, workers, host);
         this.deletionCompactor = new DeletionCompactor(memtables, host);
         this.blobs = new BlobCompactor(memtables, deletionCompactor, host);
         this.sweeper = new TombstoneSweeper(memtables, lineage, blobs, deletionCompactor, host);
@@ -314,6 +316,11 @@ public final class RocksStore implements Store {
     /** Runs this before anything more becomes durable here, on one thread at a time. */
     public void beforeEachIngest(Runnable work) {
         memtables.beforeEachIngest(work);
+    }
+
+    /** A scan goes round any damage that took none of its rows, so only this listener may hear of it. On any thread. */
+    public void onDetour(Consumer<StoreDamagedException> listener) {
+        database.onDetour(listener);
     }
 
     /** Whether large batches of remote writes have come in the last moments. */

@@ -44,7 +44,7 @@ record IndexBuilder(RocksStore store, WorkerPool workers, IndexSpace space) {
     }
 
     private static void build(KeyRange piece, RowSource view, Indexer.RowMaker maker, Runnable chore) {
-        view.readFrom(piece.from(), rows -> {
+        view.read(piece, rows -> {
             for (int count = 0; rows.next() && piece.reaches(rows); count++) {
                 if (count % ROWS_BETWEEN_CHORES == 0) {
                     chore.run();

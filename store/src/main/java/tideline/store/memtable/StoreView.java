@@ -112,10 +112,10 @@ public final class StoreView implements RowSource, LiveValueCache.Records {
     }
 
     @Override
-    public <T> T readFrom(byte[] key, Function<RowCursor, T> reader) {
+    public <T> T read(KeyRange range, Function<RowCursor, T> reader) {
         requireOpen();
-        try (DiskCursor onDisk = disk.cursor(key)) {
-            return reader.apply(withRuns(onDisk, key));
+        try (DiskCursor onDisk = disk.cursor(range)) {
+            return reader.apply(withRuns(onDisk, range.from()));
         }
     }
 
@@ -169,7 +169,7 @@ public final class StoreView implements RowSource, LiveValueCache.Records {
                 return false;
             }
             if (open == null) {
-                DiskCursor onDisk = disk.cursor(from);
+                DiskCursor onDisk = disk.cursor(new KeyRange(from, until()));
                 cursors.add(onDisk);
                 open = new OpenRows(withRuns(onDisk, from), onDisk);
             }
@@ -201,6 +201,16 @@ public final class StoreView implements RowSource, LiveValueCache.Records {
         public void close() {
             ended = true;
             release();
+        }
+
+        /** UTF-8 has no byte so high that this could overflow. */
+        private byte @Nullable [] until() {
+            if (prefix.length == 0) {
+                return null;
+            }
+            byte[] until = prefix.clone();
+            until[until.length - 1]++;
+            return until;
         }
 
         private RowCursor row() {

@@ -2,28 +2,37 @@ package tideline.store.rocks;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksIterator;
 import tideline.base.bytes.ByteWriter;
 import tideline.record.entry.StoredRecord;
+import tideline.store.api.StoreDamagedException;
+import tideline.store.row.KeyRange;
 import tideline.store.row.OperandList;
 import tideline.store.row.RowCursor;
 import tideline.store.row.RowKeys;
 
-/** Walks a {@link DiskView}'s rows, whose entries are not necessarily reduced. */
+/**
+ * Walks a {@link DiskView}'s rows in a range, and perhaps beyond its end. Their entries are not necessarily reduced. In a
+ * damaged store it is slower, and fails only on reaching keys that the damage may have taken.
+ */
 public final class DiskCursor extends RowCursor implements AutoCloseable {
     private final DiskView diskView;
     private final RocksIterator iterator;
-    private final byte[] from;
+    private final KeyRange range;
 
     private byte[] row = new byte[4 * RowKeys.MAX_BYTES];
     private boolean started;
     private boolean ended;
     private boolean hasBlobs;
 
-    DiskCursor(DiskView diskView, RocksIterator iterator, byte[] from) {
+    /** Takes over once the iterator has met damage. */
+    private @Nullable TableKeys detour;
+
+    DiskCursor(DiskView diskView, RocksIterator iterator, KeyRange range) {
         this.diskView = diskView;
         this.iterator = iterator;
-        this.from = from;
+        this.range = range;
     }
 
     @Override
@@ -31,14 +40,24 @@ public final class DiskCursor extends RowCursor implements AutoCloseable {
         if (!iterator.isOwningHandle()) {
             throw new IllegalStateException("the view is closed");
         }
+        if (detour != null) {
+            return nextOf(detour);
+        }
+        boolean isOnARow = started && !ended;
         MergeOperator.JOINING_ONLY.run(this::step);
         ended = !iterator.isValid();
-        if (ended) {
-            RocksFailures.requireCleanEnd(iterator);
-        } else {
+        if (!ended) {
             copyRow();
+            return true;
         }
-        return !ended;
+        try {
+            RocksFailures.requireCleanEnd(iterator);
+            return false;
+        } catch (StoreDamagedException damage) {
+            byte[] from = isOnARow ? TableKeys.after(keyBytes()) : range.from();
+            detour = diskView.detour(damage, new KeyRange(from, range.until()));
+            return nextOf(detour);
+        }
     }
 
     /** Whether some of the row's entries lie in blobs, even if they were few enough to be shown in an array. */
@@ -49,11 +68,24 @@ public final class DiskCursor extends RowCursor implements AutoCloseable {
     @Override
     public void close() {
         iterator.close();
+        if (detour != null) {
+            detour.close();
+        }
+    }
+
+    private boolean nextOf(TableKeys keys) {
+        while (MergeOperator.JOINING_ONLY.call(keys::next) instanceof byte[] key) {
+            if (diskView.rowIfAny(key) instanceof StoredRow stored) {
+                showRow(key, stored);
+                return true;
+            }
+        }
+        return false;
     }
 
     private void step() {
         if (!started) {
-            iterator.seek(from);
+            iterator.seek(range.from());
             started = true;
         } else if (!ended) {
             iterator.next();
@@ -84,8 +116,11 @@ public final class DiskCursor extends RowCursor implements AutoCloseable {
             value = RowBuffers.offHeap(size);
             iterator.value(value);
         }
+        showRow(key, StoredRow.parse(value));
+    }
+
+    private void showRow(byte[] key, StoredRow stored) {
         OperandList operands = new OperandList();
-        StoredRow stored = StoredRow.parse(value);
         hasBlobs = !stored.blobs().isEmpty();
         stored.sources(key, diskView).forEach(operands::add);
         if (operands.large() instanceof StoredRecord large) {

@@ -3,13 +3,17 @@ package tideline.store.rocks;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Snapshot;
+import tideline.store.api.StoreDamagedException;
 import tideline.store.row.KeyRange;
 import tideline.store.row.RowKeys;
 
@@ -22,12 +26,16 @@ public final class DiskView {
     private static final Queue<byte[]> SPARE_BUFFERS = new ConcurrentLinkedQueue<>();
 
     private final RocksDB db;
+    private final Options options;
+    private final Consumer<StoreDamagedException> onDetour;
     private final ReadOptions pointReads;
     private final ReadOptions scans;
     private final RefCounted refCounted;
 
-    DiskView(RocksDB db, RefCounted database) {
+    DiskView(RocksDB db, Options options, RefCounted database, Consumer<StoreDamagedException> onDetour) {
         this.db = db;
+        this.options = options;
+        this.onDetour = onDetour;
         Snapshot snapshot = db.getSnapshot();
         pointReads = new ReadOptions().setSnapshot(snapshot);
         scans = new ReadOptions().setSnapshot(snapshot).setFillCache(false);
@@ -55,9 +63,14 @@ public final class DiskView {
 
     /** Empty if there is none. */
     public StoredRow row(byte[] key) {
+        return Objects.requireNonNullElse(rowIfAny(key), StoredRow.ABSENT);
+    }
+
+    @Nullable
+    StoredRow rowIfAny(byte[] key) {
         try {
             ByteBuffer value = MergeOperator.JOINING_ONLY.call(() -> value(key));
-            return value == null ? StoredRow.ABSENT : StoredRow.parse(value);
+            return value == null ? null : StoredRow.parse(value);
         } catch (RocksDBException e) {
             throw RocksFailures.of(e);
         }
@@ -84,8 +97,14 @@ public final class DiskView {
     }
 
     /** Must be closed before the share is released. */
-    public DiskCursor cursor(byte[] from) {
-        return new DiskCursor(this, db.newIterator(scans), from);
+    public DiskCursor cursor(KeyRange range) {
+        return new DiskCursor(this, db.newIterator(scans), range);
+    }
+
+    /** For a cursor that has met this damage, which nobody may hear of otherwise. */
+    TableKeys detour(StoreDamagedException damage, KeyRange rest) {
+        onDetour.accept(damage);
+        return new TableKeys(db, options, scans, rest);
     }
 
     /** Checks for itself that the disk view is still there, since a large record may outlive its view by mistake. */
@@ -114,9 +133,9 @@ public final class DiskView {
         return value;
     }
 
-    private byte @Nullable [] get(ReadOptions options, byte[] key) {
+    private byte @Nullable [] get(ReadOptions reads, byte[] key) {
         try {
-            return db.get(options, key);
+            return db.get(reads, key);
         } catch (RocksDBException e) {
             throw RocksFailures.of(e);
         }

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.IngestExternalFileOptions;
@@ -30,6 +31,7 @@ public final class RocksDatabase implements AutoCloseable {
     private final Path stagingFolder;
     private final AtomicLong stagedFiles = new AtomicLong();
     private final RefCounted refCounted;
+    private volatile Consumer<StoreDamagedException> detourListener = _ -> {};
 
     /** Null while the disk has had no room for the files that RocksDB makes when it opens. */
     private volatile @Nullable Writable writable;
@@ -86,10 +88,15 @@ public final class RocksDatabase implements AutoCloseable {
     public DiskView diskView() {
         if (readOnly instanceof ReadOnly(RocksDB db, RefCounted shares)) {
             shares.retain();
-            return new DiskView(db, shares);
+            return viewOf(db, shares);
         }
         refCounted.retain();
-        return new DiskView(requireWritable().db(), refCounted);
+        return viewOf(requireWritable().db(), refCounted);
+    }
+
+    /** The listener is told, on the reader's thread, of damage that a cursor has tried to go round. */
+    public void onDetour(Consumer<StoreDamagedException> listener) {
+        detourListener = listener;
     }
 
     public StagedFiles stage() {
@@ -206,6 +213,10 @@ public final class RocksDatabase implements AutoCloseable {
     public void close() {
         retireReadOnly();
         refCounted.release();
+    }
+
+    private DiskView viewOf(RocksDB db, RefCounted share) {
+        return new DiskView(db, rocksOptions.options(), share, damage -> detourListener.accept(damage));
     }
 
     private void openSomehow() {

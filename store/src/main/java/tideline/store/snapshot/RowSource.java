@@ -27,5 +27,10 @@ public interface RowSource extends View {
     long storedBytes(KeyRange range);
 
     /** Lends a cursor that starts at a key. Several threads may do so at once. */
-    <T> T readFrom(byte[] key, Function<RowCursor, T> reader);
+    default <T> T readFrom(byte[] key, Function<RowCursor, T> reader) {
+        return read(new KeyRange(key, null), reader);
+    }
+
+    /** Likewise. Rows may follow beyond the range's end, but they need not be whole, and damage there fails nothing. */
+    <T> T read(KeyRange range, Function<RowCursor, T> reader);
 }

@@ -98,7 +98,7 @@ public final class TombstoneSweeper implements AutoCloseable {
 
     /** Most ranges have nothing to drop, and finding that out holds nothing up. */
     private boolean needsSweeping(KeyRange range, DiskView disk, CachedCausalContext reclaimed) {
-        try (DiskCursor rows = disk.cursor(range.from())) {
+        try (DiskCursor rows = disk.cursor(range)) {
             while (rows.next() && range.reaches(rows)) {
                 if (isLarge(rows) || hasReclaimed(rows, reclaimed)) {
                     return true;
@@ -113,7 +113,7 @@ public final class TombstoneSweeper implements AutoCloseable {
         try (StagedFiles staging = memtables.stage()) {
             memtables.replaceRows(staging, (disk, out) -> {
                 ByteWriter left = new ByteWriter();
-                try (DiskCursor rows = disk.cursor(range.from())) {
+                try (DiskCursor rows = disk.cursor(range)) {
                     while (rows.next() && range.reaches(rows)) {
                         if (isLarge(rows)) {
                             large.add(rows.keyBytes());
