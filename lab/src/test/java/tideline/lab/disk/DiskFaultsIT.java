@@ -1,6 +1,9 @@
 package tideline.lab.disk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.stream.Collectors.joining;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -60,6 +63,26 @@ class DiskFaultsIT {
             assertEquals(0, depot.stop());
             depot.start();
             notes.assertAllOn(depot.api());
+        }
+    }
+
+    /** The file is where it saves that it has heard of a backlog. A copy of the folder has lost the file's flags. */
+    @Test
+    void theRoomForTheMemoCanBeOverwrittenOnAFullBtrfsEvenInACopiedFolder() throws Exception {
+        try (var disk = Mount.btrfs(dir.resolve("disk"), dir.resolve("image"));
+                var depot = replica("depot", Role.DEPOT, disk.path())) {
+            depot.start();
+            assertEquals(0, depot.stop());
+            Path room = disk.path().resolve("log/memo-room");
+            Files.move(Files.copy(room, disk.path().resolve("copy")), room, REPLACE_EXISTING);
+            depot.start();
+            assertEquals(0, depot.stop());
+
+            Path ordinary = Files.write(disk.path().resolve("ordinary"), new byte[4096]);
+            do {
+                disk.fill();
+            } while (canOverwrite(ordinary));
+            assertTrue(canOverwrite(room));
         }
     }
 
@@ -233,6 +256,15 @@ class DiskFaultsIT {
             }
         }
         return output;
+    }
+
+    private static boolean canOverwrite(Path file) {
+        try {
+            Files.write(file, new byte[100], WRITE, SYNC);
+            return true;
+        } catch (IOException _) {
+            return false;
+        }
     }
 
     private void writeUntilRefused(Api replica) throws Exception {

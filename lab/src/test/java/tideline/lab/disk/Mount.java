@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.io.OutputStream;
@@ -36,6 +37,22 @@ record Mount(Path path) implements AutoCloseable {
                 "loop",
                 image.toString(),
                 Files.createDirectories(path).toString());
+        return new Mount(path);
+    }
+
+    /** Many kernels lack it, so the test is skipped there even in CI. */
+    static Mount btrfs(Path path, Path image) throws Exception {
+        String script = "truncate -s 128M \"$0\" && mkfs.btrfs -q \"$0\" && mount -o loop \"$0\" \"$1\"";
+        Process process = new ProcessBuilder(
+                        "sh",
+                        "-c",
+                        script,
+                        image.toString(),
+                        Files.createDirectories(path).toString())
+                .redirectErrorStream(true)
+                .start();
+        String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+        assumeTrue(process.waitFor() == 0, "there is no Btrfs here: " + output);
         return new Mount(path);
     }
 
