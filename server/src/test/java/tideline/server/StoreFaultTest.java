@@ -162,6 +162,40 @@ class StoreFaultTest {
     }
 
     @Test
+    void norTheScansAndQueriesOfACollectionThatComesJustBeforeIt() throws Exception {
+        try (var depot = TestServer.depot(dir, "depot")) {
+            fill(depot);
+        }
+        try (var train = train(NOBODY)) {
+            train.put("/v1/records/assets/1", "{}").expect(200);
+        }
+        try (var table = new RandomAccessFile(
+                RecoveryFromDamageTest.largestTable(file("store")).toFile(), "rw")) {
+            table.seek(table.length() - 80);
+            table.write(new byte[80]);
+        }
+        try (var train = train(NOBODY)) {
+            assertEquals(
+                    1,
+                    train.get("/v1/records/assets")
+                            .expect(200)
+                            .json()
+                            .get("records")
+                            .size());
+            String count = "{\"collection\":\"assets\",\"count\":true}";
+            assertEquals(
+                    1,
+                    train.call("POST", "/v1/query", count)
+                            .expect(200)
+                            .json()
+                            .get("count")
+                            .asInt());
+            train.get("/v1/records/notes").expect(503);
+            assertFalse(Files.exists(file("salvage")));
+        }
+    }
+
+    @Test
     void aTrainThatHasRefilledItsStoreAnswersThoughNoDepotCanVouchForIt() throws Exception {
         try (var depot = TestServer.depot(dir, "depot")) {
             try (var fellow = new TestServer(TestServer.config(
