@@ -85,6 +85,7 @@ class StoreFaultTest {
     @Test
     void aBadBlockWhereTheIndexesAreDefinedPreventsNoStart() throws Exception {
         try (var train = train(NOBODY)) {
+            train.put("/v1/indexes/assets/by-n", "{\"fields\":[\"n\"]}").expect(200);
             write(train, "work-orders", "");
         }
         try (var table = new RandomAccessFile(
