@@ -42,6 +42,7 @@ The storm's host was busy during its first pair of runs, and no link was capped.
 | A `$regex` with alternatives, and a class or `(?`, has more steps, and may be slower or pass `regex_size`. | W25 |
 | A commit with an `Idempotency-Key` takes a second fsync. | W11 |
 | A depot makes a TLS handshake with each of its peers every 30 s, though they are linked. | W17 |
+| A commit with an `Idempotency-Key` first syncs two more files, at the same time. The first after a start also copies up to 768 KB. | W11 |
 | A wall clock that is set forward by 2 s ends that replica's links once. | W15 |
 | A long queue at a full link moves towards equal shares. Beside a crowd of lagging live streams, backlogs take up to twice as much of it as before. | C3, C35 |
 | One slow transfer, or a stolen train, can make every depot keep tombstones for ten times `--reclaim-after`. | C22 |
@@ -58,7 +59,7 @@ The storm's host was busy during its first pair of runs, and no link was capped.
 | `log/memo` has more fields at its end, which earlier releases ignore and drop. | W3 to W10, L13 |
 | Version 5 of the links has three messages that compare writes. `log/memo` has one more field, and each revocation adds a clock for each writer. | S1, L17 |
 | New files, which earlier releases ignore: `log/open-spans`, `log/place`, `store/lineage`, `replica.copy`, `own-puts`, and `printed` in a set-aside log. | L2, L4 to L6, W16, C2 |
-| `log/receipts` and `log/receipts-older` are new, and earlier releases ignore them. | W11 |
+| `log/receipts`, `log/receipts-older` and two `log/receipts-tail` files are new, and earlier releases ignore them. | W11 |
 | Version 5 of the links has `FleetClock`, sent only while wall clocks differ. | W13 |
 | `log/sector-copy` and `log/sector-copy-of-clocks`, of 16 KB each, which earlier releases ignore. | L4 |
 | Version 5 of the links has `DiskDoubted`, and `log/memo` keeps its time. | W14 |

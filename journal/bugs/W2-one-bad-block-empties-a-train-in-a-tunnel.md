@@ -1,6 +1,6 @@
 # W2. One bad block empties a train in a tunnel
 
-Status: partly mended
+Status: mended
 
 Scripts: `bad-label-table-refuses-every-scan`
 
@@ -26,11 +26,17 @@ A flush that begins at a key in the bad block is saved all the same: RocksDB is 
 So the store is kept and served, and is refilled if the write's other holder comes back. A peer that needs its snapshot now says so in `waiting_for`, with the way out.
 A refusal is asked for again every two seconds, and forgotten once it is answered. The history check had seen two short faults, 30 s apart, count as one that had lasted (`StoreReplacementTest.twoShortRefusals…`, which fails if an answered refusal is kept).
 
+**Scans go round damage that took none of their rows.** The history check found that one table whose index or footer was damaged failed every scan and query, even if it held only an old label. RocksDB's iterator opens every table of the top level, and the next one of each other level, whatever their keys.
+When it fails, `DiskCursor` now goes on with `TableKeys`. That opens each table by itself, only on reaching the first key that the MANIFEST gives for it, and each row is then read by its key. Nothing on the disk is changed, so this holds for a refused read too, and the damage is still noted.
+Exports, snapshots and the building of indexes use the same cursor.
+
 ## Test
 
 `StoreFaultTest.onlyTheCallsThatNeedTheBlockFail…` failed when the store was given up at once, and `aTableThatCannotEvenBeOpened…` without its mend. `StoreReplacementTest`, whose `peersThatHoldItAllOnlyBetweenThemAreEnough` failed without its mend. So did `HandoverTest.aFellowWhoseStoreIsDamaged…`, for the check in `--until-synced`. `one-bad-block-empties-a-train-in-a-tunnel` passes, also with `--control`.
 `StoreFaultTest.aTrainThatHasRefilledItsStoreAnswers…` and `aConnectionOutlivesTheReplacementOfTheStore`, `StoreDamageTest.aFlushThatBeginsInABadBlockIsStillSaved` and `StoreReplacementTest.aPeerThatWaitsForItsSnapshotSaysWhy` cover the later mends, and each failed with its own taken out.
 So did `RefusedSectorIT`, which refuses a real process the end of a table. `store-is-given-up-where-restoring-cannot-end` passes in all three modes, and `refused-table-end-empties-a-train-in-a-tunnel` needed no further mend.
+`DamagedScanTest` damages each table of rows in three places, and allows only the scans of that table's collection to fail. Both its cases, and `StoreFaultTest.norTheScansAndQueries…`, failed with the detour taken out. `TableKeysTest` deletes and compacts in the middle of one. `bad-label-table-refuses-every-scan` passes, though there the log can also refill the store.
+B12 held in the history check's seeds 621, 652, 653 and 658, which had broken it. But 621 broke D16 and D17: digests now succeed beside a bad label, so the checker took a depot to be at rest just before it replaced its store. It now waits for that too.
 
 ## Attack
 
@@ -44,4 +50,4 @@ A later attack: A train's store and a depot's were replaced under load, with the
 
 Records in the bad block give 503 until a sound peer is linked, and so do scans across it. One new message, of version 4; an older peer, or one that has yet to find its own damage, is taken to be sound. A replacement waits 3 s longer.
 While a store is replaced, new requests wait for those under way, for 10 s at most, and then for the start.
-**What is left.** RocksDB's iterator takes in every table of the top level, whatever its keys. So one whose index or footer is damaged fails every scan until the store is replaced, even if it holds only an old label. RocksDB has no call that drops or skips such a table; editing its MANIFEST would, and has not been tried.
+A scan that has met damage opens its own copy of each table, and reads each row by its key, so it is slower until the store is replaced. That was not measured.

@@ -17,10 +17,13 @@ What a peer had announced was kept in its session, and went with the link.
 
 A depot's map at the handshake, and any later one that fell due while it was heard, is saved in [the account of gaps](../known-gaps.md). A late train is told what a position stood for. A depot goes on announcing such a backlog, and whoever shares that lag for 2 s saves it too. A claim at second hand outlasts its teller's next handshake, until a heartbeat says that the lag is over. A map goes ahead of each burst of writes, since those behind it may never arrive.
 A new claim is on the commit lane before its backlog's first block. On a full disk it goes into room that was set aside (`MemoRoom`); `BacklogTest.norDoesATrainForgetOne…` failed without that.
-What can still be forgotten is in [limits.md](../../docs/limits.md): writes whose map never arrived, all but one write of a backlog that a train heard of at second hand, and whatever a full file system that copies on write could not save before a restart.
+What can still be forgotten is in [limits.md](../../docs/limits.md): writes whose map never arrived, all but one write of a backlog that a train heard of at second hand, and whatever a full file system that copies even that room on write could not save before a restart.
 The first two were never announced to that replica by a depot that held them, so they are no backlog in the rule's sense, and it cannot name them.
 
-**What is left** is that last case. A full Btrfs refuses even to overwrite, so the room is of no use there, and the script passes only on ext4. Asking Btrfs not to copy that one file has yet to be tried.
+A full Btrfs refuses even to overwrite, so the room was of no use there. Each run now makes it anew, and asks Btrfs not to copy it on write (`Disk.reserve`). With that the script's first form passes, and so does `DiskFaultsIT.theRoomForTheMemo…`, which failed without.
+In a trial on images of 256 MB, such a file could be overwritten with the data full, with the metadata full too, with both mixed, and under forced compression.
+
+**What is left** is a file system that copies the room all the same: a Btrfs of which a snapshot has been taken since the replica started, as the script now does, or one that has no such flag, like ZFS, which was not tried.
 
 ## Test
 
