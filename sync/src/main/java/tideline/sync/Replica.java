@@ -124,7 +124,8 @@ public final class Replica {
                 saved == null ? ClockMap.EMPTY : saved.confirmed(),
                 saved == null ? "" : saved.confirmer(),
                 saved == null ? ClockMap.EMPTY : saved.doubted(),
-                saved == null ? null : saved.lastContact());
+                saved == null ? null : saved.lastContact(),
+                saved == null ? ClockMap.EMPTY : saved.gaps().backlogs());
         applier = new Applier(env);
         committer = new GroupCommitter(env, applier, confirmations);
         visible = new VisibleMap(env, confirmations);
@@ -184,7 +185,7 @@ public final class Replica {
     }
 
     private void handOver(long sinceMillis, Consumer<Boolean> then) {
-        boolean owesCopies = confirmations.disputes().hurry();
+        boolean owesCopies = !mustCopiesWait() && confirmations.disputes().hurry();
         long waitedMillis = env.nowMillis() - sinceMillis;
         boolean isDone = handover.handedOverAgoMillis() != null;
         if (isDone || waitedMillis >= HANDOVER_MILLIS || !(owesCopies || links.canHandOver())) {
@@ -364,6 +365,16 @@ public final class Replica {
                 () -> metadataSaver.hasSaved(revision) && (!stateTracker.isRestoring() || gaps.needsRestoring()), then);
     }
 
+    /**
+     * A copy of a disputed write would bring back a value that a backlog deletes. But a dispute keeps the log from being
+     * cut, so on a full disk the backlog might never come.
+     */
+    private boolean mustCopiesWait() {
+        return !confirmations.disputes().isEmpty()
+                && !wantsRoom()
+                && gaps.open().stream().anyMatch(claim -> claim.kind().isBacklog());
+    }
+
     private long unsentWrites() {
         return confirmations.unsentWrites() + stateTracker.ownWritesInSalvage();
     }
@@ -440,6 +451,9 @@ public final class Replica {
         if (running) {
             settledMillis = env.nowMillis();
             confirmations.reviewExposed(state() == ReplicaState.CURRENT && links.hearsOfRevocations());
+            if (mustCopiesWait()) {
+                confirmations.disputes().postpone();
+            }
             applier.applyNext();
             committer.commitNext();
             installation.advance(links);

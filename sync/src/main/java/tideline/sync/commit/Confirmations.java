@@ -53,7 +53,8 @@ public final class Confirmations {
             ClockMap confirmed,
             String confirmer,
             ClockMap doubted,
-            @Nullable LastContact lastContact) {
+            @Nullable LastContact lastContact,
+            ClockMap backlog) {
         this.env = env;
         this.written = ownPartOf(env.newest());
         this.confirmed = confirmed.meet(env.causalContext(written));
@@ -68,7 +69,7 @@ public final class Confirmations {
                 : new ExposedWrites(env, handedOut, this.confirmed, lastContact.revocations());
         disputes = new TagDisputes(env, handedOut, exposed);
         if (lastContact != null) {
-            disputes.reopen(lastContact.unfinished());
+            disputes.reopen(lastContact.unfinished(), backlog);
         }
     }
 

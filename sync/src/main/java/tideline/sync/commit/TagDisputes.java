@@ -112,7 +112,7 @@ public final class TagDisputes {
         return open.stream().anyMatch(dispute -> dispute.awaited().isEmpty());
     }
 
-    /** A depot is sending a backlog, which may replace some of what would be copied. */
+    /** A backlog is on its way, or is owed, which may replace some of what would be copied. */
     public void postpone() {
         copyByMillis = env.nowMillis() + COPY_WITHIN_MILLIS;
     }
@@ -146,12 +146,18 @@ public final class TagDisputes {
                                         .anyMatch(dispute -> !dispute.theirs().isEmpty())));
     }
 
-    void reopen(LastContact.Unfinished saved) {
+    /** @param backlog what the last run knew that it lacked, which may replace writes that were never compared */
+    void reopen(LastContact.Unfinished saved, ClockMap backlog) {
         lacksTheirs = saved.lacksTheirs();
         saved.settled().forEach(last -> settledThrough.put(last.clock(), last.tick()));
         saved.firstDisputed().stream()
                 .filter(first -> env.lineage().knows(first.clock()))
-                .forEach(first -> copyAtOnce(first.clock(), first.tick() - 1));
+                .forEach(first -> add(new Dispute(
+                        first.clock(),
+                        first.tick() - 1,
+                        true,
+                        List.of(),
+                        settledThrough.containsKey(first.clock()) ? ClockMap.EMPTY : backlog)));
     }
 
     List<Dispute> all() {

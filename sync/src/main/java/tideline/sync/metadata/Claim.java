@@ -23,6 +23,11 @@ public record Claim(Kind kind, Holder holder, ClockMap writes) {
         public boolean isOfDepot() {
             return this == BACKLOG || this == RELAYED;
         }
+
+        /** Whether it is what a peer held itself. */
+        public boolean isBacklog() {
+            return this == BACKLOG || this == TRAINS_BACKLOG;
+        }
     }
 
     /**

@@ -41,6 +41,14 @@ public record SavedGaps(
                 doubtedWallMillis);
     }
 
+    /** All that peers' backlogs have, and it lacks. */
+    public ClockMap backlogs() {
+        return claims.stream()
+                .filter(claim -> claim.kind().isBacklog())
+                .map(Claim::writes)
+                .reduce(ClockMap.EMPTY, ClockMap::union);
+    }
+
     void writeTo(ByteWriter out) {
         out.oneByte(doubt.ordinal()).fixedLong(spell).bool(newFleet).list(claims, Claim::writeTo);
         forgiven.writeTo(out);
