@@ -90,6 +90,11 @@ public final class SalvagedLog {
         disk.replace(SegmentName.raw(1).file(), new byte[0]);
     }
 
+    /** Its folder, for the files that others keep beside a log. */
+    public Disk disk() {
+        return disk;
+    }
+
     /** Whether {@link #known} has all the writes that it had. */
     public boolean isAccountedFor() {
         return known.isWhole();
@@ -239,9 +244,13 @@ public final class SalvagedLog {
         }
     }
 
-    /** Makes room by deleting the segments that a peer can replace. The next one's head still names their writes. */
-    public void giveWay(CausalContext heldByPeer) {
-        deleteWhile(heldByPeer::covers);
+    /**
+     * Makes room by deleting the segments that a peer can replace. The next one's head still names their writes.
+     *
+     * @param areKept says of some writes whether they must stay, whatever the peer says
+     */
+    public void giveWay(CausalContext heldByPeer, Predicate<ClockMap> areKept) {
+        deleteWhile(writes -> heldByPeer.covers(writes) && !areKept.test(writes));
     }
 
     /** Forgets what it made of any sector that the disk refused. */

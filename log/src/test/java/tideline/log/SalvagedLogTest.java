@@ -182,9 +182,9 @@ class SalvagedLogTest {
         log.append(history.next(1), 0);
         SalvagedLog salvage = new SalvagedLog(disk);
 
-        salvage.giveWay(history.heldAt(29));
+        salvage.giveWay(history.heldAt(29), _ -> false);
         assertTrue(disk.list().contains(SEGMENT));
-        salvage.giveWay(history.heldAt(31));
+        salvage.giveWay(history.heldAt(31), _ -> false);
         assertFalse(disk.list().contains(SEGMENT));
 
         assertEquals(history.mapAt(30), history.mapAt(30).join(salvage.onlyInStore(history.lineage), history.lineage));

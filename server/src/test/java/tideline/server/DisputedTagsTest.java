@@ -140,6 +140,48 @@ class DisputedTagsTest {
         }
     }
 
+    /** The train can place only those that the forgery does not reach, and none of its copies may undo those. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 30})
+    void writesInALogThatWasSetAsideOutliveTheForgeryOfTheirTags(int otherWrites) throws Exception {
+        enterTunnelWithALogThatWasCut();
+        forge(otherWrites);
+        saveTen();
+        train.call("DELETE", note("saved-0"), "").expect(200);
+        train.put(note("saved-1"), "{\"n\":2}").expect(200);
+        loseStore();
+        train = TestServer.train(dir, "train-1", tunnel.address());
+
+        tunnel.leave();
+
+        awaitBothHold(1 + otherWrites + 9);
+        assertEquals(404, depot.get(note("saved-0")).status());
+        assertEquals(2, depot.get(note("saved-1")).json().at("/body/n").asInt());
+        assertEquals(0, depot.get(note("saved-1")).json().path("conflicts").size());
+        eventually("salvage is deleted", () -> !Files.exists(dir.resolve("train-1/salvage")));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"store", "log"})
+    void andAForgedSnapshotOnceTheThiefIsRevoked(String damaged) throws Exception {
+        enterTunnelWithALogThatWasCut();
+        try (var thief = new Forger(depot, ClockMap.EMPTY)) {
+            thief.installSnapshotOf(ClockMap.of(List.of(new Tag(lastSent.clock(), lastSent.tick() + 30))));
+        }
+        saveTen();
+        if (damaged.equals("store")) {
+            loseStore();
+        } else {
+            setLogAside();
+        }
+
+        depot.close();
+        revokeThief();
+        train = new TestServer(secured("train-1", Role.TRAIN, restartDepot(ProtocolVersions.NEWEST)));
+
+        awaitBothHold(10);
+    }
+
     @Test
     void evenIfItsMapNamesOnlyAMadeUpSuccessorOfTheClock() throws Exception {
         try (var thief = new Forger(depot, ClockMap.EMPTY)) {
@@ -400,6 +442,30 @@ class DisputedTagsTest {
 
     private static int recordsAt(TestServer replica) throws Exception {
         return replica.get("/v1/digest").json().path("records").asInt();
+    }
+
+    /** A whole log would simply refill a new store. */
+    private void enterTunnelWithALogThatWasCut() throws Exception {
+        train.close();
+        train = startWithShortLog("train-1", Role.TRAIN, tunnel.address());
+        tunnel.leave();
+        lastSent =
+                Lineage.parse(train.put(note("before") + "?wait_for=peer", "{}").tag());
+        awaitCutOf(train, lastSent);
+        tunnel.enter();
+        eventually("the train is cut off", () -> stateOf(train).equals("offline"));
+    }
+
+    private void loseStore() throws Exception {
+        train.close();
+        Files.createFile(dir.resolve("train-1/store/DAMAGED"));
+    }
+
+    private void setLogAside() throws Exception {
+        train.close();
+        Files.move(
+                dir.resolve("train-1/log"),
+                Files.createDirectory(dir.resolve("train-1/salvage")).resolve("0001-log"));
     }
 
     private void forge(int writes) throws Exception {

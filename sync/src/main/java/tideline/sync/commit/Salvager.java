@@ -40,6 +40,9 @@ public final class Salvager {
     private final List<SalvagedLog> logs;
     private final List<SalvagedLog> unprinted;
 
+    /** One for each log. */
+    private final List<SalvagedOwnWrites> ownWrites;
+
     /** Whether the logs were set aside only because the store that held their oldest writes was. */
     private final boolean isRefillingStore;
 
@@ -62,6 +65,9 @@ public final class Salvager {
         this.confirmations = confirmations;
         this.logs = env.storage().salvage();
         this.unprinted = logs.stream().filter(log -> !log.wasPrinted()).toList();
+        this.ownWrites = logs.stream()
+                .map(log -> new SalvagedOwnWrites(env, confirmations.disputes(), log))
+                .toList();
         this.survey = survey(env.causalContext(env.newest()));
         this.pending = !survey.isHeld();
         this.isRefillingStore = pending && logs.stream().allMatch(log -> log.isSound(env.lineage()));
@@ -71,6 +77,11 @@ public final class Salvager {
     /** Whether it is still placing what can be placed. */
     public boolean isPending() {
         return pending;
+    }
+
+    /** Whether it has the tags of some of its own writes back, and has yet to see that it has the writes. */
+    public boolean isCheckingOwnWrites() {
+        return ownWrites.stream().anyMatch(SalvagedOwnWrites::isChecking);
     }
 
     /** The writes that the logs which were set aside name, held again or not. The lineage may not know their clocks. */
@@ -98,7 +109,7 @@ public final class Salvager {
 
     /** Whether some intact writes there have yet to be placed. */
     public boolean holdsWaitingWrites() {
-        return survey.hasWaiting();
+        return survey.hasWaiting() || isCheckingOwnWrites();
     }
 
     /** Likewise, leaving out those that {@code tideline salvage} has printed. */
@@ -127,6 +138,9 @@ public final class Salvager {
      * @param replaceable what linked peers hold, if the room that it takes here is wanted for their snapshot
      */
     public void tick(boolean caughtUp, Supplier<List<CausalContext>> replaceable) {
+        if (!survey.isSpent()) {
+            ownWrites.forEach(own -> own.tick(survey.known()));
+        }
         if (busy || (survey.isSpent() && !pending)) {
             return;
         }
@@ -142,12 +156,13 @@ public final class Salvager {
         boolean holdsOthersWrites = passesUnnamedGaps;
         Supplier<Offer> work = () -> {
             for (SalvagedLog log : logs) {
+                SalvagedOwnWrites own = ownWrites.get(logs.indexOf(log));
                 if (readsAgain) {
                     log.readRefusedAgain();
                 }
                 DiskRoom.suffices(() -> {
-                    heldByPeers.forEach(log::giveWay);
-                    log.deleteIfSafe(held, isOnAnotherDisk);
+                    heldByPeers.forEach(heldByPeer -> log.giveWay(heldByPeer, own::neverLeft));
+                    log.deleteIfSafe(held, isOnAnotherDisk.and(own::hasChecked));
                 });
             }
             return new Offer(wantsBlocks ? nextBlocks(held, holdsOthersWrites) : List.of(), survey(held));

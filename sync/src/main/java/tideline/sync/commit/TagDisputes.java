@@ -36,6 +36,9 @@ public final class TagDisputes {
     private final ExposedWrites exposed;
     private final List<Dispute> open = new ArrayList<>();
 
+    /** One of those, which is not saved, since the next start finds it again. */
+    private @Nullable Dispute ofSalvage;
+
     /** For each clock that was found to differ, the last tick whose other write has been fetched. */
     private final Map<Long, Long> settledThrough = new HashMap<>();
 
@@ -123,6 +126,18 @@ public final class TagDisputes {
         return isUrgent;
     }
 
+    /** The store has other writes, or none, under the tags of some in salvage. False if another dispute is open. */
+    boolean onSalvaged(long clock, List<Block> copies) {
+        if (!open.isEmpty()) {
+            return false;
+        }
+        ofSalvage = new Dispute(clock, 0, false, copies, ClockMap.EMPTY);
+        open.add(ofSalvage);
+        env.report(new ReplicaEvent.TagsDisputed());
+        env.changed();
+        return true;
+    }
+
     /** It waits for any dispute that a comparison has opened, since that brings the peer's writes too. */
     void disputeOvertaken() {
         if (open.isEmpty()) {
@@ -132,8 +147,10 @@ public final class TagDisputes {
 
     /** The peer's copies are only in memory. A depot's may be a thief's, and are not worth its store. */
     LastContact.Unfinished unfinished(ClockMap confirmed) {
+        List<Dispute> saved =
+                open.stream().filter(dispute -> !dispute.equals(ofSalvage)).toList();
         return new LastContact.Unfinished(
-                open.stream()
+                saved.stream()
                         .map(dispute -> new Tag(dispute.clock(), dispute.agreedTick() + 1))
                         .toList(),
                 settledThrough.entrySet().stream()
@@ -142,7 +159,7 @@ public final class TagDisputes {
                         .toList(),
                 lacksTheirs
                         || (!env.isDepot()
-                                && open.stream()
+                                && saved.stream()
                                         .anyMatch(dispute -> !dispute.theirs().isEmpty())));
     }
 
@@ -177,6 +194,7 @@ public final class TagDisputes {
 
     void close(Dispute dispute) {
         open.remove(dispute);
+        ofSalvage = dispute.equals(ofSalvage) ? null : ofSalvage;
         isUrgent &= !open.isEmpty();
     }
 
@@ -193,7 +211,7 @@ public final class TagDisputes {
 
     /** False if that clock is disputed already. */
     private boolean add(Dispute dispute) {
-        if (open.stream().anyMatch(other -> other.clock() == dispute.clock())) {
+        if (open.stream().anyMatch(other -> other.clock() == dispute.clock() && !other.equals(ofSalvage))) {
             return false;
         }
         open.add(dispute);

@@ -249,7 +249,9 @@ public final class ReplicaStateTracker {
         }
         gaps.crossOff();
         restoration.review(around, isRestoring());
-        boolean restoring = gaps.needsRestoring() || salvager.isPending() || (isRestoring() && savedAsRestoring);
+        boolean restoring = gaps.needsRestoring()
+                || salvager.isPending()
+                || (isRestoring() && (savedAsRestoring || salvager.isCheckingOwnWrites()));
         deadlines = new Deadlines(restoring, offlineMillis, gaps.open().isEmpty() ? behindMillis : Long.MIN_VALUE);
         return metMillis;
     }

@@ -1,0 +1,261 @@
+package tideline.sync.commit;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tideline.base.bytes.ByteWriter;
+import tideline.base.disk.ChecksummedFile;
+import tideline.clock.CausalContext;
+import tideline.clock.ClockMap;
+import tideline.clock.Tag;
+import tideline.log.SalvagedLog;
+import tideline.record.Key;
+import tideline.record.Write;
+import tideline.record.block.Block;
+import tideline.record.block.Blocks;
+import tideline.record.entry.EntrySlice;
+import tideline.record.entry.RecordVersion;
+import tideline.record.merge.RecordState;
+import tideline.record.origin.WriteRemains;
+import tideline.store.api.View;
+import tideline.sync.host.DiskRoom;
+import tideline.sync.host.Environment;
+import tideline.sync.host.Lane;
+import tideline.sync.metadata.LastContact;
+import tideline.sync.metadata.ReplicaMetadata;
+
+/**
+ * This replica's unconfirmed writes in one log that was set aside. A peer may give it their tags without them, if a thief
+ * has forged those or this machine has used them twice, and they would then count as held and be deleted.
+ *
+ * <p>So each is checked against the store once that has its tag. Applying a write again changes nothing. If it would, the
+ * store never had it, and what stands of it is written again as in any {@link TagDisputes dispute}.
+ */
+final class SalvagedOwnWrites {
+    private static final String FILE = "checked";
+    private static final int MOST_WRITES = 10_000;
+    private static final long MOST_BYTES = 8 << 20;
+
+    /** Once these copies of one clock's writes are logged, all is checked up to that write. */
+    private record Round(Tag last, List<Block> copies) {}
+
+    private final Environment env;
+    private final TagDisputes disputes;
+    private final SalvagedLog log;
+
+    /** As it was when the log was set aside. Without it, nothing says where in hours of log the unconfirmed writes begin. */
+    private final @Nullable ReplicaMetadata memo;
+
+    private ClockMap own;
+    private volatile ClockMap checked = ClockMap.EMPTY;
+    private boolean isBusy;
+
+    /** It is tried again, and keeps the log meanwhile, but a damaged store must not keep the replica restoring. */
+    private boolean hasFailed;
+
+    private @Nullable Round copying;
+
+    /** Blocks on the disk. No peer may have been heard yet. */
+    SalvagedOwnWrites(Environment env, TagDisputes disputes, SalvagedLog log) {
+        this.env = env;
+        this.disputes = disputes;
+        this.log = log;
+        memo = log.isSpent() ? null : ReplicaMetadata.load(log.disk());
+        own = ownAmong(log.known());
+        if (memo == null) {
+            return;
+        }
+        Optional<ClockMap> saved = ChecksummedFile.parse(log.disk().readIfAble(FILE), ClockMap::readFrom);
+        // At the first start, the store has only what came from this disk.
+        checked = saved.orElseGet(() -> memo.confirmed().union(ownInStore()));
+        if (saved.isEmpty() && !hasChecked(own)) {
+            DiskRoom.suffices(() -> save(checked));
+        }
+    }
+
+    /** Whether the store has tags that have yet to be checked, so that it may lack more than its map says. */
+    boolean isChecking() {
+        return !hasFailed && isDue();
+    }
+
+    /** From any thread, as is the next. */
+    boolean hasChecked(ClockMap writes) {
+        return env.causalContext(checked).covers(ownAmong(writes));
+    }
+
+    /** Whether the log must keep some of these, even if it is in the way of a snapshot that has their tags. */
+    boolean neverLeft(ClockMap writes) {
+        return memo != null
+                && memo.lastContact() instanceof LastContact contact
+                && !env.causalContext(checked.union(contact.handedOut())).covers(ownAmong(writes));
+    }
+
+    /** @param known has all the writes that the log names. The lineage may have learnt of more of their clocks. */
+    void tick(ClockMap known) {
+        own = ownAmong(known);
+        if (isBusy || !disputes.isEmpty()) {
+            return;
+        }
+        if (copying instanceof Round copied) {
+            copying = null;
+            finish(copied);
+        } else if (isDue()) {
+            TickSpan span = TickSpan.between(env.causalContext(checked), ownInStore(), env)
+                    .getFirst();
+            isBusy = true;
+            env.offloadRetryable(Lane.UPKEEP, "checking salvaged writes", () -> check(span), round -> {
+                isBusy = false;
+                hasFailed = round.isEmpty();
+                round.ifPresent(this::begin);
+            });
+        }
+    }
+
+    private boolean isDue() {
+        return !own.isEmpty() && !hasChecked(ownInStore());
+    }
+
+    private void begin(Round round) {
+        if (round.copies().isEmpty()) {
+            finish(round);
+        } else if (disputes.onSalvaged(round.last().clock(), round.copies())) {
+            copying = round;
+        }
+    }
+
+    /** If that cannot be saved, the next start only checks them again. */
+    private void finish(Round round) {
+        ClockMap through = checked.union(ClockMap.of(List.of(round.last())));
+        isBusy = true;
+        env.runRetryable(Lane.UPKEEP, "checking salvaged writes", () -> save(through), _ -> {
+            isBusy = false;
+            checked = through;
+            env.changed();
+            tick(own);
+        });
+    }
+
+    private Round check(TickSpan span) {
+        try (View view = env.store().view()) {
+            // After the view, so that it covers every tombstone that is missing there.
+            CausalContext reclaimed = env.causalContext(env.store().reclaimed());
+            CausalContext mayHaveLeft = mayHaveLeft();
+            List<Write> lacked = new ArrayList<>();
+            long[] bytes = {0};
+            Predicate<Write> fillsRound = write -> {
+                lacked.add(write);
+                bytes[0] += write.heapBytes();
+                return lacked.size() >= MOST_WRITES || bytes[0] >= MOST_BYTES;
+            };
+            boolean isFull = writesFrom(span)
+                    .filter(write -> write.tag().clock() == span.clock())
+                    .takeWhile(write -> write.tag().tick() <= span.lastTick())
+                    .filter(write -> !(reclaimed.covers(write.tag()) && mayHaveLeft.covers(write.tag())))
+                    .filter(write -> wouldChange(write, view))
+                    .anyMatch(fillsRound);
+            Tag last = isFull ? lacked.getLast().tag() : new Tag(span.clock(), span.lastTick());
+            return new Round(last, copiesOf(lacked, span, view));
+        }
+    }
+
+    /**
+     * Where tombstones have been reclaimed, a write that has been deleted looks like one that never came. It is then copied
+     * on the same terms as in {@link TagDisputes#onUnseen}: it never left this disk, and somebody has been revoked since.
+     */
+    private CausalContext mayHaveLeft() {
+        return env.causalContext(
+                memo != null
+                                && memo.lastContact() instanceof LastContact contact
+                                && contact.revocations()
+                                        != env.host().revocations().digest()
+                        ? contact.handedOut()
+                        : env.store().applied());
+    }
+
+    /** The log's later writes are merged in first, so that no copy undoes one. */
+    private List<Block> copiesOf(List<Write> lacked, TickSpan span, View view) {
+        if (lacked.isEmpty()) {
+            return List.of();
+        }
+        Map<Key, RecordState> records = new HashMap<>();
+        lacked.forEach(write -> records.computeIfAbsent(write.key(), key -> stateOf(key, view)));
+        // A thief's value under the same tag would pass for this one.
+        lacked.stream()
+                .filter(write -> versionOf(write.tag(), records.getOrDefault(write.key(), RecordState.EMPTY)) != null)
+                .forEach(write -> records.put(write.key(), RecordState.EMPTY));
+        writesFrom(span)
+                .forEach(write ->
+                        records.computeIfPresent(write.key(), (_, state) -> state.merge(RecordState.of(write))));
+        List<Write> copies = new ArrayList<>();
+        for (Write write : lacked) {
+            // They get other tags. These only must not be the first of a clock, which a block would have to define.
+            var tag = new Tag(~span.clock(), copies.size() + 2L);
+            List<RecordVersion> left =
+                    records.getOrDefault(write.key(), RecordState.EMPTY).survivors();
+            if (WriteRemains.of(write, left).copy(tag, span.afterTick()) instanceof Write copy) {
+                copies.add(copy);
+            }
+        }
+        return Blocks.encode(copies, env.lineage());
+    }
+
+    /** All of this replica's, from the span's first to the log's last. One segment is in memory at a time. */
+    private Stream<Write> writesFrom(TickSpan span) {
+        CausalContext done = env.causalContext(checked);
+        return log.lastSegments(1, before -> env.causalContext(before).covers(span.clock(), span.afterTick() + 1))
+                .flatMap(segment -> segment.blocks().stream())
+                .filter(block ->
+                        !done.covers(ownAmong(ClockMap.of(block.ranges().lastTags()))))
+                .flatMap(block -> block.writes().stream())
+                .filter(write ->
+                        env.name().equals(env.lineage().writerOf(write.tag().clock())) && !done.covers(write.tag()));
+    }
+
+    /** A record that is too large to merge at once is taken to have it. */
+    private static boolean wouldChange(Write write, View view) {
+        if (!(view.find(write.key()) instanceof RecordState state)) {
+            return false;
+        }
+        if (versionOf(write.tag(), state) instanceof RecordVersion version) {
+            return version.stamp() != write.stamp();
+        }
+        return !shapeOf(state.merge(RecordState.of(write))).equals(shapeOf(state));
+    }
+
+    /** Which fields are left of which writes. */
+    private static List<Map.Entry<Tag, EntrySlice>> shapeOf(RecordState state) {
+        return state.survivors().stream()
+                .map(version -> Map.entry(version.tag(), version.names()))
+                .toList();
+    }
+
+    private static @Nullable RecordVersion versionOf(Tag tag, RecordState state) {
+        return state.survivors().stream()
+                .filter(version -> version.tag().equals(tag))
+                .findFirst()
+                .orElse(null);
+    }
+
+    private static RecordState stateOf(Key key, View view) {
+        return view.find(key) instanceof RecordState state ? state : RecordState.EMPTY;
+    }
+
+    private ClockMap ownInStore() {
+        return own.meet(env.causalContext(env.store().applied()));
+    }
+
+    private ClockMap ownAmong(ClockMap writes) {
+        return memo == null ? ClockMap.EMPTY : writes.writtenBy(env.name(), env.lineage());
+    }
+
+    private void save(ClockMap map) {
+        var out = new ByteWriter();
+        map.writeTo(out);
+        log.disk().replace(FILE, ChecksummedFile.toBytes(out));
+    }
+}
