@@ -14,10 +14,12 @@ But a disk that was merely rolled back hears the very same map from honest peers
 | cannot tell: it is of an older release, or has reclaimed tombstones beyond those ticks | see below |
 
 **When nobody can tell,** the writer goes by what it knows that it never handed out. It saves that in `memo` whenever it is cut off, and after a crash believes it only if no link was up ([W28](bugs/W28-crash-and-revocation-bring-back-a-deleted-record.md)). It writes again if the peer's claim goes beyond that, and a disk that was rolled back or copied is not the likely cause:
-either somebody has been revoked since the writer was last in contact, or the claim has ticks beyond the last of a clock that is this process's, or whose process stopped cleanly. It first catches up, so as to copy only what still stands. It waits no longer than for a whole snapshot, a clean stop, or 30 s in which no depot sends a backlog.
+either somebody has been revoked since the writer was last in contact, or the claim has ticks beyond the last of a clock that is this process's, or whose process stopped cleanly. It first catches up, so as to copy only what still stands. While it knows of a backlog that it lacks, only a whole snapshot or a full disk ends that wait. Otherwise a clean stop does too, or 30 s.
 
 An open dispute is saved too, and taken up again after a crash. A replica also leaves its clock when it hears of a revocation, so that nothing which the thief said of that clock can touch a later write.
 And it keeps in mind the writes that it made while it was out of touch before that (`ExposedWrites`), since a peer on its own side of a partition may confirm them. If ticks beyond the last of their clock turn up later, it writes them again.
+
+Writes in a log that was set aside cannot be shown to a peer, since the new log has yet to take them. They are held against the replica's own store instead, once a peer has given it their tags (`SalvagedOwnWrites`).
 
 | option | why it lost |
 |---|---|

@@ -46,6 +46,9 @@ A depot whose stream lags now sends one (`BacklogTest.aDepotThatHoldsAllOfAFello
 **`Ancestry` lets a member grow the lineage without bound.** True: [S20](bugs/S20-tangled-lineage-hangs-the-fleet.md).
 
 **A request that was under way when a damaged store was replaced got no answer** (seeds 307 and 409). The restart closed idle connections, and gave busy ones 3 s. Mended with [W2](bugs/W2-one-bad-block-empties-a-train-in-a-tunnel.md).
+
+**A thief's half-sent snapshot outlasts its revocation if the depot has restarted, and so does a report that it forges.** Both true: [S24](bugs/S24-thiefs-leavings-outlast-its-revocation.md).
+
 ## Not settled yet
 
 From 0b2edc2:
@@ -58,5 +61,4 @@ Seen while the mends were being made. A seed replays only on the build that it r
 - Random fleet 560007744, at 3e1448c: a train on an old disk that had just logged 600 writes from a depot told that depot that it lacked them, where it lacked 2. That would only send duplicates. The code in question was since changed for S20, but the cause was not proved.
 - Of 20,000 random fleets at 3e1448c, two were not current within a minute under load, and so was one of 6,000 at eded361. All converged once the writes stopped. The one that was read had messages of 100 bytes and a chain of snapshots, as in the settled case above.
 - One of 500 fleets whose disks destroy sectors failed after a torn sector, a failed fsync and a second power cut. Its author took that for a fault of the model, and nobody else has looked. Random runs do not destroy sectors.
-- By reading: a thief's half-sent snapshot is thrown away at its revocation only if that depot has not restarted since, and a report that it forges in a distant depot's name stays until that depot restarts.
 - `verify` exited with 3 for a set-aside log with a gap that nothing names, even once all was back. That was seen on W14's first mend, and not tried since.

@@ -2,7 +2,7 @@
 
 Status: partly mended
 
-Scripts: `forged-snapshot-erases-unsent-writes --early`, `forged-tags-meet-confirmed-writes depot-writes`, `store-given-up-during-a-dispute table`, `rolled-back-train-brings-back-a-deleted-record older-restart`
+Scripts: `forged-snapshot-erases-unsent-writes --early`, `forged-tags-meet-confirmed-writes depot-writes`
 
 ## How it showed
 
@@ -23,20 +23,28 @@ It leaves its clock when it hears of a revocation, which also ends a forged tomb
 
 Until the copies are made no confirmation counts, so the originals stay in the log, and `wait_for=peer` waits until a peer has the copies. On a full disk the confirmations of what has been copied do count, and the log makes room as it goes.
 
+**With a disk fault in the same tunnel.** Writes in `salvage/` counted as held once their tags came back, and the folder was deleted (`store-given-up-during-a-dispute table`, by the helper who attacked this mend with damaged disks).
+Each unconfirmed write there is now held against the store, once that has its tag. If applying it would change its record, the store never had it, and it is written again (`SalvagedOwnWrites`). That needs nothing of the peer.
+The replica stays `restoring` meanwhile. A new log also inherits the account of what never left the disk, which it used to drop.
+
+**This mend had a wrong answer of its own,** with no thief, at a depot of an older release, which cannot compare. A train that was rolled back across a revocation copied its old writes before its snapshot had shown them deleted,
+if it was stopped or crashed during that snapshot (`rolled-back-train-brings-back-a-deleted-record older-restart`, by the same helper), or lost its link for 30 s. No such copy is now made while the replica knows of a backlog that it lacks, which outlives a link and a restart.
+Disputing there only before a whole snapshot would have mended that too, but would lose the writes whose tags a forged delta has taken.
+
 **What is left** mostly cannot be told from an honest fleet. A forged snapshot still erases the writes of a train that crashed while any link was up, or that had handed them to a neighbour or a dying link, if its claim stops short. Depots of an older release never give a train the forged writes, so it differs from them in those records.
 So it does if the train links before anybody is revoked, and has crashed or made more writes than were claimed, which the script shows.
 Writes that a peer confirmed across a partition from the forgery are [saved in most cases](../disputed-tags.md), but the forged ones then stay on their own side (`forged-tags-meet-confirmed-writes depot-writes`).
-Writes that wait in `salvage/` are not compared at all, so a forgery and a disk fault in the same tunnel lose them (`store-given-up-during-a-dispute table`). Keeping that folder, if somebody has been revoked, has yet to be tried.
+By reading, writes in `salvage/` are still lost under forged tags if the set-aside `memo` is unreadable too, if only the set-aside store has them, or if their record is too large to merge at once.
 A thief can also erase records that the fleet already had, even at some replicas and not at others, hide a tunnel's writes in the records that it names, as a wrong wall clock can, and give two depots different writes under one tag.
 
-**This mend has a wrong answer of its own,** with no thief, but only at a depot of an older release, which cannot compare. A train that is rolled back across a revocation, and is restarted during its snapshot, copies its old writes before it has seen them deleted.
-That script needs a built 85565ec in `OLD_HOME`, so in CI it misses its case. The mend stays, since the writes that it saves were lost. Disputing at such a depot only before a whole snapshot has yet to be tried.
+By reading too, a train that is rolled back across a revocation, at a depot of an older release, can still undo a delete that has yet to reach that depot. So it can if its disk is full, since the copies then cannot wait.
 
 ## Test
 
 `DisputedTagsTest` has forged deltas and snapshots, short and long, with and without a restart, and a disk that was rolled back. `ForgeryTest` has the first case, and `WriteRemainsTest` holds copies against the merge rules.
 `ForgedConfirmationTest` and two cases of `DisputedTagsTest` cover the cut of the log, a clean stop and `wait_for=peer`. The nine cases of forgery failed at 85565ec. Those four failed with their guards taken out.
 So did `aDisputeIsSavedWhileItWaits`, `aDisputeThatACrashCutShort…`, `afterACleanStopAClaim…`, and `copiesAreRefused…`, which has a case for each of the two bounds on a peer's copies.
+`RollbackAcrossARevocationTest` (a crash, a stop and a tunnel) and the four cases of `DisputedTagsTest.writesInALogThatWasSetAside…` and `andAForgedSnapshot…` failed before their mends, and those two scripts pass since.
 `forged-snapshot-erases-unsent-writes` passes, also with `--restart`. So do `no-room-for-the-copies`, also with no room at all, `claim-stops-short-of-the-last-tick` and `thiefs-delete-kills-later-writes`.
 
 ## Attack
@@ -46,12 +54,13 @@ Against the comparison, a second attacker brought back a deleted record with no 
 A kill during a dispute lost the writes that were yet to be copied, so disputes are now saved. A snapshot that named only a made-up successor of the clock hid its claim until the upload had begun, which was mended too.
 A later clock that a neighbour had delivered hid a forgery of the one before (`later-clock-hides-a-dispute`). The oldest unconfirmed clock is now the one that is compared, and `DisputedTagsTest.aLaterClockDoesNotHide…` fails if it is the newest.
 
-A later attack: With the comparison, a rolled-back train at a depot of 85565ec brought a deleted record back after a routine revocation; writes that a peer had confirmed across a partition from the forgery were lost; a made-up successor hid a claim; and copies that unpack to 30 MB held up a depot for 42 s. All were mended and rechecked, but forged writes across a partition still leave the replicas different, and the rollback still brings the record back if the train is restarted during its snapshot. Forged deltas and snapshots, long and short, with crashes, a cut log and a kill during 6,000 copies, lost nothing, except that a short forged snapshot lost 10 of 20 writes that a neighbour had. Five honest runs with cuts, kills, rolled-back images, restored folders and routine revocations (some with neighbours or an older depot) opened no dispute, and brought nothing back.
+A later attack: With the comparison, a rolled-back train at a depot of 85565ec brought a deleted record back after a routine revocation; writes that a peer had confirmed across a partition from the forgery were lost; a made-up successor hid a claim; and copies that unpack to 30 MB held up a depot for 42 s. All were mended and rechecked, but forged writes across a partition still leave the replicas different, and the rollback still brought the record back if the train was restarted during its snapshot, which has since been mended. Forged deltas and snapshots, long and short, with crashes, a cut log and a kill during 6,000 copies, lost nothing, except that a short forged snapshot lost 10 of 20 writes that a neighbour had. Five honest runs with cuts, kills, rolled-back images, restored folders and routine revocations (some with neighbours or an older depot) opened no dispute, and brought nothing back.
 
-A later attack: Tried against kills, neighbours and damaged disks, with real processes. Two ways to lose writes were mended and rechecked: a kill while a dispute waited or copied had the forged tags confirmed (the depot kept 5,364 of 60,000 records), and a later clock that a neighbour had relayed hid the forged one from the comparison. A store that was given up in mid-dispute lost nothing. Still open: if the train's log was set aside in the tunnel, its unsent writes under forged tags count as held, and salvage is deleted.
+A later attack: Tried against kills, neighbours and damaged disks, with real processes. Two ways to lose writes were mended and rechecked: a kill while a dispute waited or copied had the forged tags confirmed (the depot kept 5,364 of 60,000 records), and a later clock that a neighbour had relayed hid the forged one from the comparison. A store that was given up in mid-dispute lost nothing. If the train's log was set aside in the tunnel, its unsent writes under forged tags counted as held, and salvage was deleted. That has since been mended.
 
 ## Cost
 
 After a link that ended with writes unacknowledged, confirmations wait for one more round trip, and the depot decodes a block of its log. Three messages in version 5, and more fields at the end of `memo`, which is saved once more when a replica is cut off, when it links, and at a clean stop.
 Each revocation adds a clock to the lineage for each writer. Clients wait while copies are written. A copy has a new tag, and appears in the change feed.
 An image that is rolled back across a revocation, and by more than `--reclaim-after`, can bring back values that were replaced meanwhile.
+While a dispute waits for a backlog, none of that replica's writes counts as confirmed, and a clean stop leaves the copies for the next start. A set-aside log has one more file, `checked`, and restoring ends up to a second later, or after one read for each unsent write there.

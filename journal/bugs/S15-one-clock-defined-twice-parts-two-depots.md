@@ -38,7 +38,7 @@ A fingerprint has 64 bits too, and `Ancestors` names at most 20,000 writes, so a
 
 ## Attack
 
-Of five fleets with random definitions, one stalled: a depot went on from a snapshot that the thief had left half sent. A transfer that a caller has added to is now thrown away at a revocation, unless the depot has restarted since,
+Of five fleets with random definitions, one stalled: a depot went on from a snapshot that the thief had left half sent. A transfer that a caller has added to is now thrown away at a revocation (across a restart too, since [S24](S24-thiefs-leavings-outlast-its-revocation.md)),
 and a depot has each piece define its own clocks. A late `Ancestry` also ended honest links, and no longer does.
 `AbsentFellowTest.whatARevokedTrainHadSent…`, `aDepotHasEachPiece…` and `DefinedTwiceTest.aLinkOutlivesALacking…` each failed with its own mend taken out. The first two check what the depot does, and do not stage the stall itself.
 

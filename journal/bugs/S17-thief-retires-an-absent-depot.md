@@ -28,7 +28,7 @@ Three cases of `ForgedRetirementTest` failed without the mend, and the fourth gu
 
 With real processes, a thief hid its retirement behind another of its reports until the revocation was over. That is mended, and has a case of its own in the test, which failed first.
 
-A later attack: The first mend was got round by hiding the retirement behind the thief's own live report until the revocation. That was mended and rechecked. By reading, a forged report in the name of a depot that is not directly linked, with the highest sequence, stays until that depot restarts.
+A later attack: The first mend was got round by hiding the retirement behind the thief's own live report until the revocation. That was mended and rechecked. By reading, a forged report in the name of a depot that is not directly linked, with the highest sequence, stayed until that depot restarted: see [S24](S24-thiefs-leavings-outlast-its-revocation.md).
 
 ## Cost
 

@@ -195,6 +195,20 @@ class DisputedTagsTest {
         eventually("the depot has the first", () -> depot.get(note("saved-0")).status() == 200);
     }
 
+    /** An honest source would otherwise go on from it, towards a map that nobody has. */
+    @Test
+    void aSnapshotThatTheThiefLeftHalfSentGoesAtItsRevocationThoughTheDepotHasRestarted() throws Exception {
+        Path staged = dir.resolve("depot-1/log/incoming-snapshot");
+        try (var thief = new Forger(depot, ClockMap.EMPTY)) {
+            thief.plant(new Clock(77, "stolen", List.of()));
+            eventually("it is staged", () -> Files.exists(staged) && Files.size(staged) > 0);
+        }
+
+        restartBothWithARevocation(ProtocolVersions.NEWEST);
+
+        eventually("it is thrown away", () -> !Files.exists(staged));
+    }
+
     /** No state of its disk ever had such ticks. */
     @Test
     void afterACleanStopAClaimBeyondTheLastTickNeedsNoRevocation() throws Exception {

@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import javax.security.auth.x500.X500Principal;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -71,14 +73,12 @@ public final class RevocationStore implements Revocations {
 
     @Override
     public boolean isRevoked(String label) {
-        if (label.isEmpty()) {
-            return false;
-        }
-        String[] parts = label.split(" ", 2);
-        return authorities.stream()
-                .map(X509Certificate::getSubjectX500Principal)
-                .filter(issuer -> issuer.getName().equals(parts[1]))
-                .allMatch(issuer -> known.contains(issuer, new BigInteger(parts[0], 16)));
+        return issuersOf(label).anyMatch(issuer -> known.contains(issuer, new BigInteger(label.split(" ", 2)[0], 16)));
+    }
+
+    @Override
+    public boolean isOfRemovedAuthority(String label) {
+        return !label.isEmpty() && issuersOf(label).findAny().isEmpty();
     }
 
     public int certificateCount() {
@@ -140,6 +140,13 @@ public final class RevocationStore implements Revocations {
         } finally {
             beingChecked.remove(peer);
         }
+    }
+
+    private Stream<X500Principal> issuersOf(String label) {
+        String name = label.substring(label.indexOf(' ') + 1);
+        return authorities.stream()
+                .map(X509Certificate::getSubjectX500Principal)
+                .filter(issuer -> issuer.getName().equals(name));
     }
 
     private boolean check(String peer, List<byte[]> lists) {

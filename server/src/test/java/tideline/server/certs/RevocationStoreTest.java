@@ -46,6 +46,7 @@ class RevocationStoreTest {
         store.adopt(beforeAnyRevocation);
 
         assertTrue(store.isRevoked(second));
+        assertTrue(store.isRevoked(RevocationStore.labelOf(second)));
         assertEquals(1, store.lists().size());
         assertEquals(store.digest(), reopen().digest());
     }
@@ -59,6 +60,17 @@ class RevocationStoreTest {
 
         assertTrue(reopen().isRevoked(first));
         assertTrue(reopen().isRevoked(second));
+    }
+
+    /** What a depot has said it holds must still be waited for. */
+    @Test
+    void replacingTheAuthorityRevokesNobody() throws Exception {
+        var next = CertificateAuthority.create(dir.resolve("next"), "another-name");
+
+        store.adopt(new Credentials(next.issue("depot", List.of(), Duration.ofDays(1)), "depot"));
+
+        assertFalse(store.isRevoked(RevocationStore.labelOf(first)));
+        assertTrue(store.isOfRemovedAuthority(RevocationStore.labelOf(first)));
     }
 
     @Test

@@ -60,7 +60,9 @@ final class CallersRetirements {
     List<String> takeRevoked() {
         List<String> names = new ArrayList<>();
         byCertificate.entrySet().removeIf(entry -> {
-            boolean isRevoked = env.host().revocations().isRevoked(entry.getKey());
+            // A retirement ends waits, so in doubt it is taken back.
+            boolean isRevoked = env.host().revocations().isRevoked(entry.getKey())
+                    || env.host().revocations().isOfRemovedAuthority(entry.getKey());
             if (isRevoked) {
                 names.addAll(entry.getValue().names);
             }

@@ -61,7 +61,12 @@ public final class FleetTracker {
             exchanges.put(
                     session,
                     new ReportExchange(
-                            env, table, session.link(), session.link().instance(), this::claim));
+                            env,
+                            table,
+                            session.link(),
+                            session.link().instance(),
+                            session::sharesRevocations,
+                            this::claim));
         }
     }
 
@@ -75,6 +80,7 @@ public final class FleetTracker {
                 callersRetirements.note(session.holder().certificate(), retiredIn(changes));
             }
         }
+        table.noteRevocations(env.host().revocations().digest(), env.nowMillis());
         Objects.requireNonNull(exchange).on(news);
     }
 
@@ -238,6 +244,7 @@ public final class FleetTracker {
                 .filter(LinkObserver::isHeard)
                 .forEach(session -> heardMillis.put(session.link().instance(), session.heardMillis()));
         table.review(heardMillis.keySet());
+        table.noteRevocations(env.host().revocations().digest(), env.nowMillis());
         for (DepotReport report : table.all()) {
             if (table.isLive(report)) {
                 report.confirm(heardMillis.getOrDefault(report.instance(), env.nowMillis()));

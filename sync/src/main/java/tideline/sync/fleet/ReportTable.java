@@ -7,8 +7,8 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -30,7 +30,15 @@ final class ReportTable {
     private final DepotReport own;
     private final Map<Long, DepotReport> byInstance = new LinkedHashMap<>();
     private Set<Long> linkedDepots = Set.of();
-    private Set<Long> live;
+
+    /** For each live report, the linked depot that is nearest to its author. */
+    private Map<Long, Long> live;
+
+    /** Those that a thief who has since been revoked may have forged, with a sequence that no real edition will reach. */
+    private final Set<Long> doubted = new LinkedHashSet<>();
+
+    private long revocations;
+    private long doubtedMillis;
 
     /** For each run that another has inherited from, the sequence up to which it did. */
     private final Map<Long, Long> replaced = new HashMap<>();
@@ -42,7 +50,7 @@ final class ReportTable {
     ReportTable(DepotReport own) {
         this.own = own;
         byInstance.put(own.instance(), own);
-        live = Set.of(own.instance());
+        live = Map.of(own.instance(), own.instance());
     }
 
     DepotReport own() {
@@ -63,7 +71,7 @@ final class ReportTable {
     }
 
     boolean isLive(DepotReport report) {
-        return live.contains(report.instance());
+        return live.containsKey(report.instance());
     }
 
     /** Whether it is the report of this depot or of one that is linked to it, which no third may speak for. */
@@ -74,7 +82,41 @@ final class ReportTable {
     /** Whether this edition would add nothing. A clone inherits from a run that may well go on. */
     boolean holds(Edition edition) {
         return edition.sequence() <= sequenceOf(edition.instance())
-                || (!live.contains(edition.instance()) && isReplaced(edition));
+                || (!live.containsKey(edition.instance()) && isReplaced(edition));
+    }
+
+    /** At each revocation, and at a start after any, doubts the reports that came by way of a third. */
+    void noteRevocations(long digest, long nowMillis) {
+        if (digest != revocations) {
+            revocations = digest;
+            doubtedMillis = nowMillis;
+            byInstance.keySet().stream().filter(each -> !isFirstHand(each)).forEach(doubted::add);
+        }
+    }
+
+    long doubtedMillis() {
+        return doubtedMillis;
+    }
+
+    /** Whether it must be fetched afresh before it is passed on. One that is not live cannot be. */
+    boolean needsRefetching(long instance) {
+        return doubted.contains(instance) && live.containsKey(instance);
+    }
+
+    /** Those of them that this linked depot is the nearest to. */
+    List<Long> toRefetchFrom(long depot) {
+        return doubted.stream()
+                .filter(instance -> Objects.equals(live.get(instance), depot))
+                .toList();
+    }
+
+    /** For a report that has just been changed. A peer passes on one that is not live even if it doubts it. */
+    void noteSource(long instance, boolean isWholeFromNearest) {
+        if (isWholeFromNearest) {
+            doubted.remove(instance);
+        } else if (revocations != 0 && !live.containsKey(instance)) {
+            doubted.add(instance);
+        }
     }
 
     /** Grows with every change to any report, or to which are live. */
@@ -116,6 +158,7 @@ final class ReportTable {
             }
         }
         all().removeIf(report -> !isLive(report) && isReplaced(report.edition()));
+        doubted.retainAll(byInstance.keySet());
         changes++;
         changesReviewed = changes();
     }
@@ -131,16 +174,18 @@ final class ReportTable {
                 .forEach(edition -> replaced.merge(edition.instance(), edition.sequence(), Math::max));
     }
 
-    private Set<Long> reachable() {
-        Set<Long> reached = new HashSet<>(Set.of(own.instance()));
+    private Map<Long, Long> reachable() {
+        Map<Long, Long> reached = new HashMap<>(Map.of(own.instance(), own.instance()));
         Deque<Long> frontier = new ArrayDeque<>(linkedDepots);
-        reached.addAll(linkedDepots);
+        linkedDepots.forEach(depot -> reached.put(depot, depot));
         while (!frontier.isEmpty()) {
             if (get(frontier.remove()) instanceof DepotReport report) {
+                long nearest = Objects.requireNonNull(reached.get(report.instance()));
                 report.sightings()
                         .filter(Sighting::isLinked)
                         .map(Sighting::build)
-                        .filter(build -> build.role() == Role.DEPOT && reached.add(build.instance()))
+                        .filter(build ->
+                                build.role() == Role.DEPOT && reached.putIfAbsent(build.instance(), nearest) == null)
                         .forEach(build -> frontier.add(build.instance()));
             }
         }

@@ -30,8 +30,13 @@ public interface Revocations {
 
     List<byte[]> lists();
 
-    /** Whether a {@link Connection#certificate} that was once let in has been revoked, or its authority removed. */
+    /** Whether a {@link Connection#certificate} that was once let in has been revoked. */
     default boolean isRevoked(String certificate) {
+        return false;
+    }
+
+    /** Its holder may then be a thief, or more likely an honest replica that has a new certificate. */
+    default boolean isOfRemovedAuthority(String certificate) {
         return false;
     }
 

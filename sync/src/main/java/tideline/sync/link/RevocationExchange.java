@@ -62,6 +62,11 @@ final class RevocationExchange {
         return !peer.canTake(Revoked.class) || (hasHeard && (peerDigest == 0 || peerDigest == revocations.digest()));
     }
 
+    /** Whether the peer is known to have all that this replica knows of. */
+    boolean areShared() {
+        return revocations.digest() == 0 || peerDigest == revocations.digest();
+    }
+
     private void announce(long digest, List<byte[]> lists) {
         announcedDigest = digest;
         nextReminderMillis = env.nowMillis() + REMINDER_MILLIS;

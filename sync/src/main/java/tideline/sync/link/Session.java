@@ -536,6 +536,10 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
         return revocations.isSettled();
     }
 
+    public boolean sharesRevocations() {
+        return revocations.areShared();
+    }
+
     private boolean isOwnDepot() {
         return !env.isDepot() && isDepot() && link.address() != null;
     }

@@ -1,7 +1,6 @@
 package tideline.sync.snapshot;
 
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
 import tideline.log.LogExtent;
 import tideline.sync.commit.Applier;
@@ -69,6 +68,7 @@ public final class SnapshotInstallation {
     private final Confirmations confirmations;
     private final VisibleMap visible;
     private final StagedTransfer staged;
+    private final TransferCaller caller;
     private final Listener listener;
     private Phase phase = Phase.IDLE;
     private byte[] startedAtKey = {};
@@ -81,12 +81,6 @@ public final class SnapshotInstallation {
      * transfer, which is only a convenience, waits until a peer has these.
      */
     private ClockMap uploadFirst;
-
-    /** The last to add to the transfer, of the peers whose new writers are counted. */
-    private @Nullable String caller;
-
-    /** The digest of the revocations when the first of those did. */
-    private long revocationsAtCaller;
 
     public SnapshotInstallation(
             Environment env,
@@ -102,6 +96,7 @@ public final class SnapshotInstallation {
         this.confirmations = confirmations;
         this.visible = visible;
         staged = new StagedTransfer(env);
+        caller = new TransferCaller(env);
         this.listener = listener;
         uploadFirst = toUpload();
     }
@@ -152,16 +147,15 @@ public final class SnapshotInstallation {
     /** Frees the space of a transfer that will never be finished, or that clients' writes need. */
     public void tick(boolean isFetching) {
         staged.saveIdleTime();
+        caller.saveIfDue();
         if (!isUnderWay()) {
             Openings.settleDoubts(env);
         }
         if (isUnderWay() || staged.isEmpty()) {
             return;
         }
-        if (caller != null && revocationsAtCaller != env.host().revocations().digest()) {
-            // It may be the thief's, and lead to a map that nobody has.
+        if (caller.isAnyRevokedSince()) {
             staged.discard();
-            caller = null;
             return;
         }
         if (committer.isDiskFull()) {
@@ -219,10 +213,7 @@ public final class SnapshotInstallation {
     }
 
     public void noteSource(Peer peer) {
-        if (caller == null || staged.isEmpty()) {
-            revocationsAtCaller = env.host().revocations().digest();
-        }
-        caller = peer.isCaller() ? peer.name() : staged.isEmpty() ? null : caller;
+        caller.note(peer, staged.isEmpty());
     }
 
     /** No log at hand covers the gap any more, so the transfer is no longer only a convenience. */
@@ -243,7 +234,7 @@ public final class SnapshotInstallation {
     }
 
     private boolean isDue() {
-        if (!staged.isComplete()) {
+        if (!staged.isComplete() || caller.isAnyRevokedSince()) {
             return false;
         }
         // No upload is confirmed during a dispute, which may itself be waiting for this transfer.
@@ -256,9 +247,9 @@ public final class SnapshotInstallation {
             staged.discard();
             return Phase.IDLE;
         }
-        if (caller != null
-                && !env.mapGrowth().allows(caller, env.newest(), env.newest().join(staged.map(), env.lineage()))) {
-            env.report(new ReplicaEvent.Refused(caller, MapGrowth.REFUSAL));
+        if (caller.name() instanceof String name
+                && !env.mapGrowth().allows(name, env.newest(), env.newest().join(staged.map(), env.lineage()))) {
+            env.report(new ReplicaEvent.Refused(name, MapGrowth.REFUSAL));
             staged.discard();
             return Phase.IDLE;
         }
