@@ -90,8 +90,7 @@ final class SalvagedOwnWrites {
 
     /** Whether the log must keep some of these, even if it is in the way of a snapshot that has their tags. */
     boolean neverLeft(ClockMap writes) {
-        return memo != null
-                && memo.lastContact() instanceof LastContact contact
+        return account() instanceof LastContact contact
                 && !env.causalContext(checked.union(contact.handedOut())).covers(ownAmong(writes));
     }
 
@@ -169,8 +168,7 @@ final class SalvagedOwnWrites {
      */
     private CausalContext mayHaveLeft() {
         return env.causalContext(
-                memo != null
-                                && memo.lastContact() instanceof LastContact contact
+                account() instanceof LastContact contact
                                 && contact.revocations()
                                         != env.host().revocations().digest()
                         ? contact.handedOut()
@@ -243,6 +241,13 @@ final class SalvagedOwnWrites {
 
     private static RecordState stateOf(Key key, View view) {
         return view.find(key) instanceof RecordState state ? state : RecordState.EMPTY;
+    }
+
+    /** Of what had left this disk when the log was set aside, unless any write may have. */
+    private @Nullable LastContact account() {
+        return memo != null && memo.lastContact() instanceof LastContact contact && !contact.hadLinks()
+                ? contact
+                : null;
     }
 
     private ClockMap ownInStore() {
