@@ -19,7 +19,8 @@ The indexes share a lock, and only its holder may have blocks of the log in hand
 
 ## Test
 
-`ExtremesIT.indexesThatAllReplayALargeBlockFitASmallHeap` is the draw that failed. The same command failed twice of twice just before the mend, and passed four times of four with it. The test that draws afresh is unchanged.
+`ExtremesIT.indexesThatAllReplayALargeBlockFitASmallHeap` is the draw that failed. The same command failed twice of twice just before the mend, and passed four times of four with it. It needs the threads to overlap, though: a tester saw it pass once without the mend, on a few busy cores.
+So `QueryEngineTest.aReplayUnpacksBlocksOnlyInItsTurn` checks the lock itself, and fails if it is not taken. The test that draws afresh is unchanged, and passed 120 fresh seeds with the mend.
 
 ## Attack
 

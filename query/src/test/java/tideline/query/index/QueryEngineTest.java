@@ -11,6 +11,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -21,6 +22,7 @@ import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -154,6 +156,21 @@ class QueryEngineTest {
             };
             assertTrue(new LogReplay(log, saved, log.extent().end(), host.newLock()).run(sift, 500_000, note));
             assertTrue(Collections.max(held) < 1_000_000, held::toString);
+        }
+
+        @Test
+        void aReplayUnpacksBlocksOnlyInItsTurn() {
+            var saved = new CausalContext(lineage, store.applied());
+            writeMegabytes(1, "line");
+            var turn = new ReentrantLock();
+            Set<Boolean> hadTurn = new HashSet<>();
+            UnaryOperator<List<SortedRun>> sift = runs -> {
+                hadTurn.add(turn.isHeldByCurrentThread());
+                return runs;
+            };
+            assertTrue(new LogReplay(log, saved, log.extent().end(), turn).run(sift, 500_000, _ -> {}));
+            assertEquals(Set.of(true), hadTurn);
+            assertFalse(turn.isLocked());
         }
     }
 
