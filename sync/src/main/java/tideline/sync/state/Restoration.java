@@ -71,9 +71,8 @@ final class Restoration {
         if (!gaps.needsRestoring() || !linked.stream().allMatch(this::isLevel)) {
             return;
         }
-        boolean hasDepotsWord = linked.stream()
-                        .anyMatch(peer -> peer.isDepot() && peer.heard().hasGivenWord())
-                || (relayed.isGiven() && around.streamingNeighbours().stream().allMatch(this::isLevel));
+        boolean hasDepotsWord =
+                linked.stream().anyMatch(peer -> peer.isDepot() && peer.heard().hasGivenWord()) || relayed.isGiven();
         hasCaughtUp |= hasDepotsWord || (hasHeardFromAll && radiusAmong(linked) > 0);
         if (hasDepotsWord) {
             gaps.dropTrainsBacklogs();
@@ -81,7 +80,10 @@ final class Restoration {
         // A relayed lag holds restoring up only while it is for a linked depot, and then it is not level.
         boolean holdsAll = gaps.open().stream().allMatch(claim -> claim.kind() == Claim.Kind.RELAYED);
         boolean hasWord = hasDepotsWord || (radius == WHOLE_FLEET_RADIUS && mayDoWithoutDepot(around));
-        if (holdsAll && hasWord && haveOthersHadTimeToLink()) {
+        if (holdsAll
+                && hasWord
+                && haveOthersHadTimeToLink()
+                && around.streamingNeighbours().stream().allMatch(this::isLevel)) {
             if (!hasDepotsWord) {
                 fleet.found();
             }
@@ -148,11 +150,11 @@ final class Restoration {
 
     /**
      * A depot that has just started, or whose links have just healed, can have somebody's word before its trains have dialled
-     * again. A new fleet is spared the wait.
+     * again, and a train before its neighbours have made it their parent. A new fleet is spared the wait.
      */
     private boolean haveOthersHadTimeToLink() {
         firstWordMillis = Math.min(firstWordMillis, env.nowMillis());
-        return !env.isDepot()
+        return !(env.isDepot() || env.settings().hasNeighbours())
                 || gaps.mayFound()
                 || env.newest().isEmpty()
                 || env.nowMillis() - firstWordMillis >= Heartbeat.REDIAL_MILLIS;

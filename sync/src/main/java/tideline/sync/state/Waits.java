@@ -35,6 +35,12 @@ record Waits(Environment env, KnownGaps gaps, KnownDepots depots, Restoration re
                             ? Wait.forSoundDepot()
                             : gaps.mayFound() ? Wait.forFounding() : Wait.forSoundReplica());
         }
+        if (gaps.needsRestoring() && restoration.hasCaughtUp()) {
+            around.streamingNeighbours().stream()
+                    .filter(neighbour -> !neighbour.heard().isLevel(env.nowMillis()))
+                    .forEach(neighbour ->
+                            waits.add(Wait.forBacklog(neighbour.holder().name())));
+        }
         for (Claim claim : gaps.open()) {
             String holder = claim.holder().name();
             if (claim.kind() == Claim.Kind.OWN) {

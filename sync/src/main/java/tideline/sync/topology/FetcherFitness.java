@@ -22,7 +22,10 @@ record FetcherFitness(Upstream asRoot, boolean canServe, boolean isDeepInSnapsho
     /** The first train into a yard may begin a compacted transfer just before the others arrive. */
     private static final long YOUNG_LINK_MILLIS = 15_000;
 
-    /** @param depot null unless one is linked and answering */
+    /**
+     * @param depot null unless one is linked and answering
+     * @param restoring false once it has had all that its depot will bring, since a child may have the rest
+     */
     static FetcherFitness of(
             Environment env, boolean takesWrites, List<Session> sessions, @Nullable Session depot, boolean restoring) {
         boolean canLog = takesWrites && !isStalled(sessions);

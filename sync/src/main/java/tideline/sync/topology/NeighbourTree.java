@@ -72,7 +72,7 @@ public final class NeighbourTree implements StreamTree {
     @Override
     public void choose(List<Session> sessions) {
         var fitness = FetcherFitness.of(
-                env, canLog.getAsBoolean(), sessions, answeringDepot(sessions), stateTracker.isRestoring());
+                env, canLog.getAsBoolean(), sessions, answeringDepot(sessions), !stateTracker.hasCaughtUp());
         List<ParentCandidate> candidates =
                 candidatesAmong(sessions, fitness.asRoot().reachesDepot());
         phase = switch (phase) {

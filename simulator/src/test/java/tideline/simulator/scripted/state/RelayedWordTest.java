@@ -3,10 +3,13 @@ package tideline.simulator.scripted.state;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static tideline.sync.model.ReplicaState.CURRENT;
 import static tideline.sync.model.ReplicaState.OFFLINE;
 import static tideline.sync.model.ReplicaState.RESTORING;
 
+import java.time.Duration;
 import java.util.List;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.RepeatedTest;
 import tideline.simulator.model.WriteSet;
 import tideline.simulator.world.Machine;
@@ -78,6 +81,36 @@ class RelayedWordTest extends StateScript {
         couple.run();
 
         isRestoredWhole(coach);
+    }
+
+    @RepeatedTest(SEEDS)
+    void anEngineOnANewDiskWaitsForItsCoachesWrites() {
+        wipeTheEngineOnceOnlyItsCoachHasWritesOf(() -> coach, ofSeconds(0));
+
+        isRestoredWhole(engine);
+    }
+
+    @RepeatedTest(SEEDS)
+    void andServesThemMeanwhileSinceTheyMayHaveItsOwn() {
+        wipeTheEngineOnceOnlyItsCoachHasWritesOf(() -> engine, ofSeconds(1));
+
+        become(RESTORING, engine);
+        become(CURRENT, engine);
+        assertTrue(engine.shown().containsAll(fleet.clients().saved()), fleet::toString);
+    }
+
+    private void wipeTheEngineOnceOnlyItsCoachHasWritesOf(Supplier<Machine> writer, Duration uncoupled) {
+        coupleUp();
+        Runnable exit = fleet.network().separate(engine, depot);
+        saveBacklog(writer.get());
+        runUntilCaughtUp(engine);
+        runUntilCaughtUp(coach);
+        fleet.network().setRoute(engine, coach, NetworkRoute.slow(1));
+        Runnable couple = fleet.network().separate(engine, coach);
+        wipe(engine);
+        exit.run();
+        fleet.runFor(uncoupled);
+        couple.run();
     }
 
     /** Only the engine lists a depot, and the last coach reaches only the first. */
