@@ -18,8 +18,17 @@ Such a request is [drafted](C28-writes-to-a-huge-record-hold-up-all-others.md), 
 store files a slice at a time (`StagedWrites`). It logs the blocks in one commit, and then ingests the files at one instant. So it is all or nothing both after a crash and to readers, and no format changes.
 
 **What is left.** The *packed* blocks are one commit of the log, which is written, and recovered, from the heap. A request still gets 413 if they exceed the `REPLACED` share, 255 MB by default. That takes names which do not pack, since those that records share are stored once a block.
-So does one edit that names fields with 16 million conflicting values in one record. The first needs a log commit that is streamed, which was not tried: the log's last sector was being changed at the same time, and an earlier release could not open such a log.
-Ingesting first and raising the log's cutoff, as for a snapshot, would have no limit, but would let one request cost every replica in the fleet a snapshot.
+So does one edit that names fields with 16 million conflicting values in one record.
+
+Five ways to mend the first were weighed, and none was kept. The refusal changes nothing, and the client can send smaller requests or `merge=latest`, while each of these risks more. Only the first was run.
+
+| way | why it lost |
+|---|---|
+| Lift the limit. | With the script's heap of 256 MB, the put was then saved, and survived a kill, with 60 and 120 MB of names. With 240 MB the depot ran out of memory and exited, in place of the 413. That only moves the limit, and makes it fatal. |
+| Stream the commit from a scratch file. | Writing is the easy part. A start holds all of a commit's frames until its mark (`CommitFile.replay`), and writes a last commit with no receipt again from one array. Salvage and repacking hold a whole segment. All would have to stream, and an earlier release, whose own do not, could then not start on that folder. |
+| Log the lists in several commits, and the new values last. | A crash between two would leave values removed by a request that was never saved. |
+| Name the fields that stay, in place of those that go. | That is a new kind of tombstone, in blocks, stores and snapshots. Every replica of an earlier release would stop at that write, and at all that follow it. |
+| Ingest first, and raise the log's cutoff, as for a snapshot. | One request would cost every replica in the fleet a snapshot. |
 
 ## Test
 
