@@ -120,7 +120,7 @@ final class SecondaryIndex {
             View view = views.get();
             try {
                 catchUpWith(view);
-            } catch (RuntimeException e) {
+            } catch (RuntimeException | Error e) {
                 view.close();
                 throw e;
             }
