@@ -20,7 +20,7 @@ import tideline.server.offline.UnplacedWrites;
         description = {
             "Prints the writes of a damaged log or store that the replica could not take back by itself.",
             "That happens when they follow a write that was destroyed before any peer had it. Look them over,"
-                    + " give them to 'tideline import' on another replica, start this one, and run 'tideline accept-loss'."
+                    + " start the replica, run 'tideline accept-loss', and give them to 'tideline import'."
                     + " Then delete DIR/salvage while the replica is stopped."
         })
 public final class SalvageCommand implements Callable<Integer> {

@@ -50,9 +50,13 @@ public final class StoreRecovery {
 
     /** As much as needs nothing from a peer. The rest is the {@link Salvager}'s. */
     private static void takeBack(SalvagedLog salvage, Storage storage, String writer, long wallMillis) {
-        ClockMap confirmed = ReplicaMetadata.load(storage.disk()) instanceof ReplicaMetadata saved
-                ? saved.confirmed()
-                : ClockMap.EMPTY;
+        ReplicaMetadata saved = ReplicaMetadata.load(storage.disk());
+        if (saved != null
+                && salvage.wasPrinted()
+                && Salvager.isGivenUp(salvage, logged(storage), saved.gaps().forgiven())) {
+            return;
+        }
+        ClockMap confirmed = saved == null ? ClockMap.EMPTY : saved.confirmed();
         while (!snapshotNeedsTheRoom(storage, writer, confirmed)
                 && salvage.next(logged(storage)) instanceof List<Block> blocks
                 && !blocks.isEmpty()) {

@@ -203,6 +203,10 @@ public final class KnownGaps {
         }
     }
 
+    ClockMap forgiven() {
+        return forgiven;
+    }
+
     ClockMap unforgiven(ClockMap writes) {
         return writes.notPlainlyIn(forgiven);
     }

@@ -79,6 +79,7 @@ public final class ReplicaStateTracker {
             gaps.allowFounding();
         }
         gaps.onLost(saved == null ? ClockMap.EMPTY : saved.confirmed());
+        salvager.noteGivenUp(gaps.forgiven());
         noteSalvage();
     }
 
@@ -202,6 +203,7 @@ public final class ReplicaStateTracker {
             restoration.giveUp();
         }
         gaps.giveUp();
+        salvager.noteGivenUp(gaps.forgiven());
         givenUp.forEach(what -> env.report(new ReplicaEvent.LossAccepted(what)));
         env.changed();
         return givenUp;

@@ -2,6 +2,7 @@ package tideline.simulator.scripted.recovery;
 
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -10,6 +11,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
 import tideline.log.LogLimits;
+import tideline.log.SalvagedLog;
 import tideline.record.Field;
 import tideline.record.Merge;
 import tideline.record.Op;
@@ -159,6 +161,32 @@ class SalvageTest extends Script {
         finish();
     }
 
+    /** The operator has imported them, and a delete of those copies would not reach the originals. */
+    @RepeatedTest(SEEDS)
+    void writesThatWerePrintedAndGivenUpStayInSalvageThoughTheirGapIsFilledAfterAll() {
+        giveUpWorkAndHaveTheGapFilled(true);
+        assertNull(read(train, "work"));
+
+        train.kill();
+        train.start();
+        fleet.runFor(ofSeconds(20));
+        assertNull(read(train, "work"));
+        assertTrue(train.status().salvageWaiting());
+    }
+
+    @RepeatedTest(SEEDS)
+    void butThoseThatNobodyHasPrintedComeBack() {
+        giveUpWorkAndHaveTheGapFilled(false);
+        assertNotNull(read(near, "work"));
+    }
+
+    @RepeatedTest(SEEDS)
+    void asDoThoseThatWereOnlyPrinted() {
+        readClosureAndWriteInTunnel();
+        damageClosure(true);
+        finish();
+    }
+
     @RepeatedTest(SEEDS)
     void whereNothingNamesTheGapItWaitsUntilTheTrainHasMetAllItsDepots() {
         fleet.network().separate(near, far);
@@ -293,6 +321,28 @@ class SalvageTest extends Script {
         }
         fleet.runUntil(() -> train.status().scrub().logFaults() > 0);
         fleet.runFor(ofSeconds(5));
+    }
+
+    private void giveUpWorkAndHaveTheGapFilled(boolean isPrinted) {
+        readClosureAndWriteInTunnel();
+        damageClosure(isPrinted);
+        fleet.runFor(ofSeconds(5));
+        train.acceptLoss();
+        fleet.runFor(ofSeconds(1));
+        leaveTunnel.run();
+        fleet.runFor(ofSeconds(30));
+        assertNotNull(read(train, "closure"));
+    }
+
+    private void damageClosure(boolean isPrinted) {
+        train.damageLog(log -> {
+            spoilClosure(log);
+            if (isPrinted) {
+                new SalvagedLog(log).markPrinted();
+            }
+        });
+        train.loseStore();
+        train.start();
     }
 
     /** As in a folder of an older release. */
