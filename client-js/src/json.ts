@@ -16,7 +16,9 @@ function stringify(whole: unknown, done: string, needsEveryMember: boolean): str
     };
     if (typeof value === "number" && !Number.isFinite(value)) refuse(value);
     if (value === null && this[name] instanceof Date) refuse("an invalid date");
-    if (value instanceof Set || value instanceof Map) refuse(`a ${value.constructor.name}`);
+    // Such as a Set, a Map or a RegExp, which would all become {}.
+    const kind = Object.prototype.toString.call(value).slice("[object ".length, -1);
+    if (value && typeof value === "object" && kind !== "Object" && kind !== "Array") refuse(`a ${kind}`);
     if (value === undefined && (needsEveryMember || Array.isArray(this))) refuse(value);
     return value;
   });

@@ -76,7 +76,7 @@ test("a value that JSON would change is neither saved nor asked for", async () =
   const notes = new Tideline({ url: "http://replica", fetch }).collection<Record<string, any>>("notes");
   for (const value of [new Date("31/01/2026"), new Set([1]), new Map([[1, 2]]), [undefined]])
     await assert.rejects(notes.patch("N1", { value }), TypeError);
-  for (const line of [undefined, NaN, { $gt: undefined }]) {
+  for (const line of [undefined, NaN, /x/, { $gt: undefined }]) {
     await assert.rejects(notes.count({ line }), TypeError);
     await assert.rejects(notes.live({ selector: { line } }).next(), TypeError);
   }

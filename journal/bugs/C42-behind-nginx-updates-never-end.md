@@ -23,7 +23,7 @@ Feeds and live queries have `X-Accel-Buffering: no`.
 
 ## Attack
 
-Nobody has tried to break this mend yet.
+The tester ran `client-js` behind a real nginx with compression: `update()` saved, and `live()` answered at once.
 
 ## Cost
 

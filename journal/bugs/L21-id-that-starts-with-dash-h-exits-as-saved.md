@@ -22,7 +22,7 @@ Short options can no longer be run together; `-h` is the only one. Such an id is
 
 ## Attack
 
-Nobody has tried to break this mend yet.
+The tester only read the change, and ran its script again. Nothing more was found.
 
 ## Cost
 

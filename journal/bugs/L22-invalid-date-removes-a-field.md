@@ -22,7 +22,7 @@ The tester of the clients and the API found it. A patch that set a field to `new
 
 ## Attack
 
-Nobody has tried to break this mend yet.
+The tester tried each kind of value, also nested and in a live query. A `RegExp` in a selector still became `{}`, so now any object of a built-in kind other than a plain one or an array is refused, unless it has `toJSON`. That was not attacked again.
 
 ## Cost
 

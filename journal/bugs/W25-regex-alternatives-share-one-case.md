@@ -24,7 +24,7 @@ Of 200,000 random patterns, 153 disagreed with `java.util.regex` before, and non
 
 ## Attack
 
-Nobody has tried to break this mend yet.
+The tester compared 16,000 random patterns, which mixed both kinds of letter with quoted bars and bars in classes, with Python's `re`. All agreed, where 2 of 7,264 had not at 85565ec.
 
 ## Cost
 

@@ -22,7 +22,7 @@ A request is known by its key and a hash of its edits. That hash took the ETags 
 
 ## Attack
 
-Nobody has tried to break this mend yet.
+The tester only read the change, and ran its script again. Nothing more was found.
 
 ## Cost
 

@@ -25,7 +25,7 @@ The two clients have no such words to get wrong, and are unchanged. A live query
 
 ## Attack
 
-Nobody has tried to break this mend yet.
+The tester only read the change, and ran its script again. Nothing more was found.
 
 ## Cost
 

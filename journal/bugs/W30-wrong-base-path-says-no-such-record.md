@@ -22,7 +22,7 @@ A case of `BadInputTest` failed without the mend. The tester's script passes.
 
 ## Attack
 
-Nobody has tried to break this mend yet.
+The tester only read the change, and ran its script again. Nothing more was found.
 
 ## Cost
 

@@ -22,7 +22,7 @@ Every answer that has `Tideline-State` has `Cache-Control: no-store` too. `clien
 
 ## Attack
 
-Nobody has tried to break this mend yet.
+The tester only read the change, and ran its script again. Nothing more was found.
 
 ## Cost
 

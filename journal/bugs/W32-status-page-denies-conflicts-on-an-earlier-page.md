@@ -22,7 +22,7 @@ When a later page is empty, it shows the first again.
 
 ## Attack
 
-Nobody has tried to break this mend yet.
+The tester only read the change, and ran its script again. Nothing more was found.
 
 ## Cost
 

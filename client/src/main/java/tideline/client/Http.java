@@ -15,6 +15,7 @@ import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManagerBuil
 import org.apache.hc.core5.http.ClassicHttpResponse;
 import org.apache.hc.core5.http.ContentType;
 import org.apache.hc.core5.http.Header;
+import org.apache.hc.core5.http.HttpEntity;
 import org.apache.hc.core5.http.io.entity.StringEntity;
 import org.apache.hc.core5.io.CloseMode;
 import org.apache.hc.core5.util.TimeValue;
@@ -155,6 +156,11 @@ final class Http implements AutoCloseable {
         if (!response.containsHeader("Tideline-State")) {
             request.cancel();
             throw noAnswer("something other than a replica answered, with HTTP " + response.getCode());
+        }
+        // The library takes the end of a connection for the end of the headers, and then of a body with no length.
+        if (!(response.getEntity() instanceof HttpEntity body && (body.isChunked() || body.getContentLength() >= 0))) {
+            request.cancel();
+            throw noAnswer("the answer was cut short, or does not say where it ends");
         }
         if (response.getCode() != 200 && response.getCode() != 202) {
             throw refusal(response.getCode(), readAndClose(response));

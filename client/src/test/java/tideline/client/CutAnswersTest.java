@@ -1,0 +1,66 @@
+package tideline.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import java.io.BufferedReader;
+import java.io.InputStreamReader;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.concurrent.FutureTask;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import tideline.client.TidelineException.NoAnswer;
+
+/** A relay dies, and closes the connection in good order after any byte of an answer. */
+@Timeout(60)
+class CutAnswersTest {
+    private static final String HEAD =
+            "HTTP/1.1 200 OK\r\nTideline-State: current\r\nContent-Type: application/json\r\n";
+    private static final String RECORD =
+            "{\"collection\":\"c\",\"id\":\"1\",\"body\":{},\"tag\":\"a:1:2\",\"conflicts\":{}}\n";
+
+    @Test
+    void noPartOfAnExportPassesForTheWhole() throws Exception {
+        String answer = HEAD + "Transfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0".formatted(RECORD.length(), RECORD);
+        Function<Tideline, Long> export = client -> client.export().count();
+
+        requireNoAnswerAtEachCut(answer, export);
+        assertEquals(1, call(answer + "\r\n\r\n", export));
+    }
+
+    @Test
+    void norOfARecord() throws Exception {
+        String answer = HEAD + "Content-Length: %d\r\n\r\n%s".formatted(RECORD.length(), RECORD);
+        Function<Tideline, Long> get =
+                client -> client.records("c", Json.class).get("1").stream().count();
+
+        requireNoAnswerAtEachCut(answer, get);
+        assertEquals(1, call(answer, get));
+    }
+
+    private static void requireNoAnswerAtEachCut(String answer, Function<Tideline, Long> reading) {
+        for (int length = 0; length < answer.length(); length++) {
+            String part = answer.substring(0, length);
+            assertThrows(NoAnswer.class, () -> call(part, reading), part);
+        }
+    }
+
+    private static long call(String answer, Function<Tideline, Long> reading) throws Exception {
+        try (var port = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+                var client = Tideline.connect(Endpoint.at("127.0.0.1:" + port.getLocalPort()))) {
+            Thread.startVirtualThread(new FutureTask<>(() -> {
+                try (Socket socket = port.accept()) {
+                    var request = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
+                    request.lines().takeWhile(line -> !line.isEmpty()).forEach(_ -> {});
+                    socket.getOutputStream().write(answer.getBytes(UTF_8));
+                }
+                return null;
+            }));
+            return reading.apply(client);
+        }
+    }
+}
