@@ -1,8 +1,8 @@
 # W28. A crash and a routine revocation bring back a deleted record
 
-Status: mended
+Status: partly mended
 
-Scripts: none
+Scripts: `unwritable-memo-brings-back-deleted-records`
 
 ## How it showed
 
@@ -20,16 +20,19 @@ It saved what it had handed out whenever it was not in contact with a depot, and
 The account now says whether any link was up (`LastContact.hadLinks`). If one was, the next start takes every write in the log to have been handed out.
 That is saved as soon as a link comes up, and so is a change to an account that has no links, such as a backup makes.
 
-The first writes on a link do not wait for that save, since a failing disk must not keep the only copies from leaving. So a crash between the two, which is normally the time of one fsync, can still leave a false account.
+No stream starts until that save is on the disk (`HandedOutWrites.mayHandOut`).
+
+**What is left.** Streams go on all the same if the save fails, or hangs for 30 s, since a failing disk must not keep the only copies from leaving. A crash before any later save then leaves the false account.
+The disk is then just as it would be had the train never linked, so no rule at the next start can tell. Believing no account after a crash would lose the writes that S1's mend saves.
 
 ## Test
 
-Both cases of `HandedOutWritesTest` failed on every seed without the mend. Both testers' scripts pass.
+The three cases of `HandedOutWritesTest` failed on every seed without their parts of the mend. Both testers' scripts pass, also with a backup in place of the neighbour.
 
 ## Attack
 
-None yet.
+At first streams did not wait for the save. The tester of the core killed a train just as it had uploaded, while large batches kept the save queued, and 20 of 20 deleted records came back. That was mended, and in six tries that script no longer got an upload ahead of the save. A `memo` that cannot be written does the same, and is what is left.
 
 ## Cost
 
-One more byte in `memo`, which is saved once more when the last link ends and when the first comes up. A train that crashes while any link is up no longer defends its writes against a forged snapshot whose claim stops short of its last tick.
+One more byte in `memo`, which is saved once more when the last link ends and when the first comes up. An upload after a tunnel waits for that fsync. A train that crashes while any link is up no longer defends its writes against a forged snapshot whose claim stops short of its last tick.

@@ -464,12 +464,13 @@ public final class Replica {
             // A replica that is restoring may have been told of a clock that hides a claim to its tags.
             boolean isInContact = links.isInContact() && !confirmations.areInDoubt() && !gaps.needsRestoring();
             if (confirmations.handedOut().noteContact(isInContact, links.hasAny())
-                    || (links.hasAny() && metadataSaver.stillSaysUnlinked())
+                    || (links.hasAny() && metadataSaver.maySayUnlinked())
                     || !confirmations.disputes().isEmpty()
                     || gaps.needsRestoring() != metadataSaver.stillSaysRestoring()
                     || !metadataSaver.hasSaved(gaps.revision())) {
                 metadataSaver.saveIfDue();
             }
+            confirmations.handedOut().noteSaved(metadataSaver.maySayUnlinked(), metadataSaver.hasFailed());
             waiters.wake();
         }
     }

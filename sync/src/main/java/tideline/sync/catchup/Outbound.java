@@ -233,6 +233,7 @@ public final class Outbound {
         if (phase instanceof Judging judging
                 && !suspended
                 && !confirmations.isSuspect(peer)
+                && confirmations.handedOut().mayHandOut()
                 && judging.inquiry() != Inquiry.WAITING) {
             judge(judging);
         }

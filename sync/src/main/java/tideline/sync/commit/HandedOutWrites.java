@@ -16,6 +16,11 @@ import tideline.sync.metadata.LastContact;
  * do: see {@link TagDisputes}.
  */
 public final class HandedOutWrites {
+    /** Longer than any load holds up a save. A disk that has hung must not keep the only copies from leaving. */
+    private static final long LONGEST_HOLD_MILLIS = 30_000;
+
+    private static final long NOT_HELD = Long.MAX_VALUE;
+
     private final Environment env;
 
     /** The writes of a run that ended while it was in contact, and so left no account of what it had sent. */
@@ -27,6 +32,8 @@ public final class HandedOutWrites {
     private long revocationsAtContact;
     private boolean isInContact;
     private boolean hasLinks;
+    private long heldSinceMillis = NOT_HELD;
+    private boolean mayHandOut;
 
     /** @param saved null unless the last run ended while it was cut off */
     HandedOutWrites(Environment env, ClockMap written, @Nullable LastContact saved) {
@@ -74,6 +81,26 @@ public final class HandedOutWrites {
                         clocks().filter(ended::contains).toList(),
                         disputes,
                         hasLinks);
+    }
+
+    /** @param maySayUnlinked whether the disk may still have an account that no write must leave behind */
+    public void noteSaved(boolean maySayUnlinked, boolean hasFailed) {
+        if (!maySayUnlinked) {
+            heldSinceMillis = NOT_HELD;
+        } else if (hasLinks) {
+            heldSinceMillis = Math.min(heldSinceMillis, env.nowMillis());
+        }
+        boolean could = mayHandOut;
+        mayHandOut =
+                hasLinks && (!maySayUnlinked || hasFailed || heldSinceMillis <= env.nowMillis() - LONGEST_HOLD_MILLIS);
+        if (mayHandOut && !could) {
+            env.changed();
+        }
+    }
+
+    /** False from the first link until the disk says that there is one. */
+    public boolean mayHandOut() {
+        return mayHandOut;
     }
 
     /** The replica is stopping, and writes no more. */

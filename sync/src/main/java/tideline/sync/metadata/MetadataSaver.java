@@ -30,6 +30,7 @@ public final class MetadataSaver {
     private long triedMillis;
     private long startedRevision;
     private int saving;
+    private int savingUnlinked;
     private boolean failed;
     private boolean wantsRoom;
 
@@ -53,9 +54,14 @@ public final class MetadataSaver {
         return !failed && (saved == null || saved.restoring());
     }
 
-    /** Whether a crash now would bring the replica back sure of which writes have never left it. */
-    public boolean stillSaysUnlinked() {
-        return saved != null && allHandedOutIn(saved) != null;
+    /** Whether a crash could still bring the replica back sure of which writes have never left it. */
+    public boolean maySayUnlinked() {
+        return savingUnlinked > 0 || (saved != null && allHandedOutIn(saved) != null);
+    }
+
+    /** Whether the last attempt did. */
+    public boolean hasFailed() {
+        return failed;
     }
 
     /** Whether a crash now would keep what the replica knew of its gaps at that revision. */
@@ -76,11 +82,14 @@ public final class MetadataSaver {
         if (isUrgent(metadata, atRest) || (sinceMillis >= LAZY_MILLIS && !metadata.equals(saved))) {
             long savingRevision = revision.getAsLong();
             startedRevision = savingRevision;
+            int unlinked = allHandedOutIn(metadata) == null ? 0 : 1;
             saving++;
+            savingUnlinked += unlinked;
             wantsRoom = false;
             triedMillis = env.nowMillis();
             env.runRetryable(Lane.COMMIT, "saving the metadata", saving(metadata), done -> {
                 saving--;
+                savingUnlinked -= unlinked;
                 failed = !done;
                 saved = done ? metadata : saved;
                 savedRevision = done ? savingRevision : savedRevision;

@@ -14,6 +14,7 @@ import tideline.record.Merge;
 import tideline.record.Op;
 import tideline.simulator.scripted.Yard;
 import tideline.simulator.world.Machine;
+import tideline.sync.host.Lane;
 import tideline.sync.model.ReplicaEvent;
 import tideline.sync.model.ReplicaState;
 
@@ -54,6 +55,25 @@ class HandedOutWritesTest extends Yard {
         assertEquals(ReplicaState.RESTORING, train.state());
         saveAndCrash(train);
         exit.run();
+
+        returnsAfterADeleteAndARevocation(train);
+    }
+
+    @RepeatedTest(SEEDS)
+    void norOneAsItLeavesATunnelWithItsDiskBusy() {
+        Machine train = fleet.addTrain("train-1", "depot-1");
+        fleet.converge();
+        save(train, 5);
+        fleet.converge();
+        Runnable exit = fleet.network().isolate(train);
+        fleet.runFor(ofSeconds(20));
+        save(train, Op.PUT, Merge.KEEP, "crack", Field.of("v", "1"));
+        fleet.runFor(ofSeconds(10));
+        train.slowDown(Lane.COMMIT, 1_500, 2_000);
+        exit.run();
+        runUntilCaughtUp(depot);
+        train.cutPower();
+        train.workWithoutDelay();
 
         returnsAfterADeleteAndARevocation(train);
     }
