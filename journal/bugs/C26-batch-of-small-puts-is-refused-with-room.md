@@ -40,6 +40,8 @@ Five ways to mend the first were weighed, and none was kept. The refusal changes
 
 `simulate --store` (seed 7500027, at 3ba6a307) found a draft that was logged on a nearly full disk, and then waited for room to be shown. A draft now gets 507 unless a megabyte is left beside its blocks. It waits only if something else takes that.
 
+`simulate --store` (seed 7015, at 16fbdca2) found a stamp that was six steps too high. A draft that was refused while it was staged had used up stamps in a record that was far ahead. No write was ranked wrongly, but the audit knows each stamp exactly, so a failed draft now gives them back (`LiveValueCacheTest.aDraftThatIsRefused…`, which fails without that). That seed then ran clean.
+
 A later attack: As for C28, in the same run. Drafts against disputed tags, a clean stop and a change of clock were only read, and nothing was found.
 
 A later attack: A staged batch of 1,500 puts met kills before and after its commit, a clean stop, a full disk at three steps, and an I/O error. An indexed count saw all of it or none, its key saved it once, and the train agreed. Nothing was found.

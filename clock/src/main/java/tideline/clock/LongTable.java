@@ -27,7 +27,7 @@ public final class LongTable {
         return old;
     }
 
-    LongTable copy() {
+    public LongTable copy() {
         return new LongTable(new Long2LongHashMap(values));
     }
 }

@@ -25,13 +25,21 @@ public final class StampChooser {
      * Those others, by a hash of the key. The merge rules need a clock's stamps to rise within a record, and the record
      * itself forgets a value once that is deleted.
      */
-    private final LongTable givenAhead = new LongTable(0);
+    private LongTable givenAhead = new LongTable(0);
 
     private int remembered;
 
     /** Whether it remembers all that it should, so that the writer had better open another clock. */
     public boolean isSpent() {
         return remembered >= MOST_REMEMBERED;
+    }
+
+    public StampChooser copy() {
+        var copy = new StampChooser();
+        copy.last = last;
+        copy.givenAhead = givenAhead.copy();
+        copy.remembered = remembered;
+        return copy;
     }
 
     /** @param highestStamp of all the writes that are held */

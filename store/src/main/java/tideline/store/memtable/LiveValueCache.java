@@ -11,6 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tideline.base.budget.HeapShare;
 import tideline.base.budget.Thresholds;
@@ -29,6 +30,7 @@ import tideline.record.origin.RecordEdits;
 import tideline.record.origin.StampChooser;
 import tideline.record.origin.TooMuchToReplaceException;
 import tideline.record.origin.WritePreparer;
+import tideline.store.api.Draft;
 import tideline.store.work.WorkerPool;
 
 /**
@@ -126,6 +128,19 @@ public final class LiveValueCache {
     /** To be shown all that comes from peers, on any thread. */
     public TombstoneWatch tombstones() {
         return tombstones;
+    }
+
+    /** If the work fails, no write has the stamps that it took, so they are given again. */
+    Draft.@Nullable Finished takingBackStampsOnFailure(Supplier<Draft.@Nullable Finished> work) {
+        StampChooser before = stamps.copy();
+        long clockBefore = stampedClock;
+        try {
+            return work.get();
+        } catch (RuntimeException e) {
+            stamps = before;
+            stampedClock = clockBefore;
+            throw e;
+        }
     }
 
     long[] stampsFor(Records view, List<Edit> edits, long clock, WallTime now) {

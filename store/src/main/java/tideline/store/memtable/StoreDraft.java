@@ -74,6 +74,10 @@ public final class StoreDraft implements Draft {
 
     @Override
     public @Nullable Finished finish(Tag first, WallTime now, Predicate<View> isStillRight) {
+        return target.liveValues().takingBackStampsOnFailure(() -> makeWrites(first, now, isStillRight));
+    }
+
+    private @Nullable Finished makeWrites(Tag first, WallTime now, Predicate<View> isStillRight) {
         WriteDraft lists = Objects.requireNonNull(draft, "the draft is closed");
         target.makeRoom().run();
         long[] stamps;

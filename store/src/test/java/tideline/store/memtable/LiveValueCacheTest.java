@@ -2,11 +2,13 @@ package tideline.store.memtable;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static tideline.store.TestReplica.key;
 import static tideline.store.TestReplica.put;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -15,9 +17,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tideline.base.disk.DiskFullException;
 import tideline.clock.Clock;
 import tideline.clock.Stamps;
 import tideline.clock.Tag;
+import tideline.clock.WallTime;
 import tideline.record.Edit;
 import tideline.record.Field;
 import tideline.record.Merge;
@@ -91,6 +95,26 @@ class LiveValueCacheTest {
         ann.store.prepare(DELETE, ann.name, new Tag(last.clock(), last.tick() + 1), 2);
         ann.write(DELETE, 3);
         assertEquals(List.of(), TestReplica.export(ann.store));
+    }
+
+    @Test
+    void aDraftThatIsRefusedUsesUpNoStamps() {
+        ann.receive(bob.write(List.of(put("other", "status", "2")), 1L << 40), bob.lineage);
+        var cache = new LiveValueCache(ann.lineage, 0, 0);
+        var now = new WallTime(5, 0);
+        List<Long> given = new ArrayList<>();
+        try (var view = (StoreView) ann.store.view()) {
+            for (int attempt = 0; attempt < 2; attempt++) {
+                assertThrows(
+                        DiskFullException.class,
+                        () -> cache.takingBackStampsOnFailure(() -> {
+                            given.add(cache.stampsFor(view, DELETE, 7, now)[0]);
+                            throw new DiskFullException("no room to stage it");
+                        }));
+            }
+        }
+
+        assertEquals(given.getFirst(), given.getLast());
     }
 
     /** Going back to the highest stamp instead would carry it into every record that this replica writes. */
