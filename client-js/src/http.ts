@@ -45,6 +45,8 @@ export async function answerTo<T>(
   // A proxy may have passed a write on before it failed, and its 404 or its empty 200 says nothing of any record.
   const state = response.headers.get("Tideline-State") as State | null;
   if (!state) throw new NoAnswer(`something else did, with HTTP ${response.status}`);
+  // A browser takes the end of a connection for the end of the headers. Every real answer has a body.
+  if (!(response.ok ? data : error)) throw new NoAnswer("the answer was cut short");
   if (!response.ok) {
     const detail = (error as { detail?: string } | undefined)?.detail ?? `HTTP ${response.status}`;
     throw new Refused(response.status, detail, state);

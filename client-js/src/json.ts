@@ -15,7 +15,8 @@ function stringify(whole: unknown, done: string, needsEveryMember: boolean): str
       throw new TypeError(`Nothing was ${done}, because "${name}" is ${what}, which JSON cannot hold.`);
     };
     if (typeof value === "number" && !Number.isFinite(value)) refuse(value);
-    if (value === null && this[name] instanceof Date) refuse("an invalid date");
+    if (value === null && this[name] !== null) refuse("an invalid date, or the like");
+    if (typeof value === "function" || typeof value === "symbol") refuse(`a ${typeof value}`);
     // Such as a Set, a Map or a RegExp, which would all become {}.
     const kind = Object.prototype.toString.call(value).slice("[object ".length, -1);
     if (value && typeof value === "object" && kind !== "Object" && kind !== "Array") refuse(`a ${kind}`);

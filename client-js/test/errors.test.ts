@@ -74,9 +74,9 @@ test("no read is answered from a browser's cache, whatever an older replica allo
 test("a value that JSON would change is neither saved nor asked for", async () => {
   const fetch = async () => Response.json({ tags: [], count: 0 }, { headers: { "Tideline-State": "current" } });
   const notes = new Tideline({ url: "http://replica", fetch }).collection<Record<string, any>>("notes");
-  for (const value of [new Date("31/01/2026"), new Set([1]), new Map([[1, 2]]), [undefined]])
+  for (const value of [new Date("31/01/2026"), { toJSON: () => null }, new Set([1]), new Map([[1, 2]]), [undefined]])
     await assert.rejects(notes.patch("N1", { value }), TypeError);
-  for (const line of [undefined, NaN, /x/, { $gt: undefined }]) {
+  for (const line of [undefined, NaN, /x/, () => 1, Symbol(), { $gt: undefined }]) {
     await assert.rejects(notes.count({ line }), TypeError);
     await assert.rejects(notes.live({ selector: { line } }).next(), TypeError);
   }
@@ -89,4 +89,13 @@ test("an ETag that a proxy has marked as weak is given as the replica made it", 
   const fetch = async () => Response.json({}, { headers: { "Tideline-State": "current", ETag: 'W/"7"' } });
   const note = await new Tideline({ url: "http://replica", fetch }).collection("notes").get("N1");
   assert.equal(note?.etag, '"7"');
+});
+
+test("an answer that a browser ends within its headers is none", async () => {
+  for (const status of [200, 412]) {
+    const fetch = async () => new Response("", { status, headers: { "Tideline-State": "current", ETag: '"7"' } });
+    const notes = new Tideline({ url: "http://replica", fetch }).collection("notes");
+    await assert.rejects(notes.get("N1"), { name: "NoAnswer" });
+    await assert.rejects(notes.put("N1", {}), { name: "NoAnswer" });
+  }
 });

@@ -22,7 +22,8 @@ The tester of the clients and the API found it. A patch that set a field to `new
 
 ## Attack
 
-The tester tried each kind of value, also nested and in a live query. A `RegExp` in a selector still became `{}`, so now any object of a built-in kind other than a plain one or an array is refused, unless it has `toJSON`. That was not attacked again.
+The tester tried each kind of value, also nested and in a live query. A `RegExp` in a selector still became `{}`, so now any object of a built-in kind other than a plain one or an array is refused, unless it has `toJSON`.
+A second tester still removed a field with an invalid date of another library or frame, and dropped a condition that was a function or a symbol. Whatever only becomes `null`, and those two, are now refused too. The test has those cases, and that tester's script passes.
 
 ## Cost
 

@@ -22,7 +22,8 @@ The Java client, and so every command, takes an answer that has neither a length
 
 ## Attack
 
-Nobody has tried to break this mend yet.
+A second tester found the same in `client-js`. Chromium too ends the headers with the connection, so `get` gave the right ETag and no body, and `update` took a counter from 1,000 to 1.
+An answer with no body is now `NoAnswer` there ("an answer that a browser ends…", which failed first), and that tester's script passes.
 
 ## Cost
 
