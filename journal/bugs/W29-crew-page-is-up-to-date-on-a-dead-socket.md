@@ -17,7 +17,8 @@ The list comes over a WebSocket on which the page sends nothing, and it opened a
 The page opens the socket again after 15 s of silence, since the replica sends something every five, and as soon as the replica answers after a failed poll. Until a fresh result has come it still shows the old list, but says "Catching up", and not that nothing is open.
 If even the first answer is late the query may just be slow, so that wait doubles.
 
-The two clients have no such words to get wrong, and are unchanged. A live query says nothing while it runs, so TypeScript takes its connection for dead only after 5 minutes, and Java after 30.
+The two clients have no such words to get wrong, and are unchanged. TCP's keep-alive ends their live queries: on a link that was cut without a sign, Java threw after 19 s, and Node reported it after about a minute.
+Behind a relay that keeps its own end open they wait for 30 and 5 minutes, since a live query says nothing while it runs.
 
 ## Test
 

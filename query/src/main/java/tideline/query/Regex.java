@@ -60,6 +60,9 @@ final class Regex {
         try {
             // As it was given first, since the empty groups would make some faulty patterns sound.
             Pattern given = Pattern.compile(text, flags);
+            source.require(
+                    !ignoresCase || !RegexAlternatives.hasNewLetterInAClass(text),
+                    "a pattern that ignores case cannot have a letter beyond U+1044F in a class. Write (a|b) for [ab].");
             String apart = RegexAlternatives.keptApart(text);
             Pattern compiled = apart.equals(text) ? given : Pattern.compile(apart, flags);
             return new Regex(compiled, Math.max(text.length(), compiled.programSize()) + foldingSize);

@@ -23,12 +23,14 @@ final class RegexAlternatives {
     private static final Pattern TOKEN =
             Pattern.compile(String.join("|", QUOTATION, ESCAPE, CLASS, "\\|"), Pattern.DOTALL);
 
+    private static final int LAST_FOLDED_IN_A_CLASS = 0x1044f;
+
     private RegexAlternatives() {}
 
     /** @param pattern one that compiles */
     static String keptApart(String pattern) {
-        // Only a class or a group can make one letter ignore case and another not.
-        if (!pattern.contains("[") && !pattern.contains("(?")) {
+        // Only a class or a group can make one letter ignore case and another not. And single letters become a class.
+        if (!pattern.contains("[") && !pattern.contains("(?") && !hasNewLetter(pattern)) {
             return pattern;
         }
         var apart = new StringBuilder();
@@ -40,5 +42,20 @@ final class RegexAlternatives {
             }
         }
         return apart.append(pattern, copied, pattern.length()).toString();
+    }
+
+    /** Whether a class has a letter whose other case the library knows only outside one. */
+    static boolean hasNewLetterInAClass(String pattern) {
+        for (var token = TOKEN.matcher(pattern); token.find(); ) {
+            if (pattern.charAt(token.start()) == '[' && hasNewLetter(token.group())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static boolean hasNewLetter(String text) {
+        return text.codePoints()
+                .anyMatch(c -> c > LAST_FOLDED_IN_A_CLASS && Character.toUpperCase(c) != Character.toLowerCase(c));
     }
 }

@@ -48,6 +48,17 @@ class RegexTest {
         assertTrue(regex("(?i)^ÉCLISSE-[а-я]$").isFoundIn("éclisse-Ж", () -> {}));
     }
 
+    /** These are Osage. */
+    @Test
+    void aLetterThatAClassWouldNotFoldIsRefusedThereAndFoundElsewhere() {
+        String upper = Character.toString(0x104b0);
+        String lower = Character.toString(0x104d8);
+
+        assertThrows(BadQueryException.class, () -> regex("(?i)[0" + upper + "]"));
+        assertTrue(regex("(?i)[0-9]?(" + upper + "|x)").isFoundIn(lower, () -> {}));
+        assertTrue(regex("[0" + upper + "]").isFoundIn(upper, () -> {}));
+    }
+
     @Test
     void wideRangesThatIgnoreCaseAreFewSinceEachIsSlowToCompile() {
         assertTrue(regex("(?i)[\u4e00-\u9fa5]x").isFoundIn("\u4e2dX", () -> {}));

@@ -131,6 +131,10 @@ public final class ImportCommand extends DataCommand {
             replica.records(names[0], Json.class).putIndex(names[1], fields);
             writes++;
         } catch (TidelineException.Refused | IllegalArgumentException e) {
+            if (e instanceof TidelineException.Refused refused && refused.status() >= 500) {
+                // It may well be taken later, so the import stops at this line, as it would at a record.
+                throw e;
+            }
             System.err.printf("tideline: skipped the index '%s' on line %d: %s%n", id, linesRead, e.getMessage());
         }
     }

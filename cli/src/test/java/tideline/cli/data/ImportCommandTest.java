@@ -1,0 +1,38 @@
+package tideline.cli.data;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import com.sun.net.httpserver.HttpServer;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tideline.cli.TidelineCommand;
+
+class ImportCommandTest {
+    @ParameterizedTest
+    @CsvSource({"403, 0", "503, 1", "507, 1", "500, 5"})
+    void anIndexIsSkippedOnlyIfItCouldNeverBeDefined(int status, int exitCode, @TempDir Path folder) throws Exception {
+        Path file = Files.writeString(folder.resolve("export.ndjson"), """
+                {"collection":"%s","id":"defects/by-line","body":{"fields":["line"]}}
+                """.formatted(ImportLine.INDEXES));
+        var replica = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", call -> {
+            call.getRequestBody().readAllBytes();
+            call.getResponseHeaders().set("Tideline-State", "current");
+            call.sendResponseHeaders(status, 0);
+            call.close();
+        });
+        replica.start();
+        try {
+            String[] args = {
+                "import", "--url", "127.0.0.1:" + replica.getAddress().getPort(), file.toString()
+            };
+            assertEquals(exitCode, TidelineCommand.commandLine(args).execute(args));
+        } finally {
+            replica.stop(0);
+        }
+    }
+}
