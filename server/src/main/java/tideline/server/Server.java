@@ -33,6 +33,7 @@ import tideline.server.api.feeds.FeedEpochs;
 import tideline.server.api.records.PutsWhileRestoring;
 import tideline.server.disk.CopyDetector;
 import tideline.server.disk.Quarantine;
+import tideline.server.disk.SetAsideRecords;
 import tideline.server.http.BodyBudget;
 import tideline.server.http.HttpService;
 import tideline.server.http.SpoolSpace;
@@ -79,6 +80,7 @@ public final class Server implements AutoCloseable {
     private final AccessGuard guard;
     private final SocketNetwork network;
     private final Replica replica;
+    private final SetAsideRecords setAside;
     private final Lineage lineage;
     private final DiskBudget disk;
     private final BlockingReplica blockingReplica;
@@ -136,6 +138,7 @@ public final class Server implements AutoCloseable {
         StoredReplica stored = resources.add(StoredReplica.open(
                 config, folder, new Host(loop, new ProcessorUse(), links, guard.revocations(), random, this::onEvent)));
         replica = stored.replica();
+        setAside = resources.add(new SetAsideRecords(folder.quarantine(), stored.storage()));
         lineage = stored.storage().lineage();
         blockingReplica = new BlockingReplica(replica, loop, stored.storage(), disk);
         if (config.replica().role() == Role.TRAIN) {
@@ -161,6 +164,7 @@ public final class Server implements AutoCloseable {
                 queries,
                 feedEpochs,
                 new PutsWhileRestoring(folder.putsWhileRestoring(), replica::restoringSpell),
+                setAside,
                 guard::tokens,
                 new Metrics(this::vitals),
                 answers);
@@ -327,6 +331,7 @@ public final class Server implements AutoCloseable {
         } else if (onlyInQuarantine == null && folder.quarantine().crowdsTheDisk()) {
             onlyInQuarantine = folder.quarantine().onlyInStores(lineage);
         }
+        setAside.review();
         boolean reserved = folder.reserve().refill();
         return replica.state() != ReplicaState.RESTORING && folder.quarantine().clearIfSpent() && reserved;
     }

@@ -197,6 +197,40 @@ class StoreFaultTest {
     }
 
     @Test
+    void untilAStoreIsRefilledNoWriteIsTakenThatWouldLeaveItsRecordsOldValuesStanding() throws Exception {
+        try (var depot = TestServer.depot(dir, "depot")) {
+            fill(depot);
+            try (var train = train(NOBODY)) {
+                train.call("DELETE", "/v1/records/notes/2", "").expect(200);
+            }
+            FileTrees.copy(file("store"), dir.resolve("flushed"));
+            try (var train = train(NOBODY)) {
+                train.put("/v1/records/work/only-logged", "{}").expect(200);
+            }
+            FileTrees.delete(file("store"));
+            Files.move(dir.resolve("flushed"), file("store"));
+            Quarantine.condemn(file("store"));
+
+            for (int start = 0; start < 2; start++) {
+                try (var train = train(NOBODY)) {
+                    train.call("DELETE", "/v1/records/notes/1", "").expect(503);
+                    train.put("/v1/records/work/only-logged", "{}").expect(503);
+
+                    train.put("/v1/records/work/new", "{}").expect(200);
+                    train.put("/v1/records/notes/2", "{}").expect(200);
+                    train.put("/v1/records/notes/3?merge=latest", "{}").expect(200);
+                    train.put("/v1/records/notes/4?allow_partial=true", "{}").expect(200);
+                }
+            }
+            try (var train = train(depot.listenAddress())) {
+                train.get("/v1/status?wait_for=current&timeout=60s").expect(200);
+                train.call("DELETE", "/v1/records/notes/1", "").expect(200);
+                train.get("/v1/records/notes/1").expect(404);
+            }
+        }
+    }
+
+    @Test
     void aTrainThatHasRefilledItsStoreAnswersThoughNoDepotCanVouchForIt() throws Exception {
         try (var depot = TestServer.depot(dir, "depot")) {
             try (var fellow = new TestServer(TestServer.config(

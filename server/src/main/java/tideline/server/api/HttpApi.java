@@ -41,6 +41,7 @@ import tideline.server.api.records.PutsWhileRestoring;
 import tideline.server.api.records.RecordReads;
 import tideline.server.api.records.RecordWrites;
 import tideline.server.api.records.RepeatedWrites;
+import tideline.server.disk.SetAsideRecords;
 import tideline.server.http.Handler;
 import tideline.server.http.Problem;
 import tideline.server.http.Quota;
@@ -72,6 +73,7 @@ public final class HttpApi implements Handler {
             QueryEngine engine,
             FeedEpochs feedEpochs,
             PutsWhileRestoring ownPuts,
+            SetAsideRecords setAside,
             Supplier<Tokens> tokens,
             Metrics metrics,
             SpoolSpace spools) {
@@ -83,7 +85,8 @@ public final class HttpApi implements Handler {
         this.reads = new RecordReads(replica, scheduler, ownPuts);
         var queries = new QueryCalls(replica, reads, engine, scheduler);
         this.repeats = new RepeatedWrites(replica);
-        var writes = new RecordWrites(replica, repeats, new PreconditionCost(store, scheduler), ownPuts, metrics);
+        var writes =
+                new RecordWrites(replica, repeats, new PreconditionCost(store, scheduler), ownPuts, setAside, metrics);
         var indexes = new IndexCalls(engine, writes);
         var changeFeeds = new ChangeFeeds(replica, feedEpochs, spools);
         var backups = new BackupCall(replica);

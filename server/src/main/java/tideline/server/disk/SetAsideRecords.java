@@ -1,0 +1,102 @@
+package tideline.server.disk;
+
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import tideline.clock.CausalContext;
+import tideline.clock.ClockMap;
+import tideline.clock.Tag;
+import tideline.log.SalvagedLog;
+import tideline.record.Key;
+import tideline.store.SetAsideStore;
+import tideline.store.api.StoreDamagedException;
+import tideline.sync.host.Storage;
+
+/**
+ * The records that this replica showed before it set its store aside, until their writes are back. A {@code keep} write
+ * replaces only the values that the new store holds, so one to such a record would leave the old values to return.
+ *
+ * <p>A store that cannot be opened at all counts as a disk that was wiped. Thread-safe.
+ */
+public final class SetAsideRecords implements AutoCloseable {
+    private static final int HASH_BITS = 1 << 23;
+
+    /** A store, or the end of a log that no store had flushed. */
+    private record Part(BooleanSupplier isDeleted, ClockMap writes, Predicate<Key> mayShow, Runnable closing) {}
+
+    private final Storage storage;
+    private final List<Part> parts = new ArrayList<>();
+
+    /** Before the replica starts, and so before anything in the quarantine can be deleted. */
+    public SetAsideRecords(Quarantine quarantine, Storage storage) {
+        this.storage = storage;
+        List<Path> folders = quarantine.stores();
+        for (Path folder : folders) {
+            try {
+                var store = new SetAsideStore(folder);
+                parts.add(new Part(() -> !Files.exists(folder), store.writes(), store::mayShow, store::close));
+            } catch (StoreDamagedException | UncheckedIOException _) {
+                // Nothing in it can be looked up.
+            }
+        }
+        if (!parts.isEmpty() && parts.size() == folders.size()) {
+            List<Tag> stored = Stream.concat(
+                            parts.stream().map(Part::writes),
+                            Stream.of(storage.store().applied()))
+                    .flatMap(map -> map.heads().stream())
+                    .toList();
+            quarantine.logs().forEach(log -> addUnflushed(log, ClockMap.of(stored)));
+        }
+    }
+
+    /** Whether any of these may have values that the replica once showed, and that are not back. */
+    public synchronized boolean mayInclude(Stream<Key> keys) {
+        review();
+        return !parts.isEmpty()
+                && keys.anyMatch(
+                        key -> parts.stream().anyMatch(part -> part.mayShow().test(key)));
+    }
+
+    /** Lets go of the files of any store whose writes are back, or that has been deleted to make room. */
+    public synchronized void review() {
+        if (parts.isEmpty()) {
+            return;
+        }
+        var held = new CausalContext(storage.lineage(), storage.store().applied());
+        for (Part part : List.copyOf(parts)) {
+            if (held.covers(part.writes())) {
+                parts.remove(part);
+                part.closing().run();
+            } else if (part.isDeleted().getAsBoolean()) {
+                parts.set(parts.indexOf(part), new Part(() -> false, part.writes(), _ -> true, () -> {}));
+                part.closing().run();
+            }
+        }
+    }
+
+    @Override
+    public synchronized void close() {
+        parts.forEach(part -> part.closing().run());
+        parts.clear();
+    }
+
+    /** There may be millions, so only their hashes are kept. */
+    private void addUnflushed(SalvagedLog log, ClockMap stored) {
+        var hashes = new BitSet();
+        log.unplaced(new CausalContext(storage.lineage(), stored))
+                .forEach(block -> block.writes().forEach(write -> hashes.set(hashOf(write.key()))));
+        if (!hashes.isEmpty()) {
+            parts.add(new Part(() -> false, log.known(), key -> hashes.get(hashOf(key)), () -> {}));
+        }
+    }
+
+    private static int hashOf(Key key) {
+        return Math.floorMod(key.hashCode(), HASH_BITS);
+    }
+}
