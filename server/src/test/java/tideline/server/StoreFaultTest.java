@@ -297,7 +297,7 @@ class StoreFaultTest {
                 String bad = firstUnreadable(train);
                 eventually("the store is given up", () -> Quarantine.isCondemned(file("store")));
                 Thread.sleep(4_000);
-                idle.getOutputStream().write((head + "{}").getBytes(UTF_8));
+                idle.getOutputStream().write((head.replace("work/1", "work/2") + "{}").getBytes(UTF_8));
                 slow.getOutputStream().write('}');
 
                 for (Socket client : List.of(slow, idle)) {
