@@ -15,7 +15,7 @@ The train filled the gap, so the depot took back the originals, which were still
 
 ## Mend
 
-A set-aside log is no longer placed, at a start or later, once it has been printed *and* writes of it have been given up (`Salvager.isGivenUp`). Either alone changes nothing.
+A set-aside log is no longer placed, at a start or later, once it has been printed *and* writes of it have been given up (`StoreRecovery.isGivenUp`). Either alone changes nothing.
 The runbook now has `accept-loss` before `import`, so that the originals cannot return between the two.
 
 An original that some absent peer holds still arrives from that peer. It is a saved write, and nothing says that an import stood for it.

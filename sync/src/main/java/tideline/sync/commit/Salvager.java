@@ -204,20 +204,11 @@ public final class Salvager {
     private List<Block> nextBlocks(CausalContext held, boolean holdsOthersWrites) {
         Predicate<List<Block>> provesGapsFilled = later -> holdsOthersWrites || holdsOwnAmong(later, held);
         return logs.stream()
-                .filter(log -> unprinted.contains(log) || !isGivenUp(log, held, givenUp))
+                .filter(log -> unprinted.contains(log) || !StoreRecovery.isGivenUp(log, held, givenUp))
                 .map(log -> log.next(held, provesGapsFilled))
                 .filter(blocks -> !blocks.isEmpty())
                 .findFirst()
                 .orElse(List.of());
-    }
-
-    /**
-     * Such a log is not placed if it has been printed too, since its writes may then have been imported. The originals
-     * would bring back whatever has since been deleted or replaced in the copies.
-     */
-    static boolean isGivenUp(SalvagedLog log, CausalContext held, ClockMap givenUp) {
-        ClockMap missing = log.known().where(head -> !held.covers(head));
-        return missing.notPlainlyIn(givenUp).size() < missing.size();
     }
 
     /** Whoever holds a write holds all that its author had logged before it. One of an earlier run may only have come back here. */

@@ -48,12 +48,21 @@ public final class StoreRecovery {
                         .covers(storage.log().extent().oldest().writtenBy(writer, storage.lineage()));
     }
 
+    /**
+     * Such a log is not placed if it has been printed too, since its writes may then have been imported. The originals
+     * would bring back whatever has since been deleted or replaced in the copies.
+     */
+    static boolean isGivenUp(SalvagedLog log, CausalContext held, ClockMap givenUp) {
+        ClockMap missing = log.known().where(head -> !held.covers(head));
+        return missing.notPlainlyIn(givenUp).size() < missing.size();
+    }
+
     /** As much as needs nothing from a peer. The rest is the {@link Salvager}'s. */
     private static void takeBack(SalvagedLog salvage, Storage storage, String writer, long wallMillis) {
         ReplicaMetadata saved = ReplicaMetadata.load(storage.disk());
         if (saved != null
                 && salvage.wasPrinted()
-                && Salvager.isGivenUp(salvage, logged(storage), saved.gaps().forgiven())) {
+                && isGivenUp(salvage, logged(storage), saved.gaps().forgiven())) {
             return;
         }
         ClockMap confirmed = saved == null ? ClockMap.EMPTY : saved.confirmed();
