@@ -21,6 +21,7 @@ What can still be forgotten is in [limits.md](../../docs/limits.md): writes whos
 The first two were never announced to that replica by a depot that held them, so they are no backlog in the rule's sense, and it cannot name them.
 
 A full Btrfs refuses even to overwrite, so the room was of no use there. Each run now makes it anew, and asks Btrfs not to copy it on write (`Disk.reserve`). With that the script's first form passes, and so does `DiskFaultsIT.theRoomForTheMemo…`, which failed without.
+An attacker showed that a start in a tunnel saved nothing, and so kept a room that an earlier snapshot shared. Every start now saves the memo once (`BacklogTest.theRoomForThatIsMadeAnew…` failed without).
 In a trial on images of 256 MB, such a file could be overwritten with the data full, with the metadata full too, with both mixed, and under forced compression.
 
 **What is left** is a file system that copies the room all the same: a Btrfs of which a snapshot has been taken since the replica started, as the script now does, or one that has no such flag, like ZFS, which was not tried.

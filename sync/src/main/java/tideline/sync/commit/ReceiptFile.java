@@ -9,10 +9,12 @@ import java.util.List;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
 import tideline.base.disk.Disk;
 import tideline.base.disk.FramedFile;
+import tideline.base.disk.ReadRefusedException;
 import tideline.sync.host.DiskRoom;
 
 /**
@@ -80,7 +82,7 @@ public final class ReceiptFile {
     /** For a log that takes the place of a damaged one, whose writes may well come back. */
     public static void copy(Disk from, Disk to) {
         for (String name : allFiles()) {
-            if (from.readIfAble(name) instanceof byte[] contents) {
+            if (readAroundRefusals(from, name) instanceof byte[] contents) {
                 DiskRoom.suffices(() -> to.replace(name, contents));
             }
         }
@@ -194,7 +196,7 @@ public final class ReceiptFile {
     /** Damage costs only the frames that it hit. */
     private static List<Frame> framesOf(Disk disk, String name, long end) {
         List<Frame> frames = new ArrayList<>();
-        if (disk.readIfAble(name) instanceof byte[] contents) {
+        if (readAroundRefusals(disk, name) instanceof byte[] contents) {
             for (int at = 0; at < Math.min(end, contents.length); at++) {
                 if (FramedFile.frameAt(contents, at) instanceof byte[] frame) {
                     frames.add(new Frame(frame));
@@ -203,5 +205,29 @@ public final class ReceiptFile {
             }
         }
         return frames;
+    }
+
+    /** With zeros for any sector that the disk refuses. Null if the file is not there, or cannot even be opened. */
+    private static byte @Nullable [] readAroundRefusals(Disk disk, String name) {
+        if (disk.readIfAble(name) instanceof byte[] whole) {
+            return whole;
+        }
+        try (Disk.File file = disk.openToRead(name)) {
+            if (file == null) {
+                return null;
+            }
+            byte[] contents = new byte[Math.toIntExact(file.size())];
+            for (int at = 0; at < contents.length; at += disk.sectorBytes()) {
+                try {
+                    byte[] sector = file.read(at, Math.min(disk.sectorBytes(), contents.length - at));
+                    System.arraycopy(sector, 0, contents, at, sector.length);
+                } catch (ReadRefusedException _) {
+                    // The others may be sound.
+                }
+            }
+            return contents;
+        } catch (ReadRefusedException _) {
+            return null;
+        }
     }
 }

@@ -37,11 +37,6 @@ final class MemoRoom {
         this.disk = disk;
     }
 
-    /** A folder of an earlier release has none, until the next save. */
-    boolean isMissing() {
-        return !disk.list().contains(NAME);
-    }
-
     /** What was saved after this memo for lack of room, or else the memo itself. */
     static byte[] latest(Disk disk, byte[] memo) {
         return newest(disk.readIfAble(NAME), memo).map(Kept::memo).orElse(memo);

@@ -32,7 +32,9 @@ public final class MetadataSaver {
     private int saving;
     private int savingUnlinked;
     private boolean failed;
-    private boolean wantsRoom;
+
+    /** Each run saves at least once, since that makes its {@link MemoRoom} anew. */
+    private boolean wantsRoom = true;
 
     /** @param revision of the gaps, which starts at 0 */
     public MetadataSaver(
@@ -43,7 +45,6 @@ public final class MetadataSaver {
         this.revision = revision;
         this.env = env;
         this.room = new MemoRoom(env.storage().disk());
-        this.wantsRoom = room.isMissing();
         this.saved = saved;
         this.current = current;
         this.triedMillis = env.nowMillis();

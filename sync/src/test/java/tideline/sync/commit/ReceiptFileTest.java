@@ -75,6 +75,24 @@ class ReceiptFileTest {
     }
 
     @Test
+    void aSectorThatIsRefusedCostsOnlyTheReceiptsInIt() {
+        begin();
+        commit(1, true);
+        disk.refuseReadsAt("receipts", 0);
+        while (disk.sizeOf("receipts") < SECTOR_BYTES) {
+            commit(1, true);
+        }
+        logged.clear();
+        for (int i = 0; i < 40; i++) {
+            commit(1, true);
+        }
+        restart();
+        requireTrue("at the start");
+        commit(1, true);
+        requireTrue("in the new file");
+    }
+
+    @Test
     void aReceiptThatACrashMadeVoidDoesNotHideItsSuccessorInTheNextFile() {
         String fillsTheFile = "resent".repeat(140_000);
         begin();

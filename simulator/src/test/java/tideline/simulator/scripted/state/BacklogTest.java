@@ -70,6 +70,25 @@ class BacklogTest extends StateScript {
         finish();
     }
 
+    /** A snapshot of the file system may share the old one. */
+    @RepeatedTest(SEEDS)
+    void theRoomForThatIsMadeAnewEvenByAStartInATunnel() {
+        fleet.addDepot("depot-1");
+        Machine train = fleet.addTrain("train-1", "depot-1");
+        fleet.converge();
+        fleet.network().isolate(train);
+        for (int start = 0; start < 3; start++) {
+            fleet.runFor(ofSeconds(30));
+            train.kill();
+            long sizeBytes = train.disk().sizeOf("memo-room");
+            train.disk().open("memo-room").write(sizeBytes, new byte[1]);
+            train.start();
+            fleet.runFor(ofSeconds(2));
+            assertEquals(sizeBytes, train.disk().sizeOf("memo-room"));
+        }
+        finish();
+    }
+
     @RepeatedTest(SEEDS)
     void norDoesTheDepotBeyondForgetItWhenTheOneThatToldItHasGone() {
         List<Machine> depots = addChain(4);
