@@ -288,6 +288,41 @@ class DisputedTagsTest {
         }
     }
 
+    /** Copies of its own writes alone would leave the forged ones on one side of the partition for ever. */
+    @Test
+    void aWriterThatCrossesThePartitionFetchesTheForgedWritesToo() throws Exception {
+        forge(30);
+        saveTen();
+        train.close();
+        depot.close();
+        revokeThief();
+        try (var partition = new Tunnel(restartDepot(ProtocolVersions.NEWEST));
+                var toFirst = new Tunnel(depot.listenAddress())) {
+            partition.enter();
+            toFirst.enter();
+            try (var other = new TestServer(secured("depot-2", Role.DEPOT, partition.address()));
+                    var toOther = new Tunnel(other.listenAddress())) {
+                train = new TestServer(secured("train-1", Role.TRAIN, toFirst.address(), toOther.address()));
+                train.put(note("after") + "?wait_for=peer&timeout=60s", "{}").expect(200);
+                toOther.enter();
+
+                toFirst.leave();
+
+                eventually(
+                        "the train has the first",
+                        () -> train.get(note("other-1")).status() == 200);
+                partition.leave();
+                awaitBothHold(1 + 30 + 10 + 1);
+                eventually(
+                        "so has the other depot",
+                        () -> depot.get("/v1/digest")
+                                .json()
+                                .get("digest")
+                                .equals(other.get("/v1/digest").json().get("digest")));
+            }
+        }
+    }
+
     @Test
     void aClientThatWaitsForAPeerIsNotToldOfOneThatHoldsOnlyItsTag() throws Exception {
         forge(100);

@@ -36,6 +36,9 @@ public final class Confirmations {
     /** Writes whose tags a peer holds, and which it has yet to show to be the same. */
     private final Map<Peer, ClockMap> unchecked = new LinkedHashMap<>();
 
+    /** Among those, {@link ExposedWrites} that are confirmed already, and that this peer may have forgeries of. */
+    private final Map<Peer, List<TickSpan>> overtakenAt = new LinkedHashMap<>();
+
     /** From those peers, and from all during a dispute. Counting these would let the log drop what peers only seem to hold. */
     private final Map<Peer, ClockMap> withheld = new LinkedHashMap<>();
 
@@ -140,8 +143,13 @@ public final class Confirmations {
     /** The peer's map has all this. */
     public void confirm(Peer peer, CausalContext held) {
         env.runningClock().notePeerHolds(held);
-        exposed.notePeerHolds(held);
         ClockMap own = written.meet(held);
+        for (TickSpan span : exposed.notePeerHolds(held)) {
+            if (peer.canTake(CompareWrites.class) && covers(confirmed, new Tag(span.clock(), span.afterTick() + 1))) {
+                overtakenAt.computeIfAbsent(peer, _ -> new ArrayList<>()).add(span);
+                unchecked.merge(peer, own, this::join);
+            }
+        }
         if (!handedOut.covers(own)) {
             unchecked.merge(peer, own, this::join);
         }
@@ -166,6 +174,11 @@ public final class Confirmations {
         return !unchecked.isEmpty() && !handedOut.covers(unchecked(peer));
     }
 
+    /** They are written again in any case, and asking the peer only fetches its own writes under those tags. */
+    public List<TickSpan> takeOvertakenAt(Peer peer) {
+        return overtakenAt.remove(peer) instanceof List<TickSpan> spans ? spans : List.of();
+    }
+
     /** Those that have left the log are past helping. */
     public List<TickSpan> unconfirmedAmong(ClockMap own) {
         return TickSpan.between(settled(), own, env);
@@ -180,7 +193,9 @@ public final class Confirmations {
 
     /** They are the same at the peer, or are taken to be, or else are disputed by now. */
     public void noteChecked(Peer peer, ClockMap own) {
-        unchecked.remove(peer, own);
+        if (!overtakenAt.containsKey(peer)) {
+            unchecked.remove(peer, own);
+        }
         handedOut.add(own);
         reviewWithheld();
         env.changed();
@@ -188,6 +203,7 @@ public final class Confirmations {
 
     /** Its link has ended, and its word with it. */
     public void forgetUnchecked(Peer peer) {
+        overtakenAt.remove(peer);
         if (unchecked.remove(peer) != null) {
             withheld.remove(peer);
         }

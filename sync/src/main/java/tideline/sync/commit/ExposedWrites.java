@@ -43,7 +43,9 @@ final class ExposedWrites {
         return !more.isEmpty();
     }
 
-    void notePeerHolds(CausalContext held) {
+    /** Returns those that this overtakes. */
+    List<TickSpan> notePeerHolds(CausalContext held) {
+        int before = overtaken.size();
         for (TickSpan span : List.copyOf(exposed)) {
             long lastTick = Math.max(span.lastTick(), env.runningClock().lastTickOf(span.clock()));
             if (held.covers(span.clock(), lastTick + 1) && handedOut.hasSeenAllOf(span.clock())) {
@@ -51,6 +53,7 @@ final class ExposedWrites {
                 overtaken.add(span);
             }
         }
+        return List.copyOf(overtaken.subList(before, overtaken.size()));
     }
 
     boolean isEmpty() {

@@ -64,6 +64,10 @@ final class TagCheck {
     private final Queue<TickSpan> spans = new ArrayDeque<>();
     private Phase phase = new Ready();
     private ClockMap checking = ClockMap.EMPTY;
+
+    /** Those of the spans that need no dispute from here if the peer cannot show its writes. */
+    private List<TickSpan> overtaken = List.of();
+
     private @Nullable TickSpan left;
     private @Nullable Difference difference;
 
@@ -129,6 +133,8 @@ final class TagCheck {
         if (checking.isEmpty()) {
             checking = confirmations.unchecked(peer);
             List<TickSpan> all = checking.isEmpty() ? List.of() : confirmations.unconfirmedAmong(checking);
+            overtaken = confirmations.takeOvertakenAt(peer);
+            spans.addAll(overtaken);
             // If all were handed out, it is the oldest clock that others knew before, and can have gone on with.
             boolean isRoutine = !all.isEmpty() && confirmations.handedOut().covers(checking);
             all.stream()
@@ -184,7 +190,7 @@ final class TagCheck {
         TickSpan span = span();
         boolean isRoutine = confirmations.handedOut().covers(checking);
         if (answer.same() + answer.different() == 0) {
-            if (isProbe || isRoutine || difference != null) {
+            if (isProbe || isRoutine || difference != null || isOvertaken(span)) {
                 onUnseen(span);
             } else {
                 probe(span);
@@ -219,7 +225,15 @@ final class TagCheck {
         }
     }
 
+    private boolean isOvertaken(TickSpan span) {
+        return overtaken.stream().anyMatch(each -> each.after(span.afterTick()).equals(span));
+    }
+
     private void onUnseen(TickSpan span) {
+        if (difference == null && isOvertaken(span)) {
+            endSpan();
+            return;
+        }
         phase = new Unseen(env.nowMillis());
         if (difference != null || !disputes.dependsOnRevocations(span.clock(), held.get())) {
             giveUp();
