@@ -153,7 +153,15 @@ public final class Replica {
                         env, confirmations, () -> !committer.isDiskFull() && !installation.isUnderWay(), stateTracker)
                 : new DepotTree(env, permit);
         links = new LinkManager(
-                env, new Answers(), fleet, depots, sessionFactory(methodPolicy), tree, stateTracker, scrubber);
+                env,
+                new Answers(),
+                fleet,
+                depots,
+                sessionFactory(methodPolicy),
+                tree,
+                stateTracker,
+                scrubber,
+                installation);
         handover = new Handover(env, links::heldElsewhere, confirmations::areInDoubt);
         settledMillis = env.nowMillis();
     }

@@ -234,6 +234,10 @@ public final class Inbound implements CatchUpPermit.Holder {
                 && (isTakingDelta() || rate() < env.tuning().readBytes());
     }
 
+    public @Nullable Long etaSeconds() {
+        return phase instanceof Receiving(var receiver) ? receiver.etaSeconds() : null;
+    }
+
     @Override
     public double rate() {
         return claim.rate();
@@ -270,7 +274,7 @@ public final class Inbound implements CatchUpPermit.Holder {
                 method,
                 reason,
                 missingWrites,
-                phase instanceof Receiving(var receiver) ? receiver.etaSeconds() : null,
+                etaSeconds(),
                 queued == null ? null : queued.place(),
                 queued == null ? null : queued.startsInMillis() / 1000,
                 rate.isPresent() ? rate.getAsLong() : null);

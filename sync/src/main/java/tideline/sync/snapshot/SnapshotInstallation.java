@@ -151,6 +151,9 @@ public final class SnapshotInstallation {
         if (!isUnderWay()) {
             Openings.settleDoubts(env);
         }
+        if (committer.isDiskFull()) {
+            unpark();
+        }
         if (isUnderWay() || staged.isEmpty()) {
             return;
         }
@@ -166,7 +169,26 @@ public final class SnapshotInstallation {
     }
 
     public boolean hasNothingStaged() {
-        return staged.isEmpty() && staged.isSettled();
+        return staged.isEmpty() && staged.isSettled() && !staged.hasParked();
+    }
+
+    /** Sets the transfer aside for a more urgent one. False if it is too late for that, or too early. */
+    public boolean park() {
+        boolean mayPark = !isUnderWay() && staged.isSettled() && !staged.hasReachedCeiling() && hasRoom();
+        if (mayPark) {
+            staged.park();
+            caller.park();
+        }
+        return mayPark;
+    }
+
+    /** False while the other is being installed. */
+    public boolean unpark() {
+        if (staged.hasParked() && !isUnderWay()) {
+            staged.unpark();
+            caller.unpark();
+        }
+        return !staged.hasParked();
     }
 
     public boolean wantsRoom() {
@@ -213,7 +235,7 @@ public final class SnapshotInstallation {
     }
 
     public void noteSource(Peer peer) {
-        caller.note(peer, staged.isEmpty());
+        caller.note(peer, staged.isEmpty() && !staged.hasParked());
     }
 
     /** No log at hand covers the gap any more, so the transfer is no longer only a convenience. */

@@ -19,6 +19,7 @@ final class TransferCaller {
     private final Environment env;
     private @Nullable Noted noted;
     private @Nullable Noted saved;
+    private @Nullable Noted ofParked;
     private boolean isSaving;
 
     TransferCaller(Environment env) {
@@ -48,6 +49,15 @@ final class TransferCaller {
                     source.name(), noted == null ? env.host().revocations().digest() : noted.revocations());
         }
         saveIfDue();
+    }
+
+    /** Meanwhile the note stands for both transfers, which errs on the side of throwing them away. */
+    void park() {
+        ofParked = noted;
+    }
+
+    void unpark() {
+        noted = ofParked;
     }
 
     void saveIfDue() {

@@ -97,7 +97,8 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
             SessionFactory sessionFactory,
             StreamTree tree,
             ReplicaStateTracker stateTracker,
-            Scrubber scrubber) {
+            Scrubber scrubber,
+            SnapshotInstallation installation) {
         this.env = env;
         this.local = local;
         this.fleet = fleet;
@@ -120,7 +121,8 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
         stateTracker.open(around);
         heartbeats = new HeartbeatSender(env, stateTracker, around);
         gapAnnouncer = new GapAnnouncer(env, stateTracker, knownDepots, around);
-        snapshotAcceptance = new SnapshotAcceptance(env, dialler, neighbourDialler, fleet, knownDepots);
+        snapshotAcceptance = new SnapshotAcceptance(
+                env, dialler, neighbourDialler, fleet, knownDepots, new TrainsTurn(env, installation));
         neighboursFound(List.of());
     }
 

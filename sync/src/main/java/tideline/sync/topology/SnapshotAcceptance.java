@@ -37,6 +37,7 @@ final class SnapshotAcceptance {
     private final Dialler neighbourDialler;
     private final FleetMembership fleet;
     private final KnownDepots depots;
+    private final TrainsTurn turn;
     private final long startedMillis;
     private long firstUpMillis;
     private long installedMillis = Long.MIN_VALUE;
@@ -47,7 +48,13 @@ final class SnapshotAcceptance {
     private final Set<Session> invited = new HashSet<>();
 
     SnapshotAcceptance(
-            Environment env, Dialler dialler, Dialler neighbourDialler, FleetMembership fleet, KnownDepots depots) {
+            Environment env,
+            Dialler dialler,
+            Dialler neighbourDialler,
+            FleetMembership fleet,
+            KnownDepots depots,
+            TrainsTurn turn) {
+        this.turn = turn;
         this.fleet = fleet;
         this.env = env;
         this.dialler = dialler;
@@ -63,6 +70,7 @@ final class SnapshotAcceptance {
 
     void onInstalled() {
         installedMillis = env.nowMillis();
+        turn.onInstalled();
     }
 
     /** @param offeredMillis since when this peer has had nothing but a snapshot to offer */
@@ -72,6 +80,9 @@ final class SnapshotAcceptance {
             return !offering.link().isNeighbour()
                     || env.settings().peers().isEmpty()
                     || isOnlyWayOutFor(offering, offeredMillis);
+        }
+        if (turn.isOn()) {
+            return turn.isOf(offering);
         }
         List<Session> fellows = sessions.stream()
                 .filter(other -> other != offering && other.isDepot())
@@ -101,12 +112,14 @@ final class SnapshotAcceptance {
 
     /** Whether this is a train that may have only copies, and has waited for as long as it should for a fellow's backlog. */
     boolean isOverdue(Session offering, List<Session> sessions, boolean restoring) {
-        return !restoring
-                && waitedMillis(offering, sessions) >= ONLY_COPIES_MILLIS
-                && sessions.stream().noneMatch(SnapshotAcceptance::isFellowsSnapshot);
+        return turn.isOf(offering)
+                || (!restoring
+                        && waitedMillis(offering, sessions) >= ONLY_COPIES_MILLIS
+                        && sessions.stream().noneMatch(SnapshotAcceptance::isFellowsSnapshot));
     }
 
     void tick(List<Session> sessions, boolean restoring) {
+        turn.tick(sessions);
         for (Session session : sessions) {
             if (session.inbound().isTakingDelta()) {
                 firstOfferedMillis.remove(session.link().name());
@@ -115,6 +128,12 @@ final class SnapshotAcceptance {
                     !restoring && !session.inbound().holdsPermit() && waitedMillis(session, sessions) >= INVITE_MILLIS;
             if (isWaiting ? invited.add(session) : invited.remove(session)) {
                 session.outbound().tellIfStuck(isWaiting);
+            }
+            if (isWaiting && waitedMillis(session, sessions) >= ONLY_COPIES_MILLIS) {
+                sessions.stream()
+                        .filter(SnapshotAcceptance::isFellowsSnapshot)
+                        .findFirst()
+                        .ifPresent(fellow -> turn.consider(session, fellow));
             }
         }
         invited.retainAll(sessions);
@@ -140,7 +159,7 @@ final class SnapshotAcceptance {
                 : 0;
     }
 
-    /** Only one can be staged, and a train's would undo it. */
+    /** Only one can be staged, so a train's needs a {@link TrainsTurn}. */
     private static boolean isFellowsSnapshot(Session session) {
         return session.isDepot()
                 && session.inbound().holdsPermit()

@@ -19,6 +19,7 @@ import tideline.simulator.scripted.Script;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
 import tideline.simulator.world.Socket;
+import tideline.sync.model.SyncTuning;
 import tideline.sync.wire.Message;
 
 /** A depot that no peer line names is known to the others only because it has dialled them. */
@@ -102,6 +103,60 @@ class AbsentFellowTest extends Script {
 
         assertTrue(fleet.at("depot-2").held().containsAll(onlyCopies), fleet::toString);
         assertFalse(fleet.at("depot-2").held().containsAll(fleet.at("depot-3").held()));
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void orASnapshotWhichThenGoesOnFromWhereItWas() {
+        Machine train = strandBehindASlowSnapshot();
+        Machine depot = fleet.at("depot-2");
+        WriteSet onlyCopies = train.held();
+        fleet.runFor(ofSeconds(20));
+        long stagedBytes = depot.disk().readAll(STAGED).length;
+
+        fleet.runFor(ofSeconds(12));
+
+        assertTrue(depot.held().containsAll(onlyCopies), fleet::toString);
+        assertFalse(depot.held().containsAll(fleet.at("depot-3").held()));
+        assertTrue(depot.disk().readAll(STAGED).length >= stagedBytes);
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void thatSnapshotEndsThoughTheTrainKeepsLeavingInTheMiddleOfItsOwn() {
+        Machine train = strandBehindASlowSnapshot();
+        Machine depot = fleet.at("depot-2");
+        WriteSet backlog = fleet.at("depot-3").held();
+        int[] turns = {0};
+        fleet.network().eavesdrop((from, to, message) -> {
+            if (from == train && to == depot && message instanceof Message.Offer) {
+                turns[0]++;
+                fleet.timeline().after(35_000, fleet.network().isolate(train));
+            }
+        });
+
+        fleet.runUntil(() -> depot.held().containsAll(backlog));
+
+        assertTrue(turns[0] >= 2, "turns: " + turns[0]);
+        assertFalse(depot.held().containsAll(train.held()));
+    }
+
+    @RepeatedTest(SEEDS)
+    void andOutlivesARestartInTheTrainsTurn() {
+        Machine train = strandBehindASlowSnapshot();
+        Machine depot = fleet.at("depot-2");
+        fleet.network().setRoute(depot, train, NetworkRoute.slow(1));
+        fleet.runFor(ofSeconds(20));
+        long stagedBytes = depot.disk().readAll(STAGED).length;
+        fleet.runUntil(() -> depot.disk().list().contains("incoming-parked"));
+        fleet.runFor(ofSeconds(3));
+
+        fleet.network().isolate(depot);
+        depot.kill();
+        depot.start();
+        fleet.runFor(ofSeconds(5));
+
+        assertTrue(depot.disk().readAll(STAGED).length >= stagedBytes);
         finish();
     }
 
@@ -216,6 +271,30 @@ class AbsentFellowTest extends Script {
         fleet.network().setRoute(fleet.at("depot-2"), fellow, NetworkRoute.slow(1));
         mend.run();
         runUntilMidDelta(fleet.at("depot-2"));
+    }
+
+    /** A source counts as slow if it brings less than one message's worth a second. */
+    private Machine strandBehindASlowSnapshot() {
+        fleet.tune(new SyncTuning(10, 2_000, 500, 0, 8, 2, 45_000, 0));
+        return strandOnlyCopies(this::startSlowSnapshot);
+    }
+
+    /** The fellow's new disk has a short log. */
+    private void startSlowSnapshot() {
+        Machine depot = fleet.at("depot-2");
+        fleet.scrap(fleet.at("depot-3"));
+        fleet.limitLogs(new LogLimits(RETENTION.toMillis(), 1 << 30, 2_000));
+        Machine fellow = fleet.addDepot("depot-3", "depot-2");
+        fleet.addTrain("keeper", "depot-3");
+        fleet.runFor(ofSeconds(20));
+        Runnable mend = fleet.network().separate(depot, fellow);
+        fleet.runFor(ofSeconds(12));
+        fleet.clients().use(4_000, 100);
+        IntStream.range(0, 400).forEach(_ -> save(fellow, 10));
+        fleet.runFor(BEYOND_RETENTION);
+        fleet.network().setRoute(depot, fellow, NetworkRoute.slow(1));
+        mend.run();
+        runUntilReceived(depot, 5, Message.Chunk.class::isInstance);
     }
 
     private Machine strandOnlyCopies(Runnable beforeArriving) {

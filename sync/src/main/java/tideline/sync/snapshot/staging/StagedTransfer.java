@@ -1,5 +1,7 @@
 package tideline.sync.snapshot.staging;
 
+import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
@@ -24,6 +26,7 @@ public final class StagedTransfer {
     private final IdleTime idleTime;
     private TransferPosition position;
     private boolean rewinding;
+    private boolean hasParked;
     private int timesStale;
     private long begunMillis = Long.MIN_VALUE;
 
@@ -39,7 +42,10 @@ public final class StagedTransfer {
         shortfall = new DiskShortfall(env);
         position = new TransferPosition(env.lineage());
         idleTime = new IdleTime(env);
-        if (env.storage().disk().list().contains(TransferSpool.FILE)) {
+        List<String> files = env.storage().disk().list();
+        if (files.contains(TransferSpool.PARKED)) {
+            unpark();
+        } else if (files.contains(TransferSpool.FILE)) {
             keepFirst(Long.MAX_VALUE);
         } else {
             // The store may still have files of a spool that is gone.
@@ -213,6 +219,24 @@ public final class StagedTransfer {
         fail(DiscardReason.DISK_FULL);
     }
 
+    /** Keeps it on the disk, and makes way for another. */
+    public void park() {
+        hasParked = true;
+        position = new TransferPosition(env.lineage());
+        rewinding = false;
+        pipeline.swap(TransferSpool::park, 0, _ -> {});
+    }
+
+    /** Throws away whatever has been staged since, and takes up the parked one as a restart would. */
+    public void unpark() {
+        hasParked = false;
+        pipeline.swap(TransferSpool::unpark, Long.MAX_VALUE, beginRewind());
+    }
+
+    public boolean hasParked() {
+        return hasParked;
+    }
+
     /** Another may be begun at once. */
     public void discard() {
         discard(() -> {});
@@ -225,12 +249,17 @@ public final class StagedTransfer {
     }
 
     private void keepFirst(long entries) {
+        pipeline.rewind(entries, beginRewind());
+    }
+
+    /** Returns what ends it. */
+    private Consumer<TransferPosition> beginRewind() {
         position = new TransferPosition(env.lineage());
         rewinding = true;
-        pipeline.rewind(entries, kept -> {
+        return kept -> {
             position = kept;
             rewinding = false;
-        });
+        };
     }
 
     private void fail(DiscardReason cause) {

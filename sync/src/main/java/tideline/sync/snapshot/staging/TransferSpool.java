@@ -9,6 +9,7 @@ import tideline.base.bytes.ByteWriter;
 import tideline.base.bytes.MalformedException;
 import tideline.base.disk.Disk;
 import tideline.base.disk.FramedFile;
+import tideline.sync.host.DiskRoom;
 import tideline.sync.wire.Message;
 
 /**
@@ -19,6 +20,7 @@ import tideline.sync.wire.Message;
  */
 final class TransferSpool {
     static final String FILE = "incoming-snapshot";
+    static final String PARKED = "incoming-parked";
 
     /** @param next the offset of the entry after it */
     record Found(SpoolEntry entry, long next) {}
@@ -58,11 +60,34 @@ final class TransferSpool {
     }
 
     void delete() {
+        close();
+        disk.delete(FILE);
+    }
+
+    /** Sets it aside, and leaves none. */
+    void park() {
+        move(FILE, PARKED);
+    }
+
+    /** Puts the one that was set aside in its place, if there is any. */
+    void unpark() {
+        delete();
+        move(PARKED, FILE);
+    }
+
+    /** With no room even for that, it is given up. */
+    private void move(String from, String to) {
+        close();
+        if (disk.list().contains(from) && !DiskRoom.suffices(() -> disk.rename(from, to))) {
+            disk.delete(from);
+        }
+    }
+
+    private void close() {
         if (file != null) {
             file.close();
             file = null;
         }
-        disk.delete(FILE);
     }
 
     private @Nullable Found tryRead(long offset) {
