@@ -2,6 +2,8 @@ package tideline.server.certs;
 
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.DSYNC;
+import static java.util.stream.Collectors.toSet;
 
 import java.io.IOException;
 import java.math.BigInteger;
@@ -18,6 +20,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.cert.X509CertificateHolder;
 import tideline.server.text.PlainNames;
@@ -79,11 +82,12 @@ public final class CertificateAuthority {
         addresses.add(name);
         addresses.addAll(LOOPBACK);
         KeyPair keys = Signer.newKeys();
-        X509CertificateHolder certificate = signer.certify(name, keys.getPublic(), addresses, validity);
+        X509CertificateHolder certificate =
+                signer.certify(name, keys.getPublic(), familyOf(name).newSerial(), addresses, validity);
 
-        // The ledger comes first, because a certificate that is not in it could never be revoked.
+        // The ledger comes first, because a name that is not in it cannot be revoked.
         String entry = certificate.getSerialNumber().toString(16) + " " + name + "\n";
-        Files.writeString(dir.resolve(LEDGER), entry, CREATE, APPEND);
+        Files.writeString(dir.resolve(LEDGER), entry, CREATE, APPEND, DSYNC);
         Path folder = Files.createDirectories(dir.resolve(name));
         copyInto(folder, Pem.AUTHORITY);
         copyInto(folder, Pem.REVOKED);
@@ -114,6 +118,22 @@ public final class CertificateAuthority {
                 copyInto(dir.resolve(name), Pem.REVOKED);
             }
         }
+    }
+
+    /** That of its last certificate, which an earlier release may have drawn at random, unless that is revoked. */
+    private SerialFamily familyOf(String name) throws IOException, GeneralSecurityException {
+        Set<SerialFamily> revoked =
+                revokedSoFar().stream().map(SerialFamily::of).collect(toSet());
+        List<String> ledger = Files.exists(dir.resolve(LEDGER)) ? Files.readAllLines(dir.resolve(LEDGER)) : List.of();
+        Stream<SerialFamily> issued = ledger.reversed().stream()
+                .filter(line -> line.endsWith(" " + name))
+                .map(line -> SerialFamily.of(new BigInteger(line.split(" ", 2)[0], 16)));
+        Stream<SerialFamily> fresh = Stream.iterate(0, generation -> generation + 1)
+                .map(generation -> SerialFamily.of(signer.publicKey().getEncoded(), name, generation));
+        return Stream.concat(issued, fresh)
+                .filter(family -> !revoked.contains(family))
+                .findFirst()
+                .orElseThrow();
     }
 
     private Set<BigInteger> revokedSoFar() throws IOException, GeneralSecurityException {

@@ -28,13 +28,17 @@ final class RevocationLists {
 
     private record Entry(X500Principal issuer, BigInteger serial) {}
 
+    private record Family(X500Principal issuer, SerialFamily serials) {}
+
     private final List<X509CRL> lists;
+    private final Set<Family> families = new HashSet<>();
     private final Set<Entry> entries = new HashSet<>();
     private final long digest;
 
     private RevocationLists(List<X509CRL> lists) {
         this.lists = List.copyOf(lists);
         lists.forEach(list -> entries.addAll(entriesOf(list)));
+        entries.forEach(entry -> families.add(new Family(entry.issuer(), SerialFamily.of(entry.serial()))));
         String serials = entries.stream()
                 .map(Entry::serial)
                 .sorted()
@@ -66,7 +70,7 @@ final class RevocationLists {
     }
 
     boolean contains(X500Principal issuer, BigInteger serial) {
-        return entries.contains(new Entry(issuer, serial));
+        return families.contains(new Family(issuer, SerialFamily.of(serial)));
     }
 
     int certificateCount() {

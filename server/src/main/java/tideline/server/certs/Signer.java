@@ -47,21 +47,22 @@ record Signer(X500Name name, PublicKey publicKey, PrivateKey key) {
     }
 
     X509CertificateHolder certifyItself(Duration validity) throws IOException, GeneralSecurityException {
-        return draft(name, publicKey, validity)
+        return draft(name, publicKey, new BigInteger(127, RANDOM), validity)
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign))
                 .build(signature());
     }
 
     /** The hosts matter only to HTTPS clients. Links go by the common name, whatever address was dialled. */
-    X509CertificateHolder certify(String replica, PublicKey replicaKey, List<String> hosts, Duration validity)
+    X509CertificateHolder certify(
+            String replica, PublicKey replicaKey, BigInteger serial, List<String> hosts, Duration validity)
             throws IOException, GeneralSecurityException {
         KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
         GeneralName[] addresses = hosts.stream()
                 .map(host ->
                         new GeneralName(IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName, host))
                 .toArray(GeneralName[]::new);
-        return draft(new X500Name("CN=" + replica), replicaKey, validity)
+        return draft(new X500Name("CN=" + replica), replicaKey, serial, validity)
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
                 .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
@@ -76,13 +77,13 @@ record Signer(X500Name name, PublicKey publicKey, PrivateKey key) {
         return list.build(signature()).getEncoded();
     }
 
-    private X509v3CertificateBuilder draft(X500Name subject, PublicKey subjectKey, Duration validity)
+    private X509v3CertificateBuilder draft(X500Name subject, PublicKey subjectKey, BigInteger serial, Duration validity)
             throws IOException, GeneralSecurityException {
         Instant now = Instant.now();
         Date from = Date.from(now.minus(BACKDATING));
         Date until = Date.from(now.plus(validity));
         var ids = new JcaX509ExtensionUtils();
-        return new JcaX509v3CertificateBuilder(name, new BigInteger(127, RANDOM), from, until, subject, subjectKey)
+        return new JcaX509v3CertificateBuilder(name, serial, from, until, subject, subjectKey)
                 .addExtension(Extension.subjectKeyIdentifier, false, ids.createSubjectKeyIdentifier(subjectKey))
                 .addExtension(Extension.authorityKeyIdentifier, false, ids.createAuthorityKeyIdentifier(publicKey));
     }

@@ -74,6 +74,30 @@ class RevocationStoreTest {
     }
 
     @Test
+    void aRestoredAuthorityRevokesAKeyThatWasRotatedSinceItsBackup() throws Exception {
+        String backup = Files.readString(authorityFolder.resolve("issued.txt"));
+        X509Certificate rotated = certificateOf(authority, "first");
+        Files.writeString(authorityFolder.resolve("issued.txt"), backup);
+
+        store.merge("peer", revoke(authority, authorityFolder, "first"));
+
+        assertTrue(store.isRevoked(rotated));
+        assertFalse(store.isRevoked(second));
+        assertFalse(store.isRevoked(certificateOf(authority, "first")), "its replacement");
+    }
+
+    @Test
+    void andOneThatItNeverIssuedOnceItHasIssuedAnotherToThatName() throws Exception {
+        Files.writeString(authorityFolder.resolve("issued.txt"), "");
+        certificateOf(authority, "first");
+
+        store.merge("peer", revoke(authority, authorityFolder, "first"));
+
+        assertTrue(store.isRevoked(first));
+        assertFalse(store.isRevoked(second));
+    }
+
+    @Test
     void aListThatTheAuthorityDidNotSignIsIgnored() throws Exception {
         Path forgersFolder = dir.resolve("forgers");
         CertificateAuthority forgers = CertificateAuthority.create(forgersFolder, "fleet");
