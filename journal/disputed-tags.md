@@ -35,5 +35,5 @@ No rule can be right in both cases, and the one above errs so:
 - It *loses* writes of a reverted machine that made more of them before it linked than it lost, if that was longer ago than `--reclaim-after`, or its depot is of an older release.
 - It *brings back* replaced values, on an image that was taken while it was cut off with unsent writes, and is rolled back across a revocation and by more than `--reclaim-after`.
 
-Two peers that have each acknowledged a different write under one tag, on two sides of a partition, are never compared. The honest writes are saved only as above: the writer must have been out of touch, the claim must pass its last tick, and it must not restart
-between hearing of the revocation and of the claim. The forged writes stay on their own side. Only [the scrub](../docs/protocol.md#comparing-records) finds that they differ.
+Two peers that have each acknowledged a different write under one tag, on two sides of a partition, are never compared with each other. The honest writes are saved only as above: the writer must have been out of touch, the claim must pass its last tick, and it must not restart
+between hearing of the revocation and of the claim. It also fetches the forged writes, if the peer that first shows it the claim has them in its log. Otherwise those stay on their own side, and only [the scrub](../docs/protocol.md#comparing-records) finds that they differ.

@@ -1,6 +1,6 @@
 # L12. A depot refuses a train's only copies for six hours
 
-Status: partly mended
+Status: mended
 
 Scripts: `only-copies-wait-behind-a-fellows-snapshot`
 
@@ -20,13 +20,18 @@ It waits 25 s, counted over all that train's links. A depot with fellows offers 
 The same 25 s hold while a *linked* fellow is sending a backlog, if the train has unsent writes, or any that no fellow has announced. Its snapshot then takes the catch-up permit, and the fellow's delta runs beside it.
 That would cost the fleet a round of snapshots after many an outage, so after 10 s the depot invites the train to look for another, which can take its writes as a delta.
 
-**What is left.** While the fellow is sending a *snapshot*, the train is only invited elsewhere, and one that can reach no other depot waits until that snapshot is in. Nothing is lost unless that train is.
-Letting the train take the permit was tried, and passed the plain case in the simulator. But only one snapshot can be staged, so each change of source can throw away the other's progress, and a depot that is back after half a day has dozens of such trains. It was not shown that the depot then always gets to an end, so that change was not kept.
+While the fellow is sending a *snapshot* over a thin link, the train gets a turn (`TrainsTurn`). Only one transfer can be staged, so the fellow's is parked in `log/incoming-parked`, and afterwards goes on from where it was, as after a restart.
+A turn ends with the train's install, after 30 s in which nothing arrives, or when it has lasted as long as the fellow still needed. The fellow then has at least as long to itself, and a minute if the turn came to nothing. So however many trains come and go, its snapshot gets half of the time.
+An earlier attempt let the train simply take the permit. It was not kept, since each change of source could throw away the other's progress.
+
+A fellow's snapshot is not parked while it arrives at over 1 MB a second, before its first bytes, or once it has under 15 s to go, and only one train has a turn at a time. A train can then wait for longer than 30 s, and is invited elsewhere.
+A depot that is back after half a day would otherwise take that half day from a train's radio, in place of its fellow's fast link.
 
 ## Test
 
 `AbsentFellowTest.aTrainsOnlyCopies…` and `evenIfNoLink…`, and `CompactionTest.aTrainThatMovesBetweenPartitionedDepots…`, failed on the code before the mend. `depot-refuses-a-trains-only-copies` passes in its modes `lost`, `typo` and `compacted`.
 `evenWhileALinkedFellowSendsALongBacklog` and `aTrainThatIsAheadOfADepotWithALongBacklog…` failed on all their seeds before the second mend, and `only-copies-wait-behind-a-slow-fellow` passes.
+`orASnapshotWhichThenGoesOnFromWhereItWas`, `thatSnapshotEndsThoughTheTrainKeepsLeaving…` and `andOutlivesARestartInTheTrainsTurn` fail without the turn. `only-copies-wait-behind-a-fellows-snapshot`, by the helper who attacked the second mend, passes. In a variant with real processes the copies were taken after 26 s, the fellow's snapshot went on, and all converged.
 
 ## Attack
 
@@ -40,3 +45,4 @@ A later attack: Only its script was run, with `control`, and it passed.
 ## Cost
 
 A train that brings skipped writes across a partition of over 25 s, or that can reach only a depot which is behind its log for that long, costs every replica on that side a snapshot. Trains at a depot that is cut off with new writes catch up write by write.
+A turn can double the time that a fellow's slow snapshot takes, needs room for both, and has the parked one read again. If the train's snapshot is a whole one, the parked one may be stale and begin again. Earlier releases ignore `log/incoming-parked`, and leave it on the disk.

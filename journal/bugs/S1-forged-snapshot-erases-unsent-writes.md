@@ -2,7 +2,7 @@
 
 Status: partly mended
 
-Scripts: `forged-snapshot-erases-unsent-writes --early`, `forged-tags-meet-confirmed-writes depot-writes`
+Scripts: `forged-snapshot-erases-unsent-writes --early`, `forged-tags-meet-confirmed-writes train-writes`
 
 ## How it showed
 
@@ -33,7 +33,10 @@ Disputing there only before a whole snapshot would have mended that too, but wou
 
 **What is left** mostly cannot be told from an honest fleet. A forged snapshot still erases the writes of a train that crashed while any link was up, or that had handed them to a neighbour or a dying link, if its claim stops short. Depots of an older release never give a train the forged writes, so it differs from them in those records.
 So it does if the train links before anybody is revoked, and has crashed or made more writes than were claimed, which the script shows.
-Writes that a peer confirmed across a partition from the forgery are [saved in most cases](../disputed-tags.md), but the forged ones then stay on their own side (`forged-tags-meet-confirmed-writes depot-writes`).
+Writes that a peer confirmed across a partition from the forgery are [saved in most cases](../disputed-tags.md), and the writer now also asks the peer that shows it the forgery for the forged writes.
+So both sides end up alike if the writer itself links with a replica that holds those: a depot whose fellow was misled (`forged-tags-meet-confirmed-writes depot-writes`, which now passes), or a train that crosses the partition.
+A train that hears of the forgery only through its own depot is shown its own writes there, and the forged ones stay on their own side (`train-writes`). The honest writes are everywhere, and the runbook says how to find the others.
+Mending that would take depots that compare every writer's writes with each other after a partition, and write a third's writes again. That was not tried: only the writer knows that nobody has deleted them meanwhile, and 60 depots would each make a copy.
 By reading, writes in `salvage/` are still lost under forged tags if the set-aside `memo` is unreadable too, if only the set-aside store has them, or if their record is too large to merge at once.
 A thief can also erase records that the fleet already had, even at some replicas and not at others, hide a tunnel's writes in the records that it names, as a wrong wall clock can, and give two depots different writes under one tag.
 
@@ -44,7 +47,7 @@ By reading too, a train that is rolled back across a revocation, at a depot of a
 `DisputedTagsTest` has forged deltas and snapshots, short and long, with and without a restart, and a disk that was rolled back. `ForgeryTest` has the first case, and `WriteRemainsTest` holds copies against the merge rules.
 `ForgedConfirmationTest` and two cases of `DisputedTagsTest` cover the cut of the log, a clean stop and `wait_for=peer`. The nine cases of forgery failed at 85565ec. Those four failed with their guards taken out.
 So did `aDisputeIsSavedWhileItWaits`, `aDisputeThatACrashCutShort…`, `afterACleanStopAClaim…`, and `copiesAreRefused…`, which has a case for each of the two bounds on a peer's copies.
-`RollbackAcrossARevocationTest` (a crash, a stop and a tunnel) and the four cases of `DisputedTagsTest.writesInALogThatWasSetAside…` and `andAForgedSnapshot…` failed before their mends, and those two scripts pass since.
+`RollbackAcrossARevocationTest` (a crash, a stop and a tunnel) and the four cases of `DisputedTagsTest.writesInALogThatWasSetAside…` and `andAForgedSnapshot…` failed before their mends, and those two scripts pass since. So did `aWriterThatCrossesThePartition…`.
 `forged-snapshot-erases-unsent-writes` passes, also with `--restart`. So do `no-room-for-the-copies`, also with no room at all, `claim-stops-short-of-the-last-tick` and `thiefs-delete-kills-later-writes`.
 
 ## Attack

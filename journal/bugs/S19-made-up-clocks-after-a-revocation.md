@@ -20,6 +20,11 @@ A link takes 450,000, which is all that fits in a message.
 **Still open.** The union is not bounded in every case (`false-depot-overfills-the-map`). A thief gets there if it has passed for a depot at six depots before somebody else is revoked, or if it visits all 60 every day for two months.
 The first shows in the view of the fleet, and the second in `clock_map_entries`. No depot can do better alone, since it cannot tell an honest depot that passes on a thief's heads from the thief.
 
+**An attempt that failed.** The room for known depots was cut from 80,000 to 7,000, which at 60 depots fits in a link. The script then passed, but only because its blocks are larger than that.
+With blocks of 980 writers the thief gave each of six depots 6,860, and 80 s after its revocation the hub still refused some of its fellows, with maps of 13,722 and 20,583 heads. So a smaller theft parted the depots, and `MapGrowthTest` failed too. It was undone.
+No size will do. A hub must take from callers all that the thief left at the other depots, and the thief, as a caller, can leave that much at each.
+What would mend it is a certificate that says which role its holder has, so that only a real depot gets the room. That is a new feature, and needs every certificate issued again.
+
 ## Test
 
 `ExtremeFieldsTest.theMapsThatAThief…` fails without the mend. The two cases of `MapGrowthTest` fail if every caller gets the fellows' room, and if the daily limit has no ceiling. `made-up-clocks-after-a-revocation` passes.

@@ -1,0 +1,32 @@
+# S25. A restored authority leaves a rotated key valid
+
+Status: mended
+
+Scripts: `restored-authority-leaves-a-stolen-key-valid`
+
+## How it showed
+
+The tester of the operator's tools backed up the authority, rotated a train's key, restored the authority, and revoked that train. The command said "Revoked", the depot's count went up, and the train stayed linked and went on writing.
+
+## Cause
+
+A list names serial numbers, which were random, and the authority knew only those in its `issued.txt`. The runbook said to back it up once, when that file is empty. Nor was the file synced.
+
+## Mend
+
+All the certificates of one name share the upper half of their serial numbers, until that name is revoked, and a replica refuses them all if a list has one (`SerialFamily`). No clock has to be right for that.
+That half is taken from the name's last certificate, or else is a hash of the authority's key and the name. So an authority that has no record of a name, and refuses to revoke it, can do so once it has issued one more certificate to it. `issued.txt` is synced.
+
+A backup cannot know of a later revocation of the same name, nor of what an earlier release issued since. The runbook now says to back up after each revocation and after an upgrade, and what to do otherwise.
+
+## Test
+
+`RevocationStoreTest.aRestoredAuthorityRevokesAKey…` and `andOneThatItNeverIssued…` failed before the mend. The script passes.
+
+## Attack
+
+None yet.
+
+## Cost
+
+Replicas of earlier releases, the commands and the Java client refuse only the very numbers in a list. A restored authority that has missed a name's revocation issues it a certificate that is refused, until it has revoked that name too.
