@@ -1,8 +1,8 @@
 # L12. A depot refuses a train's only copies for six hours
 
-Status: mended
+Status: partly mended
 
-Scripts: `only-copies-wait-behind-a-fellows-snapshot`
+Scripts: `only-copies-wait-behind-a-fellows-snapshot fast`
 
 ## How it showed
 
@@ -20,18 +20,19 @@ It waits 25 s, counted over all that train's links. A depot with fellows offers 
 The same 25 s hold while a *linked* fellow is sending a backlog, if the train has unsent writes, or any that no fellow has announced. Its snapshot then takes the catch-up permit, and the fellow's delta runs beside it.
 That would cost the fleet a round of snapshots after many an outage, so after 10 s the depot invites the train to look for another, which can take its writes as a delta.
 
-While the fellow is sending a *snapshot* over a thin link, the train gets a turn (`TrainsTurn`). Only one transfer can be staged, so the fellow's is parked in `log/incoming-parked`, and afterwards goes on from where it was, as after a restart.
+While the fellow is sending a long *snapshot*, the train gets a turn (`TrainsTurn`). Only one transfer can be staged, so the fellow's is parked in `log/incoming-parked`, and afterwards goes on from where it was, as after a restart.
 A turn ends with the train's install, after 30 s in which nothing arrives, or when it has lasted as long as the fellow still needed. The fellow then has at least as long to itself, and a minute if the turn came to nothing. So however many trains come and go, its snapshot gets half of the time.
 An earlier attempt let the train simply take the permit. It was not kept, since each change of source could throw away the other's progress.
 
-A fellow's snapshot is not parked while it arrives at over 1 MB a second, before its first bytes, or once it has under 15 s to go, and only one train has a turn at a time. A train can then wait for longer than 30 s, and is invited elsewhere.
-A depot that is back after half a day would otherwise take that half day from a train's radio, in place of its fellow's fast link.
+**What is left.** A train gets no turn if the fellow's snapshot arrives at over 1 MB a second, and the train has at least half as many writes to send (`only-copies-wait-behind-a-fellows-snapshot`).
+That is on purpose, though it breaks the 30 s: a depot that is back after half a day would otherwise take that half day from a train's radio, in place of its fellow's fast link, and have the only copies later and not sooner.
+Nor is there a turn before the fellow's first bytes, in its last 15 s, or during another train's turn and the pause after it. Such a train is invited elsewhere, and nothing is lost unless it is.
 
 ## Test
 
 `AbsentFellowTest.aTrainsOnlyCopies…` and `evenIfNoLink…`, and `CompactionTest.aTrainThatMovesBetweenPartitionedDepots…`, failed on the code before the mend. `depot-refuses-a-trains-only-copies` passes in its modes `lost`, `typo` and `compacted`.
 `evenWhileALinkedFellowSendsALongBacklog` and `aTrainThatIsAheadOfADepotWithALongBacklog…` failed on all their seeds before the second mend, and `only-copies-wait-behind-a-slow-fellow` passes.
-`orASnapshotWhichThenGoesOnFromWhereItWas`, `thatSnapshotEndsThoughTheTrainKeepsLeaving…` and `andOutlivesARestartInTheTrainsTurn` fail without the turn. `only-copies-wait-behind-a-fellows-snapshot`, by the helper who attacked the second mend, passes. In a variant with real processes the copies were taken after 26 s, the fellow's snapshot went on, and all converged.
+`orASnapshotWhichThenGoesOnFromWhereItWas`, `thatSnapshotEndsThoughTheTrainKeepsLeaving…` and `andOutlivesARestartInTheTrainsTurn` fail without the turn. So does `orALongSnapshotOverAFastLink…`. The script of the helper who attacked the second mend passes in its first form, which is now its mode `slow`. In a variant with real processes the copies were taken after 26 s, the fellow's snapshot went on, and all converged.
 
 ## Attack
 

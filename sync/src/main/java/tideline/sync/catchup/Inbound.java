@@ -234,6 +234,11 @@ public final class Inbound implements CatchUpPermit.Holder {
                 && (isTakingDelta() || rate() < env.tuning().readBytes());
     }
 
+    /** How many are missing here by the peer's last verdict, whether or not that was taken up. */
+    public long offeredWrites() {
+        return reply == null ? 0 : reply.verdict().missingWrites();
+    }
+
     public @Nullable Long etaSeconds() {
         return phase instanceof Receiving(var receiver) ? receiver.etaSeconds() : null;
     }

@@ -3,12 +3,13 @@ package tideline.sync.topology;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import tideline.sync.catchup.Inbound;
 import tideline.sync.host.Environment;
 import tideline.sync.link.Session;
 import tideline.sync.snapshot.SnapshotInstallation;
 
 /**
- * Lets a train's only copies go ahead of a fellow's snapshot that a thin link is holding up. Only one transfer can be
+ * Lets a train's only copies go ahead of a fellow's long snapshot. Only one transfer can be
  * staged, so the fellow's is parked meanwhile, and then goes on from where it was.
  *
  * <p>A turn lasts no longer than the fellow still needed, and the fellow then has at least as long to itself. So however
@@ -18,6 +19,7 @@ final class TrainsTurn {
     /** A large store may take this long to give its first chunk. */
     private static final long IDLE_MILLIS = 30_000;
 
+    private static final long SHORT_SECONDS = 15;
     private static final long UNKNOWN_ETA_SECONDS = 300;
     private static final long PAUSE_AFTER_FAILURE_MILLIS = 60_000;
 
@@ -49,10 +51,7 @@ final class TrainsTurn {
     void consider(Session waiting, Session fellow) {
         long nowMillis = env.nowMillis();
         Long etaSeconds = fellow.inbound().etaSeconds();
-        // A fellow that is still reading its store is no slower than the train would be.
-        boolean isHeldUp = fellow.inbound().isSlow()
-                && (etaSeconds != null || fellow.link().isInLongFrame());
-        if (train == null && nowMillis >= nextMillis && isHeldUp && installation.park()) {
+        if (train == null && nowMillis >= nextMillis && isWorthIt(waiting, fellow) && installation.park()) {
             fellow.inbound().cancel();
             train = waiting.link().name();
             isInstalled = false;
@@ -83,6 +82,15 @@ final class TrainsTurn {
 
     void onInstalled() {
         isInstalled = true;
+    }
+
+    /** After a long outage a train has nearly the same snapshot to send, and the fellow's is then the quickest way in. */
+    private static boolean isWorthIt(Session train, Session fellow) {
+        Inbound snapshot = fellow.inbound();
+        boolean isLong = snapshot.etaSeconds() instanceof Long seconds
+                ? seconds > SHORT_SECONDS
+                : fellow.link().isInLongFrame();
+        return isLong && (snapshot.isSlow() || train.inbound().offeredWrites() < snapshot.offeredWrites() / 2);
     }
 
     private void end(long leastPauseMillis, List<Session> sessions) {

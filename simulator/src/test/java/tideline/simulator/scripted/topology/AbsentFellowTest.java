@@ -122,6 +122,19 @@ class AbsentFellowTest extends Script {
         finish();
     }
 
+    /** With the usual tuning that link counts as fast. */
+    @RepeatedTest(SEEDS)
+    void orALongSnapshotOverAFastLinkIfTheTrainHasFarLessToSend() {
+        Machine train = strandOnlyCopies(this::startSlowSnapshot);
+        WriteSet onlyCopies = train.held();
+
+        fleet.runFor(ofSeconds(32));
+
+        assertTrue(fleet.at("depot-2").held().containsAll(onlyCopies), fleet::toString);
+        assertFalse(fleet.at("depot-2").held().containsAll(fleet.at("depot-3").held()));
+        finish();
+    }
+
     @RepeatedTest(SEEDS)
     void thatSnapshotEndsThoughTheTrainKeepsLeavingInTheMiddleOfItsOwn() {
         Machine train = strandBehindASlowSnapshot();
