@@ -15,6 +15,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tideline.base.budget.DiskBudget;
 import tideline.clock.Lineage;
@@ -80,8 +81,7 @@ final class IndexSet implements DiskBudget.Holder, AutoCloseable {
         areConflictsWanted = Files.exists(folder.resolve(CONFLICTS));
         refresh();
         deleteFoldersOtherThan(maintainers.keySet());
-        Lock replayTurn = host.newLock();
-        maintainers.values().forEach(maintainer -> maintainer.resume(lineage, replayTurn));
+        resumeAll();
         task.request();
     }
 
@@ -172,6 +172,15 @@ final class IndexSet implements DiskBudget.Holder, AutoCloseable {
         maintainers.values().forEach(IndexMaintainer::close);
         store.listen(StoreListener.NONE);
         joiners.close();
+    }
+
+    private void resumeAll() {
+        List<Lock> turns =
+                Stream.generate(host::newLock).limit(space.replaysAtOnce()).toList();
+        int next = 0;
+        for (IndexMaintainer maintainer : maintainers.values()) {
+            maintainer.resume(lineage, turns.get(next++ % turns.size()));
+        }
     }
 
     private void keepOnly(Map<String, Indexer> wanted) {

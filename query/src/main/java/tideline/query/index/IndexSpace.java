@@ -18,6 +18,9 @@ final class IndexSpace implements SegmentFolder.Room {
 
     private static final long LEAST_BYTES = 64 << 10;
 
+    /** About what it takes to unpack and sort a full block, if all its writes are to one record. */
+    private static final long REPLAY_BYTES = 48 << 20;
+
     private final long heapShareBytes;
     private final DiskBudget disk;
     private final List<SegmentFolder> folders = new CopyOnWriteArrayList<>();
@@ -55,6 +58,11 @@ final class IndexSpace implements SegmentFolder.Room {
     /** How much of a backlog each index gathers before joining it. Twice as much may wait while a batch is joined. */
     long batchBytes() {
         return Math.min(MAX_BATCH_BYTES, Math.max(LEAST_BYTES, spareHeapBytes() / 2 / 3 / Math.max(1, folders.size())));
+    }
+
+    /** How many indexes may have blocks of the log in hand. */
+    long replaysAtOnce() {
+        return Math.max(1, heapShareBytes / REPLAY_BYTES);
     }
 
     /** A queue is sifted no further than this, since what has been sifted is the index's own copy. */

@@ -21,8 +21,7 @@ import tideline.store.row.WriteSorter;
  * is the store's.
  *
  * @param end of the log at the start, when the store had applied all of it
- * @param turn shared by all indexes. They replay the same blocks, each of which may take tens of megabytes to sort, so
- *     only one at a time may have any in hand.
+ * @param turn shared with other indexes. A block may take tens of megabytes to sort, so only the holder may have any in hand.
  */
 record LogReplay(Log log, CausalContext saved, long end, Lock turn) {
     private static final int READ_BYTES = 256 << 10;

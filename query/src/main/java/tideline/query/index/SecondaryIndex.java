@@ -47,7 +47,7 @@ final class SecondaryIndex {
     private volatile IndexState state;
 
     /** After a restart, the writes between the checkpoint and the queue's first step. */
-    private @Nullable LogReplay missed;
+    private volatile @Nullable LogReplay missed;
 
     /** From when a snapshot begins until its install has left the queue. */
     private volatile @Nullable StagedIndex staged;
@@ -100,6 +100,11 @@ final class SecondaryIndex {
             moveTo(saved.levels(), saved.unbuilt(), saved.map());
             missed = since;
         });
+    }
+
+    /** Whether it has yet to finish going through the log, which can take seconds. Never waits. */
+    boolean isReplaying() {
+        return missed != null;
     }
 
     /** The caller closes it. */
@@ -195,10 +200,10 @@ final class SecondaryIndex {
 
     private void takeStepsThrough(long step) {
         if (missed instanceof LogReplay replay) {
-            missed = null;
             if (!replay.run(changes::sift, space.batchBytes(), this::join)) {
                 forget();
             }
+            missed = null;
         }
         for (var next = changes.takeThrough(step); !next.isEmpty(); next = changes.takeThrough(step)) {
             take(next);

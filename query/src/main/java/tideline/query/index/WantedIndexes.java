@@ -20,11 +20,9 @@ public final class WantedIndexes {
         this.wakeBuilder = wakeBuilder;
     }
 
-    /** Until one of them is built, or none is being built. */
+    /** Until one of them is built and has replayed the log, or none is being built. */
     public void await(BooleanSupplier isStillWanted) {
-        while (maintainers.stream()
-                        .noneMatch(maintainer -> maintainer.index().state().isBuilt())
-                && isStillWanted.getAsBoolean()) {
+        while (!isAnyReady() && isStillWanted.getAsBoolean()) {
             IndexMaintainer best = maintainers.stream()
                     .filter(maintainer -> !maintainer.isPaused())
                     .findFirst()
@@ -36,5 +34,15 @@ public final class WantedIndexes {
             wakeBuilder.run();
             LockSupport.parkNanos(POLL_NANOS);
         }
+    }
+
+    /** A search takes the best that is built, and would wait for its replay with a reader's permit in hand. */
+    private boolean isAnyReady() {
+        return maintainers.stream()
+                .map(IndexMaintainer::index)
+                .filter(index -> index.state().isBuilt())
+                .findFirst()
+                .filter(index -> !index.isReplaying())
+                .isPresent();
     }
 }

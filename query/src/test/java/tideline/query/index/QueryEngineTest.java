@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
@@ -171,6 +172,21 @@ class QueryEngineTest {
             assertTrue(new LogReplay(log, saved, log.extent().end(), turn).run(sift, 500_000, _ -> {}));
             assertEquals(Set.of(true), hadTurn);
             assertFalse(turn.isLocked());
+        }
+
+        @Test
+        void aQueryWaitsForAReplayBeforeItTakesAnything() {
+            define();
+            ask();
+            engine.close();
+            write(List.of(put("late", 7)));
+            var waited = new CompletableFuture<Void>();
+            host.beforeBackgroundWork = waited::join;
+            engine = new QueryEngine(dir.resolve("indexes"), store, log, lineage, disk);
+
+            engine.indexesFor(LINE_SEVEN).await(() -> waited.complete(null) || waited.isDone());
+            assertFalse(waited.complete(null), "it did not wait");
+            assertEquals(new Result<>(BY_INDEX.found() + 1, "by-line"), ask());
         }
     }
 
@@ -397,6 +413,7 @@ class QueryEngineTest {
     /** Runs the indexes' heavy work on the thread that asks for it. */
     private static final class Host extends SystemHost {
         volatile Consumer<Runnable> aroundIndexing = Runnable::run;
+        volatile Runnable beforeBackgroundWork = () -> {};
         private volatile LongSupplier time = System::nanoTime;
 
         void stopTime() {
@@ -407,6 +424,14 @@ class QueryEngineTest {
         @Override
         public long nanoTime() {
             return time.getAsLong();
+        }
+
+        @Override
+        public Runner start(String name, long firstMillis, LongSupplier work) {
+            return super.start(name, firstMillis, () -> {
+                beforeBackgroundWork.run();
+                return work.getAsLong();
+            });
         }
 
         @Override
