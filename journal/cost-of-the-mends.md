@@ -25,6 +25,7 @@ The storm's host was busy during its first pair of runs, and no link was capped.
 | who waits, or is refused | bugs |
 |---|---|
 | A restoring replica gives 503 to most reads and to all conditions, unless they allow a partial answer. | L6 |
+| After a crash, four indexes replay the log at once where eight did, and only one with a heap under 1 GB. Their queries wait for that. | C40, C44 |
 | A new fleet needs `--new-fleet`. A lone depot on a new, restored or moved folder waits for a sound train, or for `accept-loss`. | W5, W6, W16 |
 | The survivor of two depots says `offline`, as do its trains, and a new train there stays `restoring`, until the other is back or retired. | W4, W7 |
 | A depot that dies while it sends a backlog which nobody else has keeps its takers `catching-up`, until it is back or retired. | W3 |

@@ -15,7 +15,7 @@ The heap dump showed four threads in `LogReplay` with one block of 1.8 MB, for w
 
 ## Mend
 
-The indexes share a lock, and only its holder may have blocks of the log in hand. So a replay takes the memory of one block, however many indexes there are.
+The indexes share a lock for each 48 MB of their share of the heap, which is four by default and at least one. Only a lock's holder may have blocks of the log in hand. So the memory of a replay does not grow with the number of indexes.
 
 ## Test
 
@@ -24,8 +24,9 @@ So `QueryEngineTest.aReplayUnpacksBlocksOnlyInItsTurn` checks the lock itself, a
 
 ## Attack
 
-None yet.
+A tester killed and stopped a depot with 16 indexes in the middle of their replays, with heaps of 128 and 512 MB, wide records and backlogs. Every index agreed with a scan, and nothing hung or ran out of memory.
+But the first mend had one lock whatever the heap, and made an older stall four times as long ([C44](C44-queries-that-wait-for-a-replay-hold-up-every-scan.md)). A catch-up after a crash took 41 s with it and 25 s without, in one run each on a busy machine. Hence the four locks.
 
 ## Cost
 
-After a crash the indexes take turns to replay, where they used up to eight cores. Each has at most 4 million writes to go through, which takes about two seconds, and there may be 16. Queries that need an index wait meanwhile. This was not measured.
+After a crash four indexes replay at once, where eight did, and only one does if the heap is under 1 GB. Queries that need an index, and a catch-up, wait for that. With 16 indexes and 600,000 writes to replay, queries waited up to 3.4 s on 32 busy cores and 7.3 s on two.
