@@ -62,3 +62,11 @@ Seen while the mends were being made. A seed replays only on the build that it r
 - Of 20,000 random fleets at 3e1448c, two were not current within a minute under load, and so was one of 6,000 at eded361. All converged once the writes stopped. The one that was read had messages of 100 bytes and a chain of snapshots, as in the settled case above.
 - One of 500 fleets whose disks destroy sectors failed after a torn sector, a failed fsync and a second power cut. Its author took that for a fault of the model, and nobody else has looked. Random runs do not destroy sectors.
 - `verify` exited with 3 for a set-aside log with a gap that nothing names, even once all was back. That was seen on W14's first mend, and not tried since.
+
+Leads from the last testers, and from one experiment:
+
+- Random fleets never revoke anybody. In 3,000 at 2fda616a that were given one to three revocations of an unrelated key, 17 wrote some of a replica's writes again, which the simulator's ledger cannot follow, so they ended there.
+  In each, that replica's disk had been cloned or restored: the case that [disputed-tags.md](disputed-tags.md) admits. So the fault was not added to random runs.
+- Two more of those fleets stayed `restoring` with equal data. One did so again with the revocations left out. There, the only replica that was not restoring was a depot's clone, which stayed `catching-up`, so the simulated operator never ran `accept-loss`.
+- By reading: a machine that is reverted together with its memory keeps its feed's run id. A subscriber whose cursor lies beyond the revert, and who comes back once the log has grown past it, gets no `reset`, and may skip writes. This was not reproduced.
+- By reading: a put can store `null` as a value, but in a patch it removes the field. So choosing such a value in a conflict removes the field. No edit can set one field to `null`.
