@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.LongUnaryOperator;
 import tideline.base.bytes.MalformedException;
@@ -98,13 +99,14 @@ public final class Blocks {
     }
 
     /** Keeps the first {@code wanted} writes that lie above their clock's held tick, decoding one block at a time. */
-    private static List<Block> repack(List<Block> blocks, long wanted, LongUnaryOperator heldTickOf) {
+    static List<Block> repack(List<Block> blocks, long wanted, LongUnaryOperator heldTickOf) {
         if (blocks.isEmpty() || (blocks.size() == 1 && blocks.getFirst().writeCount() == wanted)) {
             return List.copyOf(blocks);
         }
         Map<Long, Clock> openings = new HashMap<>();
         LongFunction<Clock> openingOf = clock -> Objects.requireNonNull(openings.get(clock));
         List<Block> packed = new ArrayList<>();
+        LongUnaryOperator steadyTickOf = askedOnce(heldTickOf);
         long left = wanted;
         long mostBytes = wanted == writeCount(blocks)
                 ? sizeBytes(blocks) + Math.min(sizeBytes(blocks) / 2, MOST_GROWTH_BYTES)
@@ -114,7 +116,7 @@ public final class Blocks {
             block.ranges().openings().forEach(opening -> openings.put(opening.id(), opening));
             DecodedBlock decoded = block.decoded();
             for (int row = 0; row < decoded.size() && left > 0; row++) {
-                if (decoded.tick(row) > heldTickOf.applyAsLong(decoded.clock(row))) {
+                if (decoded.tick(row) > steadyTickOf.applyAsLong(decoded.clock(row))) {
                     while (!builder.offer(decoded, row)) {
                         pack(builder.build(openingOf), packed);
                         if (sizeBytes(packed) > mostBytes) {
@@ -132,6 +134,13 @@ public final class Blocks {
             pack(builder.build(openingOf), packed);
         }
         return sizeBytes(packed) > mostBytes ? List.copyOf(blocks) : packed;
+    }
+
+    /** A held tick that rose between two writes of one clock would leave a hole, and a block cannot have one. */
+    private static LongUnaryOperator askedOnce(LongUnaryOperator heldTickOf) {
+        Map<Long, Long> answers = new HashMap<>();
+        Function<Long, Long> ask = heldTickOf::applyAsLong;
+        return clock -> answers.computeIfAbsent(clock, ask);
     }
 
     /** Only packing tells how well text packs. If it packs badly, the batch is cut into smaller ones. */

@@ -164,4 +164,18 @@ class BlocksTest {
 
         assertEquals(List.of(), Blocks.firstMissing(block, held, 1));
     }
+
+    @Test
+    void norDoesWhatIsHeldLeaveAHoleByGrowingWhileTheyAreCopied() {
+        List<Write> writes = LongStream.rangeClosed(1, 6)
+                .mapToObj(
+                        tick -> new Write(new Tag(CLOCK, tick), tick, Op.PUT, Merge.LATEST, KEY, List.of(), List.of()))
+                .toList();
+        int[] questions = {0};
+
+        List<Block> copied = Blocks.repack(Blocks.encode(writes, lineage), 5, _ -> ++questions[0] <= 2 ? 1 : 4);
+
+        assertEquals(
+                writes.subList(1, 6), Block.parse(copied.getFirst().bytes()).writes());
+    }
 }
