@@ -33,11 +33,13 @@ export class Tideline {
 
   constructor(connection: Connection) {
     const { url, webSockets = "location" in globalThis } = connection;
+    if (/[?#]/.test(url)) throw new RangeError(`A replica's URL has no "?" or "#": ${url}`);
     this.#http = connect(connection);
     this.#openStream = webSockets ? overWebSocket(this.#http, url) : overFetch(this.#http);
   }
 
   collection<T extends object = Body>(name: string): Collection<T> {
+    if ([".", ".."].includes(name)) throw new RangeError(`"${name}" is not a collection's name`);
     return new Collection<T>(this.#http, this.#openStream, name);
   }
 

@@ -99,3 +99,9 @@ test("an answer that a browser ends within its headers is none", async () => {
     await assert.rejects(notes.put("N1", {}), { name: "NoAnswer" });
   }
 });
+
+test("a URL or a collection that would lead to another path is refused, and not taken for a missing record", () => {
+  for (const url of ["http://replica/v1?", "http://replica/index.html#a"])
+    assert.throws(() => new Tideline({ url }), RangeError);
+  for (const name of [".", ".."]) assert.throws(() => new Tideline({ url: "/" }).collection(name), RangeError);
+});

@@ -83,6 +83,7 @@ public final class TidelineCommand {
     @Option(
             names = {"-h", "--help"},
             usageHelp = true,
+            arity = "0",
             scope = ScopeType.INHERIT,
             description = "Shows this help.")
     boolean help;

@@ -205,7 +205,9 @@ class CommandLineIT {
 
     @Test
     void anIdThatStartsLikeTheOptionForHelpIsNotReportedAsSaved() throws Exception {
-        assertEquals(2, exitCode(GuardedDepot.WRITE_TOKEN, "put", "dashes", "-hK3x9", "{}"));
+        for (String id : List.of("-hK3x9", "-h=", "-h=true")) {
+            assertEquals(2, exitCode(GuardedDepot.WRITE_TOKEN, "put", "dashes", id, "{}"), id);
+        }
     }
 
     @Test
