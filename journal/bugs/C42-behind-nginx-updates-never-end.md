@@ -25,6 +25,8 @@ Feeds and live queries have `X-Accel-Buffering: no`.
 
 The tester ran `client-js` behind a real nginx with compression: `update()` saved, and `live()` answered at once.
 
+A second tester used both pages, and nine commands, behind nginx. Nothing was found.
+
 ## Cost
 
 None.

@@ -24,6 +24,8 @@ Short options can no longer be run together; `-h` is the only one. Such an id is
 
 The tester only read the change, and ran its script again. Nothing more was found.
 
+A second tester tried sixteen ids that look like options. `-h=` and `-h=true` still exited with 0. They now exit with 2, and are in the test.
+
 ## Cost
 
 None.

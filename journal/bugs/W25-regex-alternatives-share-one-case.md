@@ -26,6 +26,8 @@ Of 200,000 random patterns, 153 disagreed with `java.util.regex` before, and non
 
 The tester compared 16,000 random patterns, which mixed both kinds of letter with quoted bars and bars in classes, with Python's `re`. All agreed, where 2 of 7,264 had not at 85565ec.
 
+A second tester compared 12,000 more on a real replica, half of them with no class and no `(?`. All agreed.
+
 ## Cost
 
 Such a pattern has more steps, so one that was near `regex_size` may now get 400, and a long list of alternatives is matched more slowly. That was not measured.

@@ -24,6 +24,8 @@ A request is known by its key and a hash of its edits. That hash took the ETags 
 
 The tester only read the change, and ran its script again. Nothing more was found.
 
+A second tester sent 60 keyed writes of every kind, with up to 14 shuffled ETags, again after kills and a clean stop. Every copy got the first answer.
+
 ## Cost
 
 None.

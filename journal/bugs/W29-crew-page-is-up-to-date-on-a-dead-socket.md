@@ -28,6 +28,8 @@ Behind a relay that keeps its own end open they wait for 30 and 5 minutes, since
 
 The tester only read the change, and ran its script again. Nothing more was found.
 
+A second tester put the page behind nginx, and paused, killed and stopped the replica. A new defect was listed within 0.1 s each time.
+
 ## Cost
 
 The page says "Catching up" for up to a second after it is loaded, or its line is changed. If only the socket dies, and no poll fails, the old list is vouched for for up to 15 s.

@@ -24,6 +24,8 @@ A case of `BadInputTest` failed without the mend. The tester's script passes.
 
 The tester only read the change, and ran its script again. Nothing more was found.
 
+A second tester tried 29 endings of the URL. In `client-js`, a wrong path with a `?` or `#`, or the collection `..`, still gave no record. Those are now a `RangeError`, with a test that failed first.
+
 ## Cost
 
 None.

@@ -24,6 +24,8 @@ Every answer that has `Tideline-State` has `Cache-Control: no-store` too. `clien
 
 The tester only read the change, and ran its script again. Nothing more was found.
 
+A second tester found the header on sixteen kinds of answer.
+
 ## Cost
 
 25 more bytes in each answer.

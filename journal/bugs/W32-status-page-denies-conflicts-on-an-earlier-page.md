@@ -24,6 +24,8 @@ When a later page is empty, it shows the first again.
 
 The tester only read the change, and ran its script again. Nothing more was found.
 
+A second tester settled 103 conflicts from the last page back, with empty pages between. The page said that none was left only when none was.
+
 ## Cost
 
 None.

@@ -22,7 +22,7 @@ Such an answer stops the import at that line, as it would at a record, and `--sk
 
 ## Attack
 
-Nobody has tried to break this mend yet.
+On a file system that was really full, a tester's import exited with 1, and defined the index once there was room.
 
 ## Cost
 

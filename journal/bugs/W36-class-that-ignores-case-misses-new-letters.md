@@ -6,7 +6,7 @@ Scripts: none
 
 ## How it showed
 
-The tester of the clients and the API found it. With the option `i`, a class of a `$regex` did not match the other case of some 480 letters, of Osage, Adlam and five other scripts. Nor did single letters as alternatives.
+The tester of the clients and the API found it. With the option `i`, a class of a `$regex` did not match the other case of 440 letters, of Osage, Adlam and other scripts. Nor did single letters as alternatives.
 
 ## Cause
 
@@ -23,7 +23,7 @@ Named classes such as `\pL` still go by the library's tables, which lack those s
 
 ## Attack
 
-Nobody has tried to break this mend yet.
+A tester asked for both letters of about 1,400 pairs, in nine forms. The 440 new letters got 400 in a class, and every other answer was right.
 
 ## Cost
 
