@@ -25,7 +25,12 @@ Until the copies are made no confirmation counts, so the originals stay in the l
 
 **With a disk fault in the same tunnel.** Writes in `salvage/` counted as held once their tags came back, and the folder was deleted (`store-given-up-during-a-dispute table`, by the helper who attacked this mend with damaged disks).
 Each unconfirmed write there is now held against the store, once that has its tag. If applying it would change its record, the store never had it, and it is written again (`SalvagedOwnWrites`). That needs nothing of the peer.
-The replica stays `restoring` meanwhile. A new log also inherits the account of what never left the disk, which it used to drop.
+The replica stays `restoring` meanwhile.
+A new log was at first also given the account of what never left the disk, to defend the writes that it takes back against a forged snapshot. That attempt failed, and was undone: the new log may have only the writes before a bad sector, so honest peers seem to hold ticks that never left it,
+and 20 to 159 of 200 deleted records came back with no thief (`bad-sector-brings-back-deleted-records`, by the tester who attacked this mend). A second restart could do the same before that attempt, so no account is now believed that was saved while restoring, or beside a set-aside log.
+
+**With a record of over 512 KB,** a peer could not tell whether it had had a write, and a copy had all of its original. A rollback across a revocation then brought back a removed field, with no thief (`large-record-gets-back-a-removed-field`, by the same tester).
+Such a record is now read without its values (`RecordOutlines`). If even that is over 2 MB, or the record is damaged, a write is copied whole only where a comparison has shown that the writes differ, and otherwise not at all.
 
 **This mend had a wrong answer of its own,** with no thief, at a depot of an older release, which cannot compare. A train that was rolled back across a revocation copied its old writes before its snapshot had shown them deleted,
 if it was stopped or crashed during that snapshot (`rolled-back-train-brings-back-a-deleted-record older-restart`, by the same helper), or lost its link for 30 s. No such copy is now made while the replica knows of a backlog that it lacks, which outlives a link and a restart.
@@ -37,7 +42,7 @@ Writes that a peer confirmed across a partition from the forgery are [saved in m
 So both sides end up alike if the writer itself links with a replica that holds those: a depot whose fellow was misled (`forged-tags-meet-confirmed-writes depot-writes`, which now passes), or a train that crosses the partition.
 A train that hears of the forgery only through its own depot is shown its own writes there, and the forged ones stay on their own side (`train-writes`). The honest writes are everywhere, and the runbook says how to find the others.
 Mending that would take depots that compare every writer's writes with each other after a partition, and write a third's writes again. That was not tried: only the writer knows that nobody has deleted them meanwhile, and 60 depots would each make a copy.
-By reading, writes in `salvage/` are still lost under forged tags if the set-aside `memo` is unreadable too, if only the set-aside store has them, or if their record is too large to merge at once.
+By reading, writes in `salvage/` are still lost under forged tags if the set-aside `memo` is unreadable too, if only the set-aside store has them, or if their record is too large even without its values. A forged snapshot erases those that a new log has taken back, and those of a train that restarts while it is restoring.
 A thief can also erase records that the fleet already had, even at some replicas and not at others, hide a tunnel's writes in the records that it names, as a wrong wall clock can, and give two depots different writes under one tag.
 
 By reading too, a train that is rolled back across a revocation, at a depot of an older release, can still undo a delete that has yet to reach that depot. So it can if its disk is full, since the copies then cannot wait.
@@ -47,7 +52,7 @@ By reading too, a train that is rolled back across a revocation, at a depot of a
 `DisputedTagsTest` has forged deltas and snapshots, short and long, with and without a restart, and a disk that was rolled back. `ForgeryTest` has the first case, and `WriteRemainsTest` holds copies against the merge rules.
 `ForgedConfirmationTest` and two cases of `DisputedTagsTest` cover the cut of the log, a clean stop and `wait_for=peer`. The nine cases of forgery failed at 85565ec. Those four failed with their guards taken out.
 So did `aDisputeIsSavedWhileItWaits`, `aDisputeThatACrashCutShort…`, `afterACleanStopAClaim…`, and `copiesAreRefused…`, which has a case for each of the two bounds on a peer's copies.
-`RollbackAcrossARevocationTest` (a crash, a stop and a tunnel) and the four cases of `DisputedTagsTest.writesInALogThatWasSetAside…` and `andAForgedSnapshot…` failed before their mends, and those two scripts pass since. So did `aWriterThatCrossesThePartition…`.
+`RollbackAcrossARevocationTest` (a crash, a stop and a tunnel) and the three cases of `DisputedTagsTest.writesInALogThatWasSetAside…` and `andAForgedSnapshot…` failed before their mends, and those two scripts pass since. So did `aWriterThatCrossesThePartition…`, the two cases with a large record, and `HandedOutWritesTest.norDoesAGapInItsLog`. `evenIfItRestartsOnceMore…` failed on one seed of its three.
 `forged-snapshot-erases-unsent-writes` passes, also with `--restart`. So do `no-room-for-the-copies`, also with no room at all, `claim-stops-short-of-the-last-tick` and `thiefs-delete-kills-later-writes`.
 
 ## Attack

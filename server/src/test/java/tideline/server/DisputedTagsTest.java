@@ -161,19 +161,14 @@ class DisputedTagsTest {
         eventually("salvage is deleted", () -> !Files.exists(dir.resolve("train-1/salvage")));
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"store", "log"})
-    void andAForgedSnapshotOnceTheThiefIsRevoked(String damaged) throws Exception {
+    @Test
+    void andAForgedSnapshotOnceTheThiefIsRevoked() throws Exception {
         enterTunnelWithALogThatWasCut();
         try (var thief = new Forger(depot, ClockMap.EMPTY)) {
             thief.installSnapshotOf(ClockMap.of(List.of(new Tag(lastSent.clock(), lastSent.tick() + 30))));
         }
         saveTen();
-        if (damaged.equals("store")) {
-            loseStore();
-        } else {
-            setLogAside();
-        }
+        loseStore();
 
         depot.close();
         revokeThief();
@@ -239,6 +234,52 @@ class DisputedTagsTest {
 
         awaitBothHold(10);
         assertEquals(kept, train.get(note("saved-4")).tag());
+    }
+
+    @Test
+    void aCopyOfAWriteToALargeRecordHasOnlyWhatStandsOfIt() throws Exception {
+        train.put(note("survey"), "{\"scan\":\"%s\"}".formatted("x".repeat(600_000)))
+                .expect(200);
+        train.call("PATCH", note("survey"), "{\"limit\":20,\"status\":\"closed\"}")
+                .expect(200);
+        train.call("PATCH", note("survey"), "{\"limit\":null,\"status\":\"open\"}")
+                .expect(200);
+        forge(5);
+
+        tunnel.leave();
+
+        awaitBothHold(1 + 5 + 1);
+        var record = depot.get(note("survey")).json();
+        assertEquals(600_000, record.at("/body/scan").asText().length());
+        assertEquals("open", record.at("/body/status").asText());
+        assertEquals(2, record.get("body").size());
+    }
+
+    /** The depot's log has moved on, so only the record can say that it has had the patch. */
+    @Test
+    void norDoesARolledBackDiskBringBackAFieldOfALargeRecord() throws Exception {
+        train.put(note("survey"), "{\"scan\":\"%s\"}".formatted("x".repeat(600_000)))
+                .expect(200);
+        train.call("PATCH", note("survey"), "{\"limit\":20}").expect(200);
+        takeImage();
+        tunnel.leave();
+        awaitBothHold(2);
+        Tag removed = Lineage.parse(depot.call("PATCH", note("survey") + "?wait_for=peer", "{\"limit\":null}")
+                .tag());
+        String kept = depot.get(note("survey")).tag();
+        train.close();
+        depot.close();
+        depot = startWithShortLog("depot-1", Role.DEPOT);
+        try (var _ = TestServer.train(dir, "train-2", depot.listenAddress())) {
+            awaitCutOf(depot, removed);
+        }
+        rollBack();
+
+        restartBothWithARevocation(ProtocolVersions.NEWEST);
+
+        awaitBothHold(2);
+        assertEquals(1, train.get(note("survey")).json().get("body").size());
+        assertEquals(kept, train.get(note("survey")).tag());
     }
 
     /** That depot cannot compare, and its snapshot has the tombstone. */
@@ -508,13 +549,6 @@ class DisputedTagsTest {
     private void loseStore() throws Exception {
         train.close();
         Files.createFile(dir.resolve("train-1/store/DAMAGED"));
-    }
-
-    private void setLogAside() throws Exception {
-        train.close();
-        Files.move(
-                dir.resolve("train-1/log"),
-                Files.createDirectory(dir.resolve("train-1/salvage")).resolve("0001-log"));
     }
 
     private void forge(int writes) throws Exception {

@@ -125,7 +125,8 @@ public final class Replica {
                 saved == null ? "" : saved.confirmer(),
                 saved == null ? ClockMap.EMPTY : saved.doubted(),
                 saved == null ? null : saved.lastContact(),
-                saved == null ? ClockMap.EMPTY : saved.gaps().backlogs());
+                saved == null ? ClockMap.EMPTY : saved.gaps().backlogs(),
+                saved != null && saved.restoring());
         applier = new Applier(env);
         committer = new GroupCommitter(env, applier, confirmations);
         visible = new VisibleMap(env, confirmations);

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.clock.Tag;
+import tideline.log.SalvagedLog;
 import tideline.record.block.Block;
 import tideline.sync.host.Environment;
 import tideline.sync.metadata.LastContact;
@@ -57,19 +58,23 @@ public final class Confirmations {
             String confirmer,
             ClockMap doubted,
             @Nullable LastContact lastContact,
-            ClockMap backlog) {
+            ClockMap backlog,
+            boolean isRestoring) {
         this.env = env;
         this.written = ownPartOf(env.newest());
         this.confirmed = confirmed.meet(env.causalContext(written));
         this.unattributed = ClockMap.EMPTY;
         this.doubted = doubted.meet(env.causalContext(written));
         attribute(confirmer, this.confirmed);
-        handedOut = new HandedOutWrites(env, written, lastContact);
+        // A disk that has lost own writes hears from honest peers of ticks that its log has never handed out.
+        boolean mayLackOwn = isRestoring || !env.storage().salvage().stream().allMatch(SalvagedLog::isSpent);
+        LastContact account = mayLackOwn ? null : lastContact;
+        handedOut = new HandedOutWrites(env, written, account);
         handedOut.add(this.confirmed);
-        exposed = lastContact == null
+        exposed = account == null
                 ? new ExposedWrites(
                         env, handedOut, written, env.host().revocations().digest())
-                : new ExposedWrites(env, handedOut, this.confirmed, lastContact.revocations());
+                : new ExposedWrites(env, handedOut, this.confirmed, account.revocations());
         disputes = new TagDisputes(env, handedOut, exposed);
         if (lastContact != null) {
             disputes.reopen(lastContact.unfinished(), backlog);

@@ -8,7 +8,6 @@ import org.jspecify.annotations.Nullable;
 import tideline.clock.Tag;
 import tideline.record.Write;
 import tideline.record.block.Block;
-import tideline.record.entry.RecordVersion;
 import tideline.record.merge.RecordState;
 import tideline.record.origin.WriteRemains;
 import tideline.store.api.StoreDamagedException;
@@ -33,6 +32,7 @@ public final class DisputedWrites {
 
     private final Environment env;
     private final long agreedTick;
+    private final boolean areLacked;
     private final long ownClock;
 
     /** Under one clock a copy would replace another in the same field, where their originals are in conflict. */
@@ -41,7 +41,8 @@ public final class DisputedWrites {
     private final Queue<Block> theirs;
     private TickSpan left;
 
-    DisputedWrites(Environment env, TickSpan own, List<Block> theirs, long chance) {
+    DisputedWrites(Environment env, TickSpan own, List<Block> theirs, boolean areLacked, long chance) {
+        this.areLacked = areLacked;
         this.env = env;
         this.theirs = new ArrayDeque<>(theirs);
         agreedTick = own.afterTick();
@@ -51,12 +52,21 @@ public final class DisputedWrites {
         ownClock = theirClock + 1;
     }
 
-    /** @param after the copies' tags follow this one */
-    public static List<Write> copiesOf(List<Write> originals, long agreedTick, Tag after, View view) {
+    /**
+     * @param after the copies' tags follow this one
+     * @param areLacked whether some replica is known to have other writes under these tags. If not, a write whose record
+     *     cannot be read is left alone, since a copy of all of it may bring back what has been removed.
+     */
+    public static List<Write> copiesOf(
+            List<Write> originals, long agreedTick, Tag after, View view, boolean areLacked) {
         List<Write> copies = new ArrayList<>();
+        var records = new RecordOutlines(view);
         for (Write write : originals) {
             Tag tag = new Tag(after.clock(), after.tick() + copies.size() + 1);
-            if (WriteRemains.of(write, survivorsOf(write, view)).copy(tag, agreedTick) instanceof Write copy) {
+            RecordState record = recordOf(write, records);
+            record = record == null && areLacked ? RecordState.of(write) : record;
+            if (record != null
+                    && WriteRemains.of(write, record.survivors()).copy(tag, agreedTick) instanceof Write copy) {
                 copies.add(copy);
             }
         }
@@ -74,7 +84,7 @@ public final class DisputedWrites {
         List<Write> originals = left.isEmpty() ? List.of() : left.readFirst(env, MOST_WRITES, MOST_BYTES);
         if (!originals.isEmpty()) {
             try (View view = env.store().view()) {
-                List<Write> copies = copiesOf(originals, agreedTick, lastOf(ownClock), view);
+                List<Write> copies = copiesOf(originals, agreedTick, lastOf(ownClock), view, areLacked);
                 return new Batch(ownClock, copies, originals.getLast().tag().tick());
             }
         }
@@ -101,15 +111,12 @@ public final class DisputedWrites {
         return new Tag(clock, env.causalContext(env.newest()).tickOf(clock));
     }
 
-    /** A record that is too large to merge at once, or that cannot be read, is taken to be as the write left it. */
-    private static List<RecordVersion> survivorsOf(Write write, View view) {
+    /** Null if it is too large even to outline, or is damaged. */
+    private static @Nullable RecordState recordOf(Write write, RecordOutlines records) {
         try {
-            if (view.find(write.key()) instanceof RecordState state) {
-                return state.survivors();
-            }
+            return records.of(write.key());
         } catch (StoreDamagedException _) {
-            // The write is safer copied than lost.
+            return null;
         }
-        return RecordState.of(write).survivors();
     }
 }

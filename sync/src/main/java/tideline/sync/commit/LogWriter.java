@@ -136,7 +136,7 @@ final class LogWriter {
         leaveClock(now);
         long lastOwnTick = dispute.copiesOwn() ? logged.tickOf(dispute.clock()) : dispute.agreedTick();
         var own = new TickSpan(dispute.clock(), dispute.agreedTick(), lastOwnTick);
-        return new DisputedWrites(env, own, dispute.theirs(), ~now.newClock());
+        return new DisputedWrites(env, own, dispute.theirs(), dispute.isProven(), ~now.newClock());
     }
 
     /**

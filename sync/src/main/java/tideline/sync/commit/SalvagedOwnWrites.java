@@ -144,6 +144,7 @@ final class SalvagedOwnWrites {
             // After the view, so that it covers every tombstone that is missing there.
             CausalContext reclaimed = env.causalContext(env.store().reclaimed());
             CausalContext mayHaveLeft = mayHaveLeft();
+            var store = new RecordOutlines(view);
             List<Write> lacked = new ArrayList<>();
             long[] bytes = {0};
             Predicate<Write> fillsRound = write -> {
@@ -155,10 +156,10 @@ final class SalvagedOwnWrites {
                     .filter(write -> write.tag().clock() == span.clock())
                     .takeWhile(write -> write.tag().tick() <= span.lastTick())
                     .filter(write -> !(reclaimed.covers(write.tag()) && mayHaveLeft.covers(write.tag())))
-                    .filter(write -> wouldChange(write, view))
+                    .filter(write -> wouldChange(write, store))
                     .anyMatch(fillsRound);
             Tag last = isFull ? lacked.getLast().tag() : new Tag(span.clock(), span.lastTick());
-            return new Round(last, copiesOf(lacked, span, view));
+            return new Round(last, copiesOf(lacked, span, store));
         }
     }
 
@@ -176,12 +177,12 @@ final class SalvagedOwnWrites {
     }
 
     /** The log's later writes are merged in first, so that no copy undoes one. */
-    private List<Block> copiesOf(List<Write> lacked, TickSpan span, View view) {
+    private List<Block> copiesOf(List<Write> lacked, TickSpan span, RecordOutlines store) {
         if (lacked.isEmpty()) {
             return List.of();
         }
         Map<Key, RecordState> records = new HashMap<>();
-        lacked.forEach(write -> records.computeIfAbsent(write.key(), key -> stateOf(key, view)));
+        lacked.forEach(write -> records.computeIfAbsent(write.key(), key -> stateOf(key, store)));
         // A thief's value under the same tag would pass for this one.
         lacked.stream()
                 .filter(write -> versionOf(write.tag(), records.getOrDefault(write.key(), RecordState.EMPTY)) != null)
@@ -214,9 +215,9 @@ final class SalvagedOwnWrites {
                         env.name().equals(env.lineage().writerOf(write.tag().clock())) && !done.covers(write.tag()));
     }
 
-    /** A record that is too large to merge at once is taken to have it. */
-    private static boolean wouldChange(Write write, View view) {
-        if (!(view.find(write.key()) instanceof RecordState state)) {
+    /** A record that is too large even to outline is taken to have it. */
+    private static boolean wouldChange(Write write, RecordOutlines store) {
+        if (!(store.of(write.key()) instanceof RecordState state)) {
             return false;
         }
         if (versionOf(write.tag(), state) instanceof RecordVersion version) {
@@ -239,8 +240,8 @@ final class SalvagedOwnWrites {
                 .orElse(null);
     }
 
-    private static RecordState stateOf(Key key, View view) {
-        return view.find(key) instanceof RecordState state ? state : RecordState.EMPTY;
+    private static RecordState stateOf(Key key, RecordOutlines store) {
+        return store.of(key) instanceof RecordState state ? state : RecordState.EMPTY;
     }
 
     /** Of what had left this disk when the log was set aside, unless any write may have. */

@@ -28,8 +28,10 @@ public final class TagDisputes {
      * @param copiesOwn false if an earlier dispute has done that
      * @param theirs copies of what stands of the peer's writes, under tags that mean nothing
      * @param awaited what should be readable here before anything is copied
+     * @param isProven whether a comparison has shown that the writes differ
      */
-    record Dispute(long clock, long agreedTick, boolean copiesOwn, List<Block> theirs, ClockMap awaited) {}
+    record Dispute(
+            long clock, long agreedTick, boolean copiesOwn, List<Block> theirs, ClockMap awaited, boolean isProven) {}
 
     private final Environment env;
     private final HandedOutWrites handedOut;
@@ -58,7 +60,7 @@ public final class TagDisputes {
         boolean isNew = !settledThrough.containsKey(clock);
         // A second copy of the peer's writes would bring back what has replaced the first.
         if (compared.afterTick() >= settledThrough.getOrDefault(clock, 0L)
-                && add(new Dispute(clock, compared.afterTick(), isNew, theirs, ClockMap.EMPTY))) {
+                && add(new Dispute(clock, compared.afterTick(), isNew, theirs, ClockMap.EMPTY, true))) {
             settledThrough.put(clock, compared.lastTick());
         }
     }
@@ -79,7 +81,7 @@ public final class TagDisputes {
         long clock = span.clock();
         boolean isDisputed = handedOut.isPassedBy(held, clock) && !mayBeOldDisk(clock, held);
         if (isDisputed) {
-            add(new Dispute(clock, span.afterTick(), true, List.of(), peersMap));
+            add(new Dispute(clock, span.afterTick(), true, List.of(), peersMap, false));
         }
         return isDisputed;
     }
@@ -131,7 +133,7 @@ public final class TagDisputes {
         if (!open.isEmpty()) {
             return false;
         }
-        ofSalvage = new Dispute(clock, 0, false, copies, ClockMap.EMPTY);
+        ofSalvage = new Dispute(clock, 0, false, copies, ClockMap.EMPTY, true);
         open.add(ofSalvage);
         env.report(new ReplicaEvent.TagsDisputed());
         env.changed();
@@ -174,7 +176,8 @@ public final class TagDisputes {
                         first.tick() - 1,
                         true,
                         List.of(),
-                        settledThrough.containsKey(first.clock()) ? ClockMap.EMPTY : backlog)));
+                        settledThrough.containsKey(first.clock()) ? ClockMap.EMPTY : backlog,
+                        settledThrough.containsKey(first.clock()))));
     }
 
     List<Dispute> all() {
@@ -206,7 +209,7 @@ public final class TagDisputes {
     }
 
     private void copyAtOnce(long clock, long agreedTick) {
-        add(new Dispute(clock, agreedTick, true, List.of(), ClockMap.EMPTY));
+        add(new Dispute(clock, agreedTick, true, List.of(), ClockMap.EMPTY, false));
     }
 
     /** False if that clock is disputed already. */

@@ -10,6 +10,7 @@ import tideline.record.block.Block;
 import tideline.record.block.Blocks;
 import tideline.record.merge.RecordState;
 import tideline.store.api.View;
+import tideline.sync.commit.RecordOutlines;
 import tideline.sync.commit.TickSpan;
 import tideline.sync.host.Environment;
 import tideline.sync.wire.Message.CompareWrites;
@@ -45,14 +46,15 @@ final class RecordProbe {
 
     /** @param view it must show the writes' tags */
     static WritesCompared answer(List<Write> writes, View view, CausalContext reclaimed) {
+        var records = new RecordOutlines(view);
         List<Finding> findings =
-                writes.stream().map(write -> find(write, view, reclaimed)).toList();
+                writes.stream().map(write -> find(write, records, reclaimed)).toList();
         int same = (int) findings.stream().takeWhile(Finding.HELD::equals).count();
         return new WritesCompared(same, findings.contains(Finding.LACKED) ? writes.size() - same : 0, List.of());
     }
 
-    private static Finding find(Write write, View view, CausalContext reclaimed) {
-        if (!(view.find(write.key()) instanceof RecordState state)) {
+    private static Finding find(Write write, RecordOutlines records, CausalContext reclaimed) {
+        if (!(records.of(write.key()) instanceof RecordState state)) {
             return Finding.UNKNOWN;
         }
         List<Version> before = versionsOf(state);

@@ -128,7 +128,7 @@ final class TagWitness {
             // define.
             var after = new Tag(~question.clock(), 1);
             List<Block> copies = Blocks.encode(
-                    DisputedWrites.copiesOf(different, question.afterTick() + same, after, view), env.lineage());
+                    DisputedWrites.copiesOf(different, question.afterTick() + same, after, view, true), env.lineage());
             boolean fits = Blocks.sizeBytes(copies) <= MOST_PACKED_BYTES;
             return Optional.of(new WritesCompared(
                     same,

@@ -111,12 +111,12 @@ public record ReplicaMetadata(
 
     /** For a log that starts again with other positions, and may lack what this one had. */
     public ReplicaMetadata forNewLog() {
-        return doubting(Doubt.UNKNOWN, null);
+        return doubting(Doubt.UNKNOWN);
     }
 
-    /** Likewise, where the old log was set aside, and so can tell what this disk held, and what never left it. */
+    /** Likewise, where the old log was set aside, and so can tell what this disk held. */
     public ReplicaMetadata afterDamage() {
-        return doubting(Doubt.DAMAGED, lastContact);
+        return doubting(Doubt.DAMAGED);
     }
 
     public void save(Disk disk) {
@@ -142,7 +142,7 @@ public record ReplicaMetadata(
         return ChecksummedFile.toBytes(out);
     }
 
-    private ReplicaMetadata doubting(Doubt least, @Nullable LastContact contact) {
+    private ReplicaMetadata doubting(Doubt least) {
         return new ReplicaMetadata(
                 true,
                 membership,
@@ -153,6 +153,6 @@ public record ReplicaMetadata(
                 doubted,
                 confirmer,
                 gaps.doubting(least),
-                contact);
+                null);
     }
 }

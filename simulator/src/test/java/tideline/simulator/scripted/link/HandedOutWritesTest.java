@@ -6,9 +6,11 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
+import tideline.log.LogLimits;
 import tideline.record.Field;
 import tideline.record.Merge;
 import tideline.record.Op;
@@ -76,6 +78,47 @@ class HandedOutWritesTest extends Yard {
         train.workWithoutDelay();
 
         returnsAfterADeleteAndARevocation(train);
+    }
+
+    /** Its peers then hold more ticks than its log has ever handed out. */
+    @RepeatedTest(SEEDS)
+    void norDoesAGapInItsLog() {
+        returnsAfterADeleteAndARevocation(handOverAndLoseTheLastWrites());
+    }
+
+    @RepeatedTest(SEEDS)
+    void evenIfItRestartsOnceMoreBeforeItLinks() {
+        Machine train = handOverAndLoseTheLastWrites();
+        Runnable exit = fleet.network().isolate(train);
+        train.start();
+        fleet.runFor(ofSeconds(10));
+        train.kill();
+        exit.run();
+
+        returnsAfterADeleteAndARevocation(train);
+    }
+
+    private Machine handOverAndLoseTheLastWrites() {
+        fleet.limitLogs(new LogLimits(Duration.ofHours(6).toMillis(), 1 << 30, 2_000));
+        List<Machine> trains = addYard(2, "depot-1");
+        Machine train = trains.getFirst();
+        save(train, 5);
+        fleet.converge();
+        Runnable exit = fleet.cutOffFromDepots(trains);
+        fleet.runFor(ofSeconds(20));
+        save(train, Op.PUT, Merge.KEEP, "crack", Field.of("v", "1"));
+        List<String> intact = train.disk().list();
+        for (int i = 0; i < 60; i++) {
+            save(train, Op.PUT, Merge.KEEP, "later-" + i, Field.of("v", "1"));
+        }
+        fleet.runFor(ofSeconds(10));
+        train.cutPower();
+        train.damageLog(disk -> disk.list().stream()
+                .filter(name -> !intact.contains(name) && name.endsWith(".log"))
+                .forEach(disk::delete));
+        train.loseStore();
+        exit.run();
+        return train;
     }
 
     /** The first write is noted at once, and the others would have been only some seconds later. */
