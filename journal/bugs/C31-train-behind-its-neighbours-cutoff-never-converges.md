@@ -20,11 +20,12 @@ Without certificates, such a train with a new disk could not even link. The same
 
 Such a train also stayed `restoring` after a new disk or damage, since only a depot's word ended that. It now has the word by way of its parent (`RelayedWord`).
 A train that is `current` holds what a sound depot held a few seconds ago. Each train that lists no depot tells its neighbours how many links lead up to a current one, for as long as it keeps up.
-Once it has kept up for 6 s for each of those links, and has what its children have announced, it leaves `restoring`. It then says `offline`, as such a train always does.
+Once it has kept up for 6 s for each of those links, and has what its neighbours held as they linked, it leaves `restoring`. It then says `offline`, as such a train always does.
 
 **What is left.** If damage to its log took an unsent write that its store still has, its writes can leave only as a snapshot, and a parent that does not name its address takes none from it. That was left by choice, and not tried.
 Any stolen train can call as a neighbour, and a forged snapshot can erase the parent's unsent writes ([S1](S1-forged-snapshot-erases-unsent-writes.md)), which is worse than this wait.
 It would not be enough to check that the snapshot's map adds only the child's writes, since its rows may carry any tag that the map covers. The store would have to check each of them.
+A tester showed that the wait can spread: if that parent then loses its disk, it stays `restoring` for the child's writes ([W22](W22-wiped-depot-denies-what-only-an-absent-train-holds.md)). Its status names the child, and `accept-loss` ends the wait.
 
 ## Test
 
@@ -41,4 +42,4 @@ A later attack: Two such trains in a row matched a model after cuts, kills and r
 ## Cost
 
 Both trains need version 5 of the links. The neighbour scans its store and spools the snapshot. A stolen neighbour can now read a train's whole store, and send a snapshot to one that lists no depot or names it, as it always could with a depot.
-It can also end the restoring of one that lists no depot, by saying that it is current. Every train on the way up, but the current one, must be of this release.
+It can also end the restoring of one that lists no depot, by saying that it is current. Every train on the way up, but the current one, must be of this release. Without certificates, that one must be too, or a train with a new disk cannot link with it.

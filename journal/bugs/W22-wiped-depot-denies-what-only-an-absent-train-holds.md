@@ -26,22 +26,24 @@ The proof: take two runs that differ only in whether the depot, while cut off fr
 - Whatever the asker once held, a train had before the asker linked. So each train is waited for only until it has once delivered what it announced then or since, and neither load nor trains that keep arriving can prolong the wait.
 - The news is a lag that names no write and has no hop left. So it needs no new message, is not saved, and reaches no other depot. The lag for the asker's own writes, which did spread, is gone.
 - A train counts for 2.5 s after its link ends, in case that was only reset. For the same reason a depot waits 2.5 s after the first word that it could take, so that its own trains and its other fellows have time to dial. It does not if it holds no write at all, or was given `--new-fleet`.
-- A train with neighbours waits those 2.5 s too, and then for what its parent and its children have announced.
+- A train with neighbours waits those 2.5 s too, and then for what each neighbour held as their link came up.
 
 **What is left.** Besides trains that are linked to nobody, one at a depot that the asker has no link to is not waited for. The question would have to be passed on, and that has not been tried.
 
 ## Test
 
 Its script shows the train that is away, and passes with `--control`.
-Six of the seven cases of `AwaitedUploadsTest` failed on every seed without the mend. The seventh is for the opposite fault. `RestoringTest.aDepotGivesNoWordWhileItsTrainIsBringingTheAskersOwnWrites` still passes.
+Six of the first seven cases of `AwaitedUploadsTest` failed on every seed without the mend. The seventh is for the opposite fault. `RestoringTest.aDepotGivesNoWordWhileItsTrainIsBringingTheAskersOwnWrites` still passes.
 `RelayedWordTest.anEngineOnANewDiskWaitsForItsCoachesWrites` failed on every seed before neighbours were waited for.
 With real processes, a script had a train upload 2 MB at 1 Mbit/s. A depot with one fellow, a depot with two, and a new train each said `current` and 404 before the mend, and none did after it.
 
 ## Attack
 
-None yet.
+At first only neighbours that streamed were waited for. A tester wiped a train whose neighbour had no radio. The depot's snapshot left that neighbour below the train's cutoff, so they never streamed, and the train denied a write that it had confirmed.
+That was mended: `AwaitedUploadsTest.aTrainWaitsForANeighbourThatCanDeliverOnlyThroughADepot` failed on every seed before.
 
 ## Cost
 
 A depot, or a train with neighbours, takes 2.5 s longer to restore. A new or restored replica waits for the slowest upload at any depot that it is linked to, however thin that link is, or if that depot's disk is full.
+A train also waits for as long as it stands beside a neighbour whose writes cannot reach it.
 A stolen train that announces writes and never sends them can keep those replicas `restoring` until it is revoked. The status names the depot, and `accept-loss` ends the wait. A depot of an earlier release waits for no train.

@@ -25,7 +25,8 @@ A depot also dropped such a lag 2.5 s after its teller fell silent, when it stop
 
 ## Attack
 
-None yet.
+A tester put the train one depot further on, and it said `current` for up to a second with a value that had been replaced 11 s before. The next depot passed on only the lag that named a write.
+Each depot now passes on both. `BacklogTest.norIsItFurtherDownTheChain` failed on ten seeds of ten before that.
 
 ## Cost
 

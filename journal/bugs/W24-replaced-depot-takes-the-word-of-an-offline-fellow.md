@@ -17,6 +17,7 @@ An offline depot gives no word. But any link to a depot ended its being offline,
 
 A depot whose linked fellows are all restoring gives no word while any other depot that it knows of is out of reach (`Restoration.awaitedBeforeGivingWord`). It goes by its view of the fleet as well as by its fellows, since a spoke has only ever met its hub.
 It also takes back a word that it gave before it knew that the asker was restoring, and the asker goes by its latest map. The status of both names the depots that are missing.
+The asker applies the same rule to the depots that it lists or knows of itself (`Restoration.takesWordOf`). It tells from the giver's report whether that has a sound fellow.
 
 Two stale depots that are linked to each other are not offline, and their word counts as it always has.
 
@@ -26,8 +27,10 @@ Two stale depots that are linked to each other are not offline, and their word c
 
 ## Attack
 
-None yet.
+At first only the giver held the word back. A tester got the same wrong answer when the depot with the write had joined while the stale one was cut off, and when the stale one ran 85565ec. Hence the asker's rule.
+`RestoringTest.orHasNeverHeardOfOneThatTheAskerLists` failed on every seed without it.
 
 ## Cost
 
 A hub on a new disk stays `restoring` until every spoke is back or retired, as does one of three depots while another is away. That includes any depot that a thief has made up and put in the view, which must be retired by name. `accept-loss` also ends the wait.
+Such a depot, or one of two, also waits for any address that it lists and that does not answer, which widens [C39](C39-dead-address-keeps-all-depots-restoring.md).

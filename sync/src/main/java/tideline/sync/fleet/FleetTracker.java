@@ -132,7 +132,19 @@ public final class FleetTracker {
                 .toList();
     }
 
-    /** Whether any of those is linked to a depot by a version that has no reports. */
+    /** Whether that run is linked here and sends reports, but has told of no link to a third depot that is not restoring. */
+    public boolean lacksSoundFellow(long instance) {
+        return exchanges.keySet().stream().anyMatch(session -> session.link().instance() == instance)
+                && Stream.ofNullable(table.get(instance))
+                        .flatMap(report ->
+                                report.sightings().filter(peer -> !peer.name().equals(report.depot())))
+                        .filter(peer -> peer.isLinked() && peer.build().role() == Role.DEPOT)
+                        .filter(peer -> !peer.name().equals(env.name()))
+                        .flatMap(peer -> Stream.ofNullable(roster.latestOf(peer.name())))
+                        .allMatch(entry -> entry.sighting().progress().state() == ReplicaState.RESTORING);
+    }
+
+    /** Whether any depot in reach is linked to a depot by a version that has no reports. */
     public boolean reachesUnreportingDepot() {
         return table.all().stream()
                 .filter(table::isLive)

@@ -267,7 +267,7 @@ public final class PeerAnnouncements {
     }
 
     /** Whether the peer is a depot whose heartbeats are stuck behind data, so that it may hold more than anyone can name. */
-    public boolean isQueued(long heardMillis) {
+    private boolean isQueued(long heardMillis) {
         return role == Role.DEPOT && heartbeat != null && queuedDueMillis(heardMillis) <= env.nowMillis();
     }
 
@@ -276,6 +276,14 @@ public final class PeerAnnouncements {
         return peersLag.shared() instanceof UpstreamLag shared
                 ? new UpstreamLag(shared.witness(), shared.hops() + 1)
                 : null;
+    }
+
+    /** Likewise, for writes that are queued behind all that can be named, here or further up. */
+    public @Nullable UpstreamLag unnamedLag(long heardMillis) {
+        if (isQueued(heardMillis)) {
+            return new UpstreamLag(UpstreamLag.UNNAMED, 1);
+        }
+        return peersLag.unnamed() instanceof UpstreamLag told ? new UpstreamLag(told.witness(), told.hops() + 1) : null;
     }
 
     private void keepIfDue(ClockMap map, long dueMillis) {

@@ -71,8 +71,7 @@ final class Restoration {
         if (!gaps.needsRestoring() || !linked.stream().allMatch(this::isLevel)) {
             return;
         }
-        boolean hasDepotsWord =
-                linked.stream().anyMatch(peer -> peer.isDepot() && peer.heard().hasGivenWord()) || relayed.isGiven();
+        boolean hasDepotsWord = linked.stream().anyMatch(peer -> takesWordOf(peer, around)) || relayed.isGiven();
         hasCaughtUp |= hasDepotsWord || (hasHeardFromAll && radiusAmong(linked) > 0);
         if (hasDepotsWord) {
             gaps.dropTrainsBacklogs();
@@ -83,7 +82,7 @@ final class Restoration {
         if (holdsAll
                 && hasWord
                 && haveOthersHadTimeToLink()
-                && around.streamingNeighbours().stream().allMatch(this::isLevel)) {
+                && awaitedNeighbours(around).isEmpty()) {
             if (!hasDepotsWord) {
                 fleet.found();
             }
@@ -111,7 +110,7 @@ final class Restoration {
     }
 
     /** Those, and any others that its view of the fleet has, unless an old release may be hiding that they are in reach. */
-    List<String> allDepotsOutOfReach(Surroundings around) {
+    private List<String> allDepotsOutOfReach(Surroundings around) {
         List<String> inReach = around.depotsInReach();
         List<String> inView = around.isReachUnknown() ? List.of() : around.depotsInView();
         return Stream.concat(depots.names().stream(), inView.stream())
@@ -131,6 +130,31 @@ final class Restoration {
                         && peer.heard().status() instanceof PeerStatus status
                         && status.state() != ReplicaState.RESTORING);
         return !env.isDepot() || hasSoundFellow ? List.of() : allDepotsOutOfReach(around);
+    }
+
+    /** Those that had writes, as they linked, which have yet to come by any way. This disk may have held those too. */
+    List<String> awaitedNeighbours(Surroundings around) {
+        return around.neighbours().stream()
+                .filter(neighbour -> neighbour.heard().deadlines().metMillis() == Long.MIN_VALUE)
+                .map(neighbour -> neighbour.holder().name())
+                .toList();
+    }
+
+    /** All the depots that this one lists or knows of, and cannot reach. By address, if none has answered there. */
+    List<String> missingDepots(Surroundings around) {
+        List<String> inReach = around.depotsInReach();
+        return Stream.concat(
+                        around.unansweredPeers().stream().filter(peer -> !inReach.contains(peer)),
+                        allDepotsOutOfReach(around).stream())
+                .distinct()
+                .toList();
+    }
+
+    /** One with no sound fellow holds its word back for the depots that it knows of. But this one may know of more. */
+    private boolean takesWordOf(LinkedPeer peer, Surroundings around) {
+        return peer.isDepot()
+                && peer.heard().hasGivenWord()
+                && (!around.lacksSoundFellow(peer) || missingDepots(around).isEmpty());
     }
 
     private boolean mayDoWithoutDepot(Surroundings around) {

@@ -93,6 +93,15 @@ final class SharedLag {
         return shared;
     }
 
+    /** A lag that names no write, if the peer has told one over a stream. */
+    @Nullable
+    UpstreamLag unnamed() {
+        return lags.stream()
+                .filter(lag -> wereLagsStreamed && lag.witness().equals(UpstreamLag.UNNAMED))
+                .min(NEAREST)
+                .orElse(null);
+    }
+
     ClockMap overdue() {
         return shared == null ? ClockMap.EMPTY : overdue;
     }

@@ -37,8 +37,7 @@ public interface Surroundings {
     @Nullable
     LinkedPeer onlySource();
 
-    /** Its parent and its children. */
-    List<? extends LinkedPeer> streamingNeighbours();
+    List<? extends LinkedPeer> neighbours();
 
     /** Whether some train is as good as linked, and has yet to be looked at. */
     boolean hasUnfinishedHandshakes();
@@ -50,6 +49,9 @@ public interface Surroundings {
     List<String> unansweredPeers();
 
     boolean isLinked(String name);
+
+    /** Whether that depot has reported no link to a third that is not restoring. False if it cannot report, or this is a train. */
+    boolean lacksSoundFellow(LinkedPeer depot);
 
     /** Those in a depot's view of the fleet, linked or not. */
     List<String> depotsInView();

@@ -36,10 +36,7 @@ record Waits(Environment env, KnownGaps gaps, KnownDepots depots, Restoration re
                             : gaps.mayFound() ? Wait.forFounding() : Wait.forSoundReplica());
         }
         if (gaps.needsRestoring() && restoration.hasCaughtUp()) {
-            around.streamingNeighbours().stream()
-                    .filter(neighbour -> !neighbour.heard().isLevel(env.nowMillis()))
-                    .forEach(neighbour ->
-                            waits.add(Wait.forBacklog(neighbour.holder().name())));
+            restoration.awaitedNeighbours(around).forEach(name -> waits.add(Wait.forBacklog(name)));
         }
         for (Claim claim : gaps.open()) {
             String holder = claim.holder().name();
@@ -58,8 +55,9 @@ record Waits(Environment env, KnownGaps gaps, KnownDepots depots, Restoration re
             boolean isWordWithheld = gaps.needsRestoring()
                     && around.linked().stream()
                             .filter(Waits::isSoundDepot)
-                            .anyMatch(depot -> depot.heard().announcement().restoring());
-            (isWordWithheld ? restoration.allDepotsOutOfReach(around) : restoration.awaitedBeforeGivingWord(around))
+                            .anyMatch(depot ->
+                                    depot.heard().announcement().restoring() || around.lacksSoundFellow(depot));
+            (isWordWithheld ? restoration.missingDepots(around) : restoration.awaitedBeforeGivingWord(around))
                     .forEach(name -> waits.add(Wait.forDepot(name)));
         }
         around.linked().stream()

@@ -150,9 +150,9 @@ final class HeartbeatSender {
         // Whoever comes to hold what those name still lacks what is queued. These go last, since few are told.
         for (Owed named : List.copyOf(owed)) {
             if (named.by() instanceof Session by
-                    && by.heard().isQueued(by.heardMillis())
+                    && by.heard().unnamedLag(by.heardMillis()) instanceof UpstreamLag unnamed
                     && !named.lag().witness().equals(UpstreamLag.UNNAMED)) {
-                owed.add(new Owed(by, new UpstreamLag(UpstreamLag.UNNAMED, 1), List.of()));
+                owed.add(new Owed(by, unnamed, List.of()));
             }
         }
         return owed;

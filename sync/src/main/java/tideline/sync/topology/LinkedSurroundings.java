@@ -38,16 +38,13 @@ record LinkedSurroundings(
     public @Nullable Session onlySource() {
         return env.isDepot() || !env.settings().peers().isEmpty()
                 ? null
-                : streamingNeighbours().stream()
-                        .filter(Session::isWanted)
-                        .findFirst()
-                        .orElse(null);
+                : neighbours().stream().filter(Session::isWanted).findFirst().orElse(null);
     }
 
     @Override
-    public List<Session> streamingNeighbours() {
+    public List<Session> neighbours() {
         return table.sessions().stream()
-                .filter(session -> session.link().isNeighbour() && session.isStreaming())
+                .filter(session -> session.link().isNeighbour())
                 .toList();
     }
 
@@ -71,6 +68,12 @@ record LinkedSurroundings(
     @Override
     public boolean isLinked(String name) {
         return table.isUp(name);
+    }
+
+    @Override
+    public boolean lacksSoundFellow(LinkedPeer depot) {
+        return fleetTracker != null
+                && fleetTracker.lacksSoundFellow(depot.holder().instance());
     }
 
     @Override

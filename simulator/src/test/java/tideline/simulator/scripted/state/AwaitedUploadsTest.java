@@ -84,6 +84,30 @@ class AwaitedUploadsTest extends StateScript {
         isRestoredWhole(lost);
     }
 
+    /** The snapshot leaves that neighbour below its cutoff, so the two cannot stream. */
+    @RepeatedTest(SEEDS)
+    void aTrainWaitsForANeighbourThatCanDeliverOnlyThroughADepot() {
+        Machine depot = addDepotWithWitness();
+        List<Machine> trains = addYard(2, "depot-1");
+        Machine wiped = trains.getFirst();
+        fleet.network().separate(trains.getLast(), depot);
+        Runnable exit = fleet.network().separate(wiped, depot);
+        fleet.runFor(ofSeconds(12));
+        save(trains.getLast(), 5);
+        runUntilCaughtUp(wiped);
+        keepWriting(depot);
+        fleet.runFor(BEYOND_RETENTION);
+        Runnable couple = fleet.network().separate(wiped, trains.getLast());
+
+        wipe(wiped);
+        exit.run();
+        fleet.timeline().after(1_500, couple);
+
+        stay(RESTORING, ofSeconds(30), wiped);
+        assertTrue(wiped.status().waitingFor().contains(Wait.forBacklog("train-2")), fleet::toString);
+        finish();
+    }
+
     @RepeatedTest(SEEDS)
     void aTrainThatLeavesIsNotWaitedFor() {
         leaveATrainWithTheOnlyCopies();

@@ -227,9 +227,18 @@ class BacklogTest extends StateScript {
     /** The maps that would name the later writes are stuck behind a large one, so the lag names only the first backlog. */
     @RepeatedTest(SEEDS)
     void holdingAllThatALagNamesIsNotEnoughWhileHeartbeatsAreQueued() {
-        List<Machine> depots = addChain(3);
+        queueABacklogBehindANamedOne(3);
+    }
+
+    @RepeatedTest(10)
+    void norIsItFurtherDownTheChain() {
+        queueABacklogBehindANamedOne(5);
+    }
+
+    private void queueABacklogBehindANamedOne(int links) {
+        List<Machine> depots = addChain(links);
         Machine source = depots.getFirst();
-        Machine train = fleet.addTrain("train-1", "depot-3");
+        Machine train = fleet.addTrain("train-1", "depot-" + links);
         fleet.converge();
         Runnable exit = fleet.network().isolate(source);
         fleet.runFor(ofSeconds(12));

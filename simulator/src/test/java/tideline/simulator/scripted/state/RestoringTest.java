@@ -12,6 +12,7 @@ import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
 import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.ReplicaEvent;
+import tideline.sync.model.ReplicaSettings;
 import tideline.sync.model.Wait;
 
 /** Whose word ends restoring, and whose does not. */
@@ -53,6 +54,32 @@ class RestoringTest extends StateScript {
     @RepeatedTest(SEEDS)
     void evenIfThatKnowsOfTheOthersOnlyThroughTheHub() {
         replaceTheFirstWhileOnlyTheSecondHasItsWrites(addStar());
+    }
+
+    @RepeatedTest(SEEDS)
+    void orHasNeverHeardOfOneThatTheAskerLists() {
+        Machine replaced = fleet.addDepot("depot-1");
+        Machine stale = fleet.addDepot("depot-3", "depot-1");
+        fleet.converge();
+        save(replaced, 5);
+        fleet.converge();
+        Runnable exit = fleet.network().isolate(stale);
+        fleet.runFor(ofSeconds(12));
+        Machine keeper = fleet.addDepot("depot-2", "depot-1");
+        ReplicaSettings was = replaced.settings();
+        replaced.restartWith(new ReplicaSettings(was.name(), was.role(), was.address(), List.of("depot-2"), was.fleet())
+                .withTuning(was.tuning()));
+        fleet.runFor(ofSeconds(2));
+        save(replaced, 5);
+        runUntilCaughtUp(keeper);
+        fleet.network().isolate(keeper);
+
+        wipe(replaced);
+        exit.run();
+
+        stay(RESTORING, ofSeconds(40), replaced);
+        assertTrue(replaced.status().waitingFor().contains(Wait.forDepot("depot-2")), fleet::toString);
+        finish();
     }
 
     @RepeatedTest(SEEDS)
