@@ -30,6 +30,9 @@ Two stale depots that are linked to each other are not offline, and their word c
 At first only the giver held the word back. A tester got the same wrong answer when the depot with the write had joined while the stale one was cut off, and when the stale one ran 85565ec. Hence the asker's rule.
 `RestoringTest.orHasNeverHeardOfOneThatTheAskerLists` failed on every seed without it.
 
+Random fleet 9553 then stayed `restoring` for good. Its founder's word was held back for a spoke in a tunnel, and meanwhile a clone made its disk seem old, so that no replica was sound.
+A founder may now found the fleet again, until it restarts or meets a sound peer. `WaysOutTest.aFounderWhoseWordNobodyHasTaken…` failed on every seed before that.
+
 ## Cost
 
 A hub on a new disk stays `restoring` until every spoke is back or retired, as does one of three depots while another is away. That includes any depot that a thief has made up and put in the view, which must be retired by name. `accept-loss` also ends the wait.

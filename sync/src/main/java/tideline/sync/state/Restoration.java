@@ -31,6 +31,10 @@ final class Restoration {
     private final RelayedWord relayed = new RelayedWord();
     private int radius;
     private boolean hasCaughtUp;
+
+    /** Whether this run founded the fleet, and has met no sound peer since. Nobody else could then end its restoring. */
+    private boolean isOnlyFounder;
+
     private long firstWordMillis = CatchUpDeadlines.NEVER;
 
     Restoration(Environment env, KnownGaps gaps, FleetMembership fleet, KnownDepots depots, Salvager salvager) {
@@ -54,6 +58,7 @@ final class Restoration {
     /** @param isRestoring what the replica is telling its peers */
     void review(Surroundings around, boolean isRestoring) {
         relayed.review(around.onlySource(), env.nowMillis());
+        isOnlyFounder = isOnlyFounder && around.linked().stream().noneMatch(Restoration::isSound);
         if (!isRestoring && !gaps.needsRestoring()) {
             radius = 0;
             hasCaughtUp = false;
@@ -85,6 +90,7 @@ final class Restoration {
                 && awaitedNeighbours(around).isEmpty()) {
             if (!hasDepotsWord) {
                 fleet.found();
+                isOnlyFounder |= gaps.mayFound();
             }
             gaps.endRestoring();
         }
@@ -124,11 +130,8 @@ final class Restoration {
      * it, so with no other it is as good as offline, and any that is away may have been given writes since.
      */
     List<String> awaitedBeforeGivingWord(Surroundings around) {
-        boolean hasSoundFellow = around.linked().stream()
-                .anyMatch(peer -> peer.isDepot()
-                        && !peer.isSuperseded()
-                        && peer.heard().status() instanceof PeerStatus status
-                        && status.state() != ReplicaState.RESTORING);
+        boolean hasSoundFellow =
+                around.linked().stream().anyMatch(peer -> peer.isDepot() && !peer.isSuperseded() && isSound(peer));
         return !env.isDepot() || hasSoundFellow ? List.of() : allDepotsOutOfReach(around);
     }
 
@@ -158,7 +161,7 @@ final class Restoration {
     }
 
     private boolean mayDoWithoutDepot(Surroundings around) {
-        if (gaps.mayFound()) {
+        if (gaps.mayFound() || isOnlyFounder) {
             return true;
         }
         // A depot of the oldest version hides those behind it. Its own release would not wait for them either.
@@ -182,6 +185,10 @@ final class Restoration {
                 || gaps.mayFound()
                 || env.newest().isEmpty()
                 || env.nowMillis() - firstWordMillis >= Heartbeat.REDIAL_MILLIS;
+    }
+
+    private static boolean isSound(LinkedPeer peer) {
+        return peer.heard().status() instanceof PeerStatus status && status.state() != ReplicaState.RESTORING;
     }
 
     private boolean isLevel(LinkedPeer peer) {

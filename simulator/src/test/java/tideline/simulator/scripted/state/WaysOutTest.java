@@ -38,6 +38,35 @@ class WaysOutTest extends StateScript {
         finish();
     }
 
+    /** Its word is not taken while a spoke is away, and meanwhile a clone makes its disk seem old. */
+    @RepeatedTest(SEEDS)
+    void aFounderWhoseWordNobodyHasTakenMayFoundTheFleetAgain() {
+        Machine hub = fleet.addDepot("depot-1");
+        Machine spoke = fleet.addDepot("depot-2", "depot-1");
+        Machine founder = fleet.addDepot("depot-3", "depot-1");
+        fleet.foundAt(founder);
+        Runnable arrive = fleet.network().isolate(founder);
+        fleet.runFor(ofSeconds(3));
+        fleet.network().isolate(spoke);
+        fleet.runFor(ofSeconds(12));
+        Machine clone = fleet.addClone(founder);
+        Runnable cloneArrives = fleet.network().isolate(clone);
+        arrive.run();
+        fleet.runUntil(() -> founder.state() != RESTORING);
+        cloneArrives.run();
+        fleet.runFor(ofSeconds(3));
+        for (Machine namesake : List.of(founder, clone)) {
+            Runnable exit = fleet.network().isolate(namesake);
+            save(namesake == founder ? clone : founder, 5);
+            fleet.runFor(ofSeconds(12));
+            exit.run();
+            fleet.runFor(ofSeconds(3));
+        }
+        assertEquals(RESTORING, hub.state());
+
+        finish();
+    }
+
     @RepeatedTest(SEEDS)
     void onAFolderThatBelongsToAFleetTheFlagOnlyWarns() {
         Machine depot = fleet.addDepot("depot-1");
