@@ -25,8 +25,9 @@ A backup cannot know of a later revocation of the same name, nor of what an earl
 
 ## Attack
 
-None yet.
+A tester revoked a train, backed the authority up, issued that train's replacement, and restored the backup. `revoke` then listed only the old number again (`restored-authority-leaves-a-replacement-key-valid`).
+If all of a name's known certificates are revoked, it now lists a number of those that would be issued next. `andAReplacementForAName…` failed before that.
 
 ## Cost
 
-Replicas of earlier releases, the commands and the Java client refuse only the very numbers in a list. A restored authority that has missed a name's revocation issues it a certificate that is refused, until it has revoked that name too.
+Replicas of earlier releases, the commands and the Java client refuse only the very numbers in a list. Revoking a name twice counts as one more revoked certificate. A restored authority that has missed a name's revocation issues it a certificate that is refused, until it has revoked that name too.

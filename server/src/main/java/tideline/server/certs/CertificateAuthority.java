@@ -111,6 +111,11 @@ public final class CertificateAuthority {
             if (!issuedTo.contains(name)) {
                 throw new IllegalArgumentException("this authority has issued no certificate to " + name);
             }
+            // If all that it knows of are revoked already, it may be a backup from before their replacement.
+            SerialFamily current = familyOf(name);
+            if (revoked.stream().map(SerialFamily::of).noneMatch(current::equals)) {
+                revoked.add(current.newSerial());
+            }
         }
         Pem.write(dir.resolve(Pem.REVOKED), Pem.encode("X509 CRL", signer.revocationList(revoked)));
         for (String name : issuedTo) {

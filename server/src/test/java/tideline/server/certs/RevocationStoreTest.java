@@ -87,6 +87,19 @@ class RevocationStoreTest {
     }
 
     @Test
+    void andAReplacementForANameThatItHasRevokedAlready() throws Exception {
+        store.merge("peer", revoke(authority, authorityFolder, "first"));
+        String backup = Files.readString(authorityFolder.resolve("issued.txt"));
+        X509Certificate replacement = certificateOf(authority, "first");
+        Files.writeString(authorityFolder.resolve("issued.txt"), backup);
+
+        store.merge("peer", revoke(authority, authorityFolder, "first"));
+
+        assertTrue(store.isRevoked(replacement));
+        assertFalse(store.isRevoked(certificateOf(authority, "first")), "the next");
+    }
+
+    @Test
     void andOneThatItNeverIssuedOnceItHasIssuedAnotherToThatName() throws Exception {
         Files.writeString(authorityFolder.resolve("issued.txt"), "");
         certificateOf(authority, "first");
