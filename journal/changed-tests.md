@@ -1,5 +1,38 @@
 # Changed tests, judged
 
+## From 9c58d54e on
+
+Someone who wrote none of them read every change from 9c58d54e to 02fa5ad4 to a test, oracle or known-issue script, going by each commit's diff. No test of the ordinary suite was deleted, and no limit or seed was changed.
+A verdict rests on reading, unless it says that something was run.
+
+### Found weaker, and made strict again
+
+- **The history check let refusals during a store's refill pass** (W34), as if no system could avoid them. The old form was right: the saved B14 forbids them, and W34's own file names a mend that would refuse nothing.
+  They fail a run again, under the name `B14-refill`, so that they hide no other refusal. `--tolerate B14-refill` lets such a run pass.
+
+### Narrower, or looser
+
+- **`StoreFaultTest.aConnectionOutlivesTheReplacementOfTheStore`** gives each client a record of its own. It is as strict about connections. The old form was not wrong: it had a second write to one record during a refill, which promise 5 wants taken. It gave way to W34's cost.
+- **`StateAudit` and `PeerClaims`** let a train that lists no depot be restored by a neighbour, as C31 requires. They ask only for what that neighbour held, and not for the 6 s a link, and they take its word that it keeps up. `RelayedWordTest` has the scripted cases. Nothing changed for other replicas.
+- **The history check's operator** (changed by this reviewer, so **not judged by a second helper**) also runs `accept-loss` for a write that was under way as the run destroyed the end of its log. The replica must say `lost-writes`, must not have been `current` since, and no replica may hold the next tick.
+  It cannot prove that this write was logged, so a replica that waited wrongly in just that case would be let off. In the history of seed 7107 it names one tag, on the one train that waited, and in that of 7112 none.
+- **The new Btrfs case of `DiskFaultsIT`** is skipped, even in CI, wherever its mount fails.
+
+### The others
+
+| test | what changed | verdict |
+|---|---|---|
+| `check-history`'s rest | A replica that knows its store to be damaged is not at rest. | Stricter: damage that stays now breaks D23. The minute is still judged by the digests. Queries are compared a little later. |
+| `StoreFaultTest.aBadBlockWhereTheIndexes…` | It defines an index in the damaged block. | The old form was wrong: it demanded W2's needless refusal. Same assertions. |
+| `PageIT.aCrewOnAnotherOrigin…` | Waits for the conflict to go before it reads. | The old form raced. Stricter, with the same assertions after it. |
+| `HandedOutWritesTest`, new in this session | Three writes 0.4 s apart before the crash, and not two 1 s apart. | Same assertions. The crash comes sooner after the last write. |
+| `ReceiptsTest`, `errors.test.ts`, `BadInputTest`, `ExtremesIT` | More cases. | Stricter. |
+| `SalvagedLogTest`, `QueryEngineTest`, `DisputedTagsTest`, `Forger`, `ScriptedReplica`, `SharedRevocations` | Follow new signatures, or have a new option that is off. | As strict. |
+| `audit/known`: the full Btrfs, the fellow's snapshot | Each now shows what is left of its bug. | Sound. Their old forms were run on 02fa5ad4, and pass. |
+| `audit/known`: the train with no depot | Only its mode `damaged` is kept, under a new name. | Sound. The old form was run, and that is the mode in which it fails. |
+| `audit/known`: seven deleted scripts | Their bugs are mended. | Six were run on 02fa5ad4 and pass. The seventh, C40's, is now a case of `ExtremesIT`, with its seed. It had once passed without its mend, so `QueryEngineTest` is the guard. |
+| The planted bugs | Nothing. | Each still applies. They were not planted and run. |
+
 ## From 85565ec on
 
 Someone who wrote none of them read every change from 85565ec to 3df5231a to a test, oracle, audit scenario, planted bug or known-issue script that existed then, going by the diff.
