@@ -70,3 +70,4 @@ Leads from the last testers, and from one experiment:
 - Two more of those fleets stayed `restoring` with equal data. One did so again with the revocations left out. There, the only replica that was not restoring was a depot's clone, which stayed `catching-up`, so the simulated operator never ran `accept-loss`.
 - By reading: a machine that is reverted together with its memory keeps its feed's run id. A subscriber whose cursor lies beyond the revert, and who comes back once the log has grown past it, gets no `reset`, and may skip writes. This was not reproduced.
 - By reading: a put can store `null` as a value, but in a patch it removes the field. So choosing such a value in a conflict removes the field. No edit can set one field to `null`.
+- In a chain of depots, thirds' reports came about 10 s late five times, mostly to a wiped depot just after a revocation, which was `current` for 7 s with two depots missing from its view. It looks like the wait of [S24](bugs/S24-thiefs-leavings-outlast-its-revocation.md) running out. Three more runs did not show it, and the cause was not found.
