@@ -22,10 +22,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tideline.base.disk.FileDisk;
+import tideline.clock.CausalContext;
 import tideline.clock.Clock;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.clock.Tag;
+import tideline.log.Log;
+import tideline.log.LogRead;
 import tideline.record.Field;
 import tideline.record.Key;
 import tideline.record.Merge;
@@ -330,8 +333,10 @@ class DisputedTagsTest {
     }
 
     /** Copies of its own writes alone would leave the forged ones on one side of the partition for ever. */
-    @Test
-    void aWriterThatCrossesThePartitionFetchesTheForgedWritesToo() throws Exception {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 4})
+    void aWriterThatCrossesThePartitionFetchesTheForgedWritesToo(int carriedWrites) throws Exception {
+        carryToTheDepot(carriedWrites);
         forge(30);
         saveTen();
         train.close();
@@ -353,7 +358,7 @@ class DisputedTagsTest {
                         "the train has the first",
                         () -> train.get(note("other-1")).status() == 200);
                 partition.leave();
-                awaitBothHold(1 + 30 + 10 + 1);
+                awaitBothHold(1 + carriedWrites + 30 + 10 + 1);
                 eventually(
                         "so has the other depot",
                         () -> depot.get("/v1/digest")
@@ -544,6 +549,21 @@ class DisputedTagsTest {
         awaitCutOf(train, lastSent);
         tunnel.enter();
         eventually("the train is cut off", () -> stateOf(train).equals("offline"));
+    }
+
+    /** As a neighbour would, unknown to the train. Three of these fill one question of a comparison. */
+    private void carryToTheDepot(int writes) throws Exception {
+        for (int i = 0; i < writes; i++) {
+            var sent = new CausalContext(
+                    train.storage().lineage(), train.storage().log().extent().newest());
+            lastSent = Lineage.parse(train.put(note("carried-" + i), "{\"scan\":\"%s\"}".formatted("x".repeat(900_000)))
+                    .tag());
+            Log log = train.storage().log();
+            var found = (LogRead.Found) log.read(log.find(sent), log.extent().end(), sent, 1 << 20);
+            try (var carrier = new Forger(depot, ClockMap.EMPTY)) {
+                carrier.upload(found.blocks().getLast().bytes());
+            }
+        }
     }
 
     private void loseStore() throws Exception {

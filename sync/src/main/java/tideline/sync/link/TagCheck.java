@@ -206,7 +206,7 @@ final class TagCheck {
         left = span.after(span.afterTick() + answer.same() + answer.different());
         if (difference == null) {
             // Writes that were handed out can differ only from about the last that was confirmed.
-            goOnUnless(isRoutine);
+            goOnUnless(isRoutine && !isOvertaken(span));
         } else {
             difference.theirs().addAll(copies);
             boolean isIncomplete = isProbe || (!left.isEmpty() && rawBytesOf(difference.theirs()) >= MOST_COPIED_BYTES);

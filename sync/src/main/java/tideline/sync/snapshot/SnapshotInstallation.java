@@ -235,7 +235,7 @@ public final class SnapshotInstallation {
     }
 
     public void noteSource(Peer peer) {
-        caller.note(peer, staged.isEmpty() && !staged.hasParked());
+        caller.note(peer, staged.isEmpty());
     }
 
     /** No log at hand covers the gap any more, so the transfer is no longer only a convenience. */

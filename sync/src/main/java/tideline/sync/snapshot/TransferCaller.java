@@ -20,6 +20,7 @@ final class TransferCaller {
     private @Nullable Noted noted;
     private @Nullable Noted saved;
     private @Nullable Noted ofParked;
+    private boolean isParked;
     private boolean isSaving;
 
     TransferCaller(Environment env) {
@@ -51,18 +52,20 @@ final class TransferCaller {
         saveIfDue();
     }
 
-    /** Meanwhile the note stands for both transfers, which errs on the side of throwing them away. */
+    /** Meanwhile it is the parked transfer's note that is saved, since a restart keeps only that one. */
     void park() {
         ofParked = noted;
+        isParked = true;
     }
 
     void unpark() {
         noted = ofParked;
+        isParked = false;
     }
 
     void saveIfDue() {
-        if (!isSaving && !Objects.equals(noted, saved)) {
-            Noted saving = noted;
+        Noted saving = isParked ? ofParked : noted;
+        if (!isSaving && !Objects.equals(saving, saved)) {
             isSaving = true;
             env.runRetryable(Lane.UPKEEP, "saving who has added to a transfer", () -> save(saving), done -> {
                 isSaving = false;

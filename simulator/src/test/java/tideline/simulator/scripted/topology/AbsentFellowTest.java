@@ -155,6 +155,23 @@ class AbsentFellowTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
+    void aRevocationInTheTrainsTurnCostsItOnlyWhatItHadSent() {
+        Machine train = strandBehindASlowSnapshot();
+        Machine depot = fleet.at("depot-2");
+        WriteSet onlyCopies = train.held();
+        fleet.network().setRoute(depot, train, NetworkRoute.slow(1));
+        fleet.runUntil(() -> depot.disk().list().contains("incoming-parked"));
+        fleet.runFor(ofSeconds(3));
+
+        fleet.revokeWithNewDigest("a spare train's");
+
+        fleet.runUntil(() -> depot.held().size() > 0);
+        assertTrue(depot.held().containsAll(onlyCopies), fleet::toString);
+        assertFalse(depot.held().containsAll(fleet.at("depot-3").held()));
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
     void andOutlivesARestartInTheTrainsTurn() {
         Machine train = strandBehindASlowSnapshot();
         Machine depot = fleet.at("depot-2");
