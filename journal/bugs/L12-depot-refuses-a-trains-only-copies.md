@@ -4,6 +4,8 @@ Status: partly mended
 
 Scripts: `only-copies-wait-behind-a-fellows-snapshot fast`
 
+Found by: the owner's list of bugs, and then the helpers who attacked its mends.
+
 ## How it showed
 
 A depot refuses a train's only copies for six hours, and all its later writes with them, while the train says `current`. `depot-refuses-a-trains-only-copies`
@@ -42,6 +44,10 @@ A train whose links each lasted under 5 s was never taken (`only-copies-need-a-l
 A later attack: With the train and the slow fellow on 0b2edc2, the only copies were taken after 27 s, and all converged. With stays of 4 s they were never taken, since the lead of 5 s began again on each link; that was mended and rechecked. With stays of 8 s they were taken after 27 s in one run, and not within 62 s in another, at a load of 185 and before that mend.
 
 A later attack: Only its script was run, with `control`, and it passed.
+
+Against the turn: all converged on the expected records after a kill of the depot in the turn or just after it, a restart of the fellow with a flapping train, and whole snapshots from either or both.
+But an unrelated revocation during a turn had every new start of the train's snapshot thrown away, so the only copies were on no depot after 204 s (`revocation-in-a-trains-turn-stalls-both-snapshots`). The two transfers now have a note each of who added to them. `aRevocationInTheTrainsTurn…` failed on two seeds of three before that, and the script passes.
+A parked compacted transfer, a power cut at the renames and the unparking for a full disk were not reached.
 
 ## Cost
 

@@ -4,6 +4,8 @@ Status: partly mended
 
 Scripts: `forged-snapshot-erases-unsent-writes --early`, `forged-tags-meet-confirmed-writes train-writes`
 
+Found by: the owner's list of bugs, and then the helpers who attacked its mends.
+
 ## How it showed
 
 A forged empty snapshot erases every record in the fleet, and writes that are saved after the revocation. `forged-snapshot-erases-unsent-writes`
@@ -65,6 +67,11 @@ A later clock that a neighbour had delivered hid a forgery of the one before (`l
 A later attack: With the comparison, a rolled-back train at a depot of 85565ec brought a deleted record back after a routine revocation; writes that a peer had confirmed across a partition from the forgery were lost; a made-up successor hid a claim; and copies that unpack to 30 MB held up a depot for 42 s. All were mended and rechecked, but forged writes across a partition still leave the replicas different, and the rollback still brought the record back if the train was restarted during its snapshot, which has since been mended. Forged deltas and snapshots, long and short, with crashes, a cut log and a kill during 6,000 copies, lost nothing, except that a short forged snapshot lost 10 of 20 writes that a neighbour had. Five honest runs with cuts, kills, rolled-back images, restored folders and routine revocations (some with neighbours or an older depot) opened no dispute, and brought nothing back.
 
 A later attack: Tried against kills, neighbours and damaged disks, with real processes. Two ways to lose writes were mended and rechecked: a kill while a dispute waited or copied had the forged tags confirmed (the depot kept 5,364 of 60,000 records), and a later clock that a neighbour had relayed hid the forged one from the comparison. A store that was given up in mid-dispute lost nothing. If the train's log was set aside in the tunnel, its unsent writes under forged tags counted as held, and salvage was deleted. That has since been mended.
+
+Against the mends for salvage and for a rollback at an older depot: their scripts passed, and six honest runs with a lost store and a revocation opened no dispute. The tester found the two wrong answers that are told above, of which the one with a bad sector was new. Both were mended, and its scripts then passed for the author. A full disk while a dispute waits was not tried.
+
+Against the fetching of forged writes: 20 and 3,000 writes with deletes and overwrites, and a thin link that was cut, lost nothing and brought nothing back. If a train had first carried 5,000 honest writes of that span across, the comparison stopped at those, and the depots stayed different (`forged-tags-behind-carried-writes-are-not-fetched`).
+It now goes through the whole span. The second case of `aWriterThatCrossesThePartition…` failed before that, and the script passes.
 
 ## Cost
 

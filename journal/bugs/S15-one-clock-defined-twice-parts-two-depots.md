@@ -4,6 +4,8 @@ Status: partly mended
 
 Scripts: `one-clock-defined-twice-parts-two-depots`, `one-clock-has-two-names`
 
+Found by: a review of the fields of the link messages.
+
 ## How it showed
 
 Found by going through the fields of the link messages. A stolen train gave two depots the same made-up clock under two writers' names, and one of them a clock that descends from it.

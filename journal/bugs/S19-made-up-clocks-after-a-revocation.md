@@ -4,6 +4,8 @@ Status: partly mended
 
 Scripts: `made-up-clocks-after-a-revocation`, `false-depot-overfills-the-map`
 
+Found by: an attack on the mend of S3.
+
 ## How it showed
 
 At 85565ec, in the hour after a depot had been revoked to be replaced, a stolen train gave two depots 60,000 made-up writers each. Their union was "too large" for every link, for good.

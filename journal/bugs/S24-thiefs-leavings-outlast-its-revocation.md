@@ -4,6 +4,8 @@ Status: mended
 
 Scripts: none
 
+Found by: the helpers who attacked the mends of S15 and S17, by reading.
+
 ## How it showed
 
 The helpers who attacked the mends of [S15](S15-one-clock-defined-twice-parts-two-depots.md) and [S17](S17-thief-retires-an-absent-depot.md) suspected both by reading, and the tests below showed them.
@@ -31,7 +33,7 @@ A depot of an earlier release keeps the forged report, and passes it on, until i
 
 ## Attack
 
-None yet.
+A train's snapshot to a wiped depot met two revocations, with and without kills, and the depot ended with all 5,000 records. A chain and a ring of five depots, with revocations on both sides of a partition, restarts and wipes, always came to the right view, though in the chain that [sometimes took 11 s](../suspicions.md#not-settled-yet). No forged report or half snapshot was tried with real processes.
 
 ## Cost
 

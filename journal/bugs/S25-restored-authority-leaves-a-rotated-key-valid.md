@@ -4,6 +4,8 @@ Status: mended
 
 Scripts: `restored-authority-leaves-a-stolen-key-valid`
 
+Found by: the tester of the operator's tools.
+
 ## How it showed
 
 The tester of the operator's tools backed up the authority, rotated a train's key, restored the authority, and revoked that train. The command said "Revoked", the depot's count went up, and the train stayed linked and went on writing.
@@ -27,6 +29,8 @@ A backup cannot know of a later revocation of the same name, nor of what an earl
 
 A tester revoked a train, backed the authority up, issued that train's replacement, and restored the backup. `revoke` then listed only the old number again (`restored-authority-leaves-a-replacement-key-valid`).
 If all of a name's known certificates are revoked, it now lists a number of those that would be issued next. `andAReplacementForAName…` failed before that.
+
+Rotations before and after a backup, also of certificates of 0b2edc2, shut out that train and no other, across a restart of the depot, and its replacement linked and could be revoked in turn.
 
 ## Cost
 

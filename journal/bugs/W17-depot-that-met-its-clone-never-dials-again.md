@@ -4,6 +4,8 @@ Status: mended
 
 Scripts: `depot-that-met-its-clone-never-dials-again`, `address-that-led-to-a-caller-is-never-dialled-again`
 
+Found by: the owner's list of bugs, and then the helpers who attacked its mends.
+
 ## How it showed
 
 A depot that once hears its own name at a peer's address never dials it again, and is then `current` while cut off. `depot-that-met-its-clone-never-dials-again`
@@ -32,6 +34,8 @@ So a depot finds the right peer within about 30 s of its address leading there a
 With real processes, an address that had once answered under *another* linked depot's name was never dialled again, so that its depot said `current` and 404, and the fleet never converged. That is mended.
 
 A later attack: An address that had once answered under a linked fellow's name was never dialled again, so a depot said `current` and 404 with every link sound. That was mended and rechecked for a clone. The same happened if the one listed address led for a moment to a real depot that had dialled in, which has since been mended.
+
+Against the last mend: four depots and three trains of three releases stayed `current` for 70 s under load, and logged nothing. With new connections refused and the old link up nothing flapped, though the depot then dials about 1.3 times a second. When the address then led to a third depot, its write came in 0.7 s. Nothing was found. The greetings were not tried under TLS on a full link.
 
 ## Cost
 

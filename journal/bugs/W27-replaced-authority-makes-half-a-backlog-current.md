@@ -4,6 +4,8 @@ Status: mended
 
 Scripts: `replaced-authority-makes-half-a-backlog-current`
 
+Found by: the tester of the operator's tools.
+
 ## How it showed
 
 The tester of the operator's tools replaced the fleet's authority as `docs/security.md` says, with one of another name, and revoked nobody. A depot was `catching-up`, with 4,001 of an absent depot's 6,001 writes.
@@ -23,7 +25,7 @@ Only a certificate that a list names is revoked. Retirements on a caller's word 
 
 ## Attack
 
-None yet.
+With an earlier revocation under the old authority, and a kill of the depot and its train after that authority was removed, neither denied a record of the half backlog, and all had every record once the link healed.
 
 ## Cost
 
