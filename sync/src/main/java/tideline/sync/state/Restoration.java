@@ -115,14 +115,13 @@ final class Restoration {
         return depots.names().stream().filter(name -> !inReach.contains(name)).toList();
     }
 
-    /** Those, and any others that its view of the fleet has, unless an old release may be hiding that they are in reach. */
+    /** Those, and any others in its view of the fleet. Where the oldest version may hide who is in reach, only its peers. */
     private List<String> allDepotsOutOfReach(Surroundings around) {
         List<String> inReach = around.depotsInReach();
-        List<String> inView = around.isReachUnknown() ? List.of() : around.depotsInView();
-        return Stream.concat(depots.names().stream(), inView.stream())
-                .filter(name -> !inReach.contains(name))
-                .distinct()
-                .toList();
+        Stream<String> known = around.isReachUnknown()
+                ? depots.names().stream().filter(around.unansweredPeers()::contains)
+                : Stream.concat(depots.names().stream(), around.depotsInView().stream());
+        return known.filter(name -> !inReach.contains(name)).distinct().toList();
     }
 
     /**
