@@ -1,6 +1,8 @@
 package tideline.sync.state;
 
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import tideline.sync.commit.Salvager;
 import tideline.sync.host.Environment;
@@ -29,6 +31,10 @@ final class Restoration {
     private final KnownDepots depots;
     private final Salvager salvager;
     private final RelayedWord relayed = new RelayedWord();
+
+    /** When each of the {@link #awaitedTrains} was last linked. */
+    private final Map<String, Long> awaitedMillis = new TreeMap<>();
+
     private int radius;
     private boolean hasCaughtUp;
 
@@ -65,6 +71,7 @@ final class Restoration {
             firstWordMillis = CatchUpDeadlines.NEVER;
             return;
         }
+        noteAwaitedTrains(around);
         List<? extends LinkedPeer> linked = around.linked();
         boolean hasHeardFromAll = env.isDepot() && around.unansweredPeers().isEmpty();
         // A depot that knows of writes which it has lost knows that the fleet is not new. A train may bring them back.
@@ -84,10 +91,7 @@ final class Restoration {
         // A relayed lag holds restoring up only while it is for a linked depot, and then it is not level.
         boolean holdsAll = gaps.open().stream().allMatch(claim -> claim.kind() == Claim.Kind.RELAYED);
         boolean hasWord = hasDepotsWord || (radius == WHOLE_FLEET_RADIUS && mayDoWithoutDepot(around));
-        if (holdsAll
-                && hasWord
-                && haveOthersHadTimeToLink()
-                && awaitedNeighbours(around).isEmpty()) {
+        if (holdsAll && hasWord && haveOthersHadTimeToLink() && awaitedMillis.isEmpty()) {
             if (!hasDepotsWord) {
                 fleet.found();
                 isOnlyFounder |= gaps.mayFound();
@@ -134,12 +138,23 @@ final class Restoration {
         return !env.isDepot() || hasSoundFellow ? List.of() : allDepotsOutOfReach(around);
     }
 
-    /** Those that had writes, as they linked, which have yet to come by any way. This disk may have held those too. */
-    List<String> awaitedNeighbours(Surroundings around) {
-        return around.neighbours().stream()
-                .filter(neighbour -> neighbour.heard().deadlines().metMillis() == Long.MIN_VALUE)
-                .map(neighbour -> neighbour.holder().name())
-                .toList();
+    /** The trains that had writes, as they linked, which have yet to come by any way. This disk may have held those too. */
+    List<String> awaitedTrains() {
+        return List.copyOf(awaitedMillis.keySet());
+    }
+
+    /** One counts for a moment after its link has ended, in case that was only reset. */
+    private void noteAwaitedTrains(Surroundings around) {
+        Stream.concat(around.linked().stream(), around.neighbours().stream())
+                .filter(peer -> !peer.isDepot() && !peer.isSuperseded())
+                .forEach(train -> {
+                    if (train.heard().deadlines().metMillis() == Long.MIN_VALUE) {
+                        awaitedMillis.put(train.holder().name(), env.nowMillis());
+                    } else {
+                        awaitedMillis.remove(train.holder().name());
+                    }
+                });
+        awaitedMillis.values().removeIf(millis -> env.nowMillis() - millis >= Heartbeat.REDIAL_MILLIS);
     }
 
     /** All the depots that this one lists or knows of, and cannot reach. By address, if none has answered there. */

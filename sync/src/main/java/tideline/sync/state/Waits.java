@@ -35,8 +35,8 @@ record Waits(Environment env, KnownGaps gaps, KnownDepots depots, Restoration re
                             ? Wait.forSoundDepot()
                             : gaps.mayFound() ? Wait.forFounding() : Wait.forSoundReplica());
         }
-        if (gaps.needsRestoring() && restoration.hasCaughtUp()) {
-            restoration.awaitedNeighbours(around).forEach(name -> waits.add(Wait.forBacklog(name)));
+        if (!env.isDepot() && gaps.needsRestoring() && restoration.hasCaughtUp()) {
+            restoration.awaitedTrains().forEach(name -> waits.add(Wait.forBacklog(name)));
         }
         for (Claim claim : gaps.open()) {
             String holder = claim.holder().name();

@@ -84,6 +84,19 @@ class AwaitedUploadsTest extends StateScript {
         isRestoredWhole(lost);
     }
 
+    @RepeatedTest(SEEDS)
+    void andWaitsForThemThroughResets() {
+        leaveATrainWithTheOnlyCopies();
+        wipe(lost);
+
+        fleet.network().heal();
+        fleet.network().separate(train, fellow);
+        fleet.network().setRoute(train, lost, NetworkRoute.slow(1));
+        fleet.network().flap(train, lost, ofSeconds(3), ofMillis(100));
+
+        isRestoredWhole(lost);
+    }
+
     /** The snapshot leaves that neighbour below its cutoff, so the two cannot stream. */
     @RepeatedTest(SEEDS)
     void aTrainWaitsForANeighbourThatCanDeliverOnlyThroughADepot() {

@@ -91,6 +91,14 @@ class RelayedWordTest extends StateScript {
     }
 
     @RepeatedTest(SEEDS)
+    void thoughTheirLinkIsResetAgainAndAgain() {
+        wipeTheEngineOnceOnlyItsCoachHasWritesOf(() -> coach, ofSeconds(0));
+        fleet.network().flap(engine, coach, ofSeconds(4), Duration.ofMillis(100));
+
+        isRestoredWhole(engine);
+    }
+
+    @RepeatedTest(SEEDS)
     void andServesThemMeanwhileSinceTheyMayHaveItsOwn() {
         wipeTheEngineOnceOnlyItsCoachHasWritesOf(() -> engine, ofSeconds(1));
 
