@@ -49,6 +49,12 @@ A depot whose stream lags now sends one (`BacklogTest.aDepotThatHoldsAllOfAFello
 
 **A thief's half-sent snapshot outlasts its revocation if the depot has restarted, and so does a report that it forges.** Both true: [S24](bugs/S24-thiefs-leavings-outlast-its-revocation.md).
 
+
+**One of 500 fleets whose disks destroy sectors failed after a torn sector, a failed fsync and a second power cut.** Most likely a fault of the model. With sectors of 512 bytes, 4 of 1,500 random fleets found a file's head unreadable at a start.
+The simulated disk makes durable only the bytes that were written, so it never saves the rest of a sector whose earlier fsync failed, where Linux writes the whole page. With an fsync that saves whole sectors, and no other change, those four seeds pass. That change was not kept, since random runs do not destroy sectors.
+
+**`verify` exits with 3 for a set-aside log with a gap that nothing names, even once all is back.** True, and [meant](../docs/disk-faults.md#data-goes-bad): nothing shows whether that log ended with a lost write. It exits with 0 if `open-spans` names the gap. Its message said that writes were missing, and now says that they may be.
+
 ## Not settled yet
 
 From 0b2edc2:
@@ -60,8 +66,7 @@ Seen while the mends were being made. A seed replays only on the build that it r
 - `twice_abandoned_between_partitioned_depots`, `prepared_snapshots` and `a_large_yard_with_tls` missed their limits on time or bytes at 897b68f, at a load of over 100, and passed at 123e01a. Load is the likely cause, and is not a proved one.
 - Random fleet 560007744, at 3e1448c: a train on an old disk that had just logged 600 writes from a depot told that depot that it lacked them, where it lacked 2. That would only send duplicates. The code in question was since changed for S20, but the cause was not proved.
 - Of 20,000 random fleets at 3e1448c, two were not current within a minute under load, and so was one of 6,000 at eded361. All converged once the writes stopped. The one that was read had messages of 100 bytes and a chain of snapshots, as in the settled case above.
-- One of 500 fleets whose disks destroy sectors failed after a torn sector, a failed fsync and a second power cut. Its author took that for a fault of the model, and nobody else has looked. Random runs do not destroy sectors.
-- `verify` exited with 3 for a set-aside log with a gap that nothing names, even once all was back. That was seen on W14's first mend, and not tried since.
+- Of 3,000 random fleets on disks that destroy sectors (seeds 9000 to 11999, near 772fe6bf, with the change to the model that is described above), none had failed, but one was still running after 15 minutes, in the ledger's own checks under load. It was stopped, and its seed is not known.
 
 Leads from the last testers, and from one experiment:
 

@@ -2,6 +2,8 @@
 
 Status: mended
 
+Found by: the search for bugs at the start of the round. The lost receipts by attackers of its mends, and by the tester who records histories.
+
 Scripts: `browser-saves-an-update-twice`, `torn-receipt-lets-a-write-be-saved-twice`
 
 ## How it showed
@@ -42,6 +44,8 @@ Then 24 rounds of kills, full disks and failed writes, with 4,939 resent keys, w
 A later attack: The latest keys were still known after each kill, clean stop, and spell under 85565ec or 0b2edc2, in five runs. By reading, a power cut that destroys the sector which a receipt is going into takes the receipts before it too; that has been mended since.
 
 A later attack: Through 24 kills, stops and disk errors, each of 4,939 writes that were resent with their keys was saved once, and a copy's `wait_for=peer` was right. But a copy was saved again if the log had been set aside, an earlier receipt was damaged, or 45 full batches had come between. All three were mended and rechecked. No browser was used, but for the script's `control`, which passes.
+
+An attack on the tail files: 17,500 resends through 50 rounds of kills, destroyed sectors, failed writes and full disks were each saved once. One refused sector cost the whole file, which was mended and rechecked: it now costs the 67 or so keys in it.
 
 ## Cost
 

@@ -1,8 +1,10 @@
 # W2. One bad block empties a train in a tunnel
 
-Status: mended
+Status: partly mended
 
-Scripts: `bad-label-table-refuses-every-scan`
+Found by: the search for bugs at the start of the round. The refused scans, and what is left, by the history check.
+
+Scripts: `bad-label-table-refuses-every-scan`, `bad-table-end-refuses-its-whole-range`
 
 ## How it showed
 
@@ -46,8 +48,14 @@ A later attack: A store given up in the middle of a dispute over tags lost nothi
 
 A later attack: A train's store and a depot's were replaced under load, with the other depot dead, also with kills and a SIGTERM during the replacement. No write was lost, no read gave 404, and no connection broke but by the kills. A folder that had been copied back stayed `restoring`, and writes to keys in the bad block were flushed and kept. Nothing was found.
 
+An attack on the detour: In 71 trials a random table of a train that was cut off was damaged, and scans, queries, counts and exports were held against a model. They were right or failed openly, but for two trials that hit the newest label, where the store is set aside as described above. A depot with a bad old label built an index, and gave a new train a right snapshot. The sweeper beside damage, and large stores, were not tried.
+
 ## Cost
 
 Records in the bad block give 503 until a sound peer is linked, and so do scans across it. One new message, of version 4; an older peer, or one that has yet to find its own damage, is taken to be sound. A replacement waits 3 s longer.
 While a store is replaced, new requests wait for those under way, for 10 s at most, and then for the start.
 A scan that has met damage opens its own copy of each table, and reads each row by its key, so it is slower until the store is replaced. That was not measured.
+
+**What is left.** RocksDB cannot open a table whose properties, index or footer is damaged, so every read of a key between that table's first and last gets 503, though its rows are intact. A recent table is small, but spans nearly all keys.
+In the history check that cost 30 of 59 records that were asked for (seed 7112) and 59 of 65 (a later run of 621), and so broke B12. No answer was wrong, and it ends when a peer can refill the store.
+Only the damaged table can say that it lacks a key, so a mend must read its blocks without RocksDB and write it anew. That has not been tried.

@@ -2,6 +2,8 @@
 
 Status: partly mended
 
+Found by: the search for bugs at the start of the round. The full Btrfs by an attacker of its mend.
+
 Scripts: `current-after-half-a-catch-up`, `full-btrfs-forgets-a-backlog`
 
 ## How it showed
@@ -24,7 +26,9 @@ A full Btrfs refuses even to overwrite, so the room was of no use there. Each ru
 An attacker showed that a start in a tunnel saved nothing, and so kept a room that an earlier snapshot shared. Every start now saves the memo once (`BacklogTest.theRoomForThatIsMadeAnew…` failed without).
 In a trial on images of 256 MB, such a file could be overwritten with the data full, with the metadata full too, with both mixed, and under forced compression.
 
-**What is left** is a file system that copies the room all the same: a Btrfs of which a snapshot has been taken since the replica started, as the script now does, or one that has no such flag, like ZFS, which was not tried.
+**What is left** is a file system that copies the room all the same: a Btrfs of which a snapshot has been taken since the replica last started with room, as the script now does, or one that has no such flag, like ZFS, which was not tried.
+In that trial, with a snapshot and both data and metadata full, overwriting and renaming were refused, and only deleting a file still worked. So a mend could keep an empty file for each depot, and delete it to say "this one has a backlog".
+That has not been built. Such a claim names no write, so nothing but that depot's return or retirement could end it, even once all its writes had come by another way.
 
 ## Test
 
@@ -37,6 +41,8 @@ A backlog was forgotten one depot further on: once the depot in between was stop
 Later attacks showed that a link which came back for a second wiped out a relayed claim (`relayed-backlog-is-forgotten-at-a-relink`), and that nothing named a backlog behind one large block (`backlog-behind-one-large-block-is-forgotten`). Both were mended.
 
 A later attack: Over 40 random fleets of three to six depots had a stalled backlog, with kills, pauses and broken links. A relayed backlog was forgotten when its link came back for under 2 s, and a backlog behind one large block was never named; both gave `current` and 404, and were mended and rechecked. A depot that died under load, in four ways, left the others `current`. On a disk that was kept full, a train and a depot remembered a backlog across a kill and a stop; an upgraded folder had no room for that yet, which was mended and rechecked.
+
+An attack on the room: It held through an upgrade from 85565ec, a restart on the full disk, and forced compression. A snapshot from before a start in a tunnel defeated it, which was mended and rechecked. A Btrfs with a snapshot that is already full at the start still forgets.
 
 ## Cost
 

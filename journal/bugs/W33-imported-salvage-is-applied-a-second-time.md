@@ -2,6 +2,8 @@
 
 Status: mended
 
+Found by: the tester of the operator's tools.
+
 Scripts: none
 
 ## How it showed
@@ -16,18 +18,21 @@ The train filled the gap, so the depot took back the originals, which were still
 ## Mend
 
 A set-aside log is no longer placed, at a start or later, once it has been printed *and* writes of it have been given up (`StoreRecovery.isGivenUp`). Either alone changes nothing.
+The log then gets an empty file `given-up`, and is no longer waited for or printed.
 The runbook now has `accept-loss` before `import`, so that the originals cannot return between the two.
 
 An original that some absent peer holds still arrives from that peer. It is a saved write, and nothing says that an import stood for it.
 
 ## Test
 
-`SalvageTest.writesThatWerePrintedAndGivenUp…` failed without the mend, and its restart failed on the mend's first form, which left out the start. The two cases after it test the opposite fault. The tester's script passes.
+`SalvageTest.writesThatWerePrintedAndGivenUp…` failed without the mend, and its restart failed on the mend's first form, which left out the start. `evenIfTheMemo…` failed before there was the file. The two cases after those test the opposite fault. The tester's script passes.
 
 ## Attack
 
-None yet.
+It held after a kill right behind `accept-loss`, after `--force` before the print, and after a later loss of the store.
+But its first form kept the fact only in `memo`, so the bug came back if that rotted. And after a second bad sector a lone depot waited again for the writes that had been given up, and `salvage` printed them again. The file `given-up` mends both, and the attacker's scripts pass. Nobody else has rechecked that.
+Not tried: `salvage` on a copy of the folder followed by `accept-loss --force`, which leaves the log unmarked.
 
 ## Cost
 
-An operator who prints writes and gives them up must import them: the replica no longer takes them back if their gap is filled later. They stay in `salvage/`, and can be printed again.
+An operator who prints writes and gives them up must import them: the replica no longer takes them back if their gap is filled later. They stay in `salvage/`, and can be printed again once `given-up` is deleted. Earlier releases ignore that file.

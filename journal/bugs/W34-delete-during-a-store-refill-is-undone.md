@@ -2,6 +2,8 @@
 
 Status: mended
 
+Found by: the tester who records histories.
+
 Scripts: none
 
 ## How it showed
@@ -15,23 +17,27 @@ A `keep` write lists the values that it replaces, as the store shows them. The n
 
 ## Mend
 
-While the replica is restoring, such a write gets 503 if the store that was set aside shows its record, or cannot say (`SetAsideRecords`). So it does if the record is in the end of the old log, which that store had not flushed.
+While the replica is restoring, such a write gets 503 if the store that was set aside shows its record, or cannot say (`SetAsideRecords`). So it does if a log that was set aside has an intact write to that record which no store has, or has over two million such writes.
 That ends once those writes are back, or with `accept-loss`. New records, `merge=latest` and `allow_partial` are saved as before, and the crews' page uses the last.
 If the old store is deleted to make room for its successor, every `keep` write is refused until then.
 
 Saving the write with the old store's list would have refused nothing, but was not tried. Its tombstones would name writes that this replica does not hold, and could reach a peer, and be reclaimed there, before the values that they remove.
 
-Where nothing can be looked up, the replica behaves as one whose disk was wiped, on which plain writes go on and replace only what has arrived. That is so if the old store's MANIFEST or newest label is damaged, or it was deleted before the present start.
+A store that cannot be opened, as when its MANIFEST has rotted, has its tables read for their keys at the start. If they have over 128 MB of rows, every `keep` write is refused.
+
+Where nothing can be looked up, the replica behaves as one whose disk was wiped, on which plain writes go on and replace only what has arrived. That is so for a store that was deleted for room before the present start, for the unreadable tables of one that cannot be opened, and for a write that the damage itself destroyed and that a peer brings back.
 
 ## Test
 
-`StoreFaultTest.untilAStoreIsRefilledNoWriteIsTaken…` failed with the check taken out. The tester's script passes.
+`StoreFaultTest.untilAStoreIsRefilledNoWriteIsTaken…` failed with the check taken out, and `RecoveryFromDamageTest.aRecordWhoseWritesWait…` and `StoreFaultTest.norIfTheStoreCannotEvenBeOpened` on the mend's first form. The tester's script and the attacker's pass.
 
 ## Attack
 
-None yet.
+With a table that had rotted, was cut, missing or unreadable, and across a kill, none of 917 acknowledged deletes was undone, nor any of some 26,000 writes made through the swap.
+But all 917 were if the MANIFEST had rotted. And the first form consulted the log only if a store had been set aside too. With one bad sector in the log alone, a delete in a tunnel was undone when the writes behind the gap were placed. Both are mended, and nobody else has rechecked that.
 
 ## Cost
 
-Those writes are refused for as long as the refill takes, which includes any tunnel that interrupts it. That is an exception to promise 5, and to the rule that plain writes go on while a replica is restoring.
-The history check reports such refusals apart, with those for a damaged row.
+A new record is refused too if its id lies within the range of a table that cannot be read, or if the old store is too large to list or has been deleted.
+Those writes are refused for as long as the refill takes, which includes any tunnel that interrupts it, and after a gap that is never filled, until `accept-loss`. That is an exception to promise 5, and to the rule that plain writes go on while a replica is restoring.
+The history check counts such a refusal as a break of its promise B14.

@@ -32,6 +32,7 @@ import tideline.record.block.Block;
  */
 public final class SalvagedLog {
     private static final String PRINTED = "printed";
+    private static final String GIVEN_UP = "given-up";
 
     /**
      * @param checkpoint null if its head is unreadable
@@ -293,6 +294,15 @@ public final class SalvagedLog {
     /** Notes that an operator has been given all its {@link #unplaced} writes. */
     public void markPrinted() {
         disk.replace(PRINTED, ChecksummedFile.toBytes(new ByteWriter().bool(true)));
+    }
+
+    /** Notes that they have also been given up, and so may have been imported. Deleting the file undoes that. */
+    public void markGivenUp() {
+        disk.replace(GIVEN_UP, new byte[0]);
+    }
+
+    public boolean wasGivenUp() {
+        return disk.list().contains(GIVEN_UP);
     }
 
     public boolean wasPrinted() {

@@ -248,6 +248,21 @@ class RecoveryFromDamageTest {
     }
 
     @Test
+    void aRecordWhoseWritesWaitBehindAGapIsNotDeletedInVain() throws Exception {
+        try (var train = train(NOBODY)) {
+            write(train, 11, "");
+        }
+        loseFlushes();
+        spoil(file(FIRST_SEGMENT), 50);
+
+        try (var train = train(NOBODY)) {
+            train.call("DELETE", "/v1/records/notes/" + (written - 1), "").expect(503);
+            train.call("DELETE", "/v1/records/notes/0", "").expect(200);
+            train.put("/v1/records/notes/new", "{}").expect(200);
+        }
+    }
+
+    @Test
     void writesBehindOneThatNobodyHasAreNeverShownAndNeverThrownAway() throws Exception {
         try (var train = train(NOBODY)) {
             write(train, 11, "");

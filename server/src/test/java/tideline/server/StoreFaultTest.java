@@ -231,6 +231,18 @@ class StoreFaultTest {
     }
 
     @Test
+    void norIfTheStoreCannotEvenBeOpened() throws Exception {
+        try (var depot = TestServer.depot(dir, "depot")) {
+            fill(depot);
+        }
+        Files.writeString(file("store/CURRENT"), "MANIFEST-999999\n");
+        try (var train = train(NOBODY)) {
+            train.call("DELETE", "/v1/records/notes/1", "").expect(503);
+            train.put("/v1/records/work/new", "{}").expect(200);
+        }
+    }
+
+    @Test
     void aTrainThatHasRefilledItsStoreAnswersThoughNoDepotCanVouchForIt() throws Exception {
         try (var depot = TestServer.depot(dir, "depot")) {
             try (var fellow = new TestServer(TestServer.config(

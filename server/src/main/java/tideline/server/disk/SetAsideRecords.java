@@ -14,18 +14,28 @@ import tideline.clock.ClockMap;
 import tideline.clock.Tag;
 import tideline.log.SalvagedLog;
 import tideline.record.Key;
+import tideline.record.block.Block;
 import tideline.store.SetAsideStore;
+import tideline.store.StoreRemains;
 import tideline.store.api.StoreDamagedException;
+import tideline.store.rocks.TableRemains;
+import tideline.store.row.RowCursor;
 import tideline.sync.host.Storage;
 
 /**
- * The records that this replica showed before it set its store aside, until their writes are back. A {@code keep} write
- * replaces only the values that the new store holds, so one to such a record would leave the old values to return.
+ * The records that this replica showed before it set its store or its log aside, until their writes are back. A {@code keep} write
+ * replaces only the values that the store holds now, so one to such a record would leave the old values to return.
  *
- * <p>A store that cannot be opened at all counts as a disk that was wiped. Thread-safe.
+ * <p>Thread-safe.
  */
 public final class SetAsideRecords implements AutoCloseable {
     private static final int HASH_BITS = 1 << 23;
+
+    /** Hours of log would delay the start. So many wait only if the store has gone too. */
+    private static final int MOST_WRITES_READ = 2_000_000;
+
+    /** Likewise, of a store's rows. Beyond either, every record counts as included. */
+    private static final int MOST_BYTES_READ = 128 << 20;
 
     /** A store, or the end of a log that no store had flushed. */
     private record Part(BooleanSupplier isDeleted, ClockMap writes, Predicate<Key> mayShow, Runnable closing) {}
@@ -36,23 +46,22 @@ public final class SetAsideRecords implements AutoCloseable {
     /** Before the replica starts, and so before anything in the quarantine can be deleted. */
     public SetAsideRecords(Quarantine quarantine, Storage storage) {
         this.storage = storage;
-        List<Path> folders = quarantine.stores();
-        for (Path folder : folders) {
+        for (Path folder : quarantine.stores()) {
             try {
                 var store = new SetAsideStore(folder);
                 parts.add(new Part(() -> !Files.exists(folder), store.writes(), store::mayShow, store::close));
             } catch (StoreDamagedException | UncheckedIOException _) {
-                // Nothing in it can be looked up.
+                addTables(TableRemains.tablesIn(folder));
             }
         }
-        if (!parts.isEmpty() && parts.size() == folders.size()) {
-            List<Tag> stored = Stream.concat(
-                            parts.stream().map(Part::writes),
-                            Stream.of(storage.store().applied()))
-                    .flatMap(map -> map.heads().stream())
-                    .toList();
-            quarantine.logs().forEach(log -> addUnflushed(log, ClockMap.of(stored)));
-        }
+        List<Tag> stored = Stream.concat(
+                        parts.stream().map(Part::writes),
+                        Stream.of(storage.store().applied()))
+                .flatMap(map -> map.heads().stream())
+                .toList();
+        quarantine.logs().stream()
+                .filter(log -> !log.wasGivenUp())
+                .forEach(log -> addUnflushed(log, ClockMap.of(stored)));
     }
 
     /** Whether any of these may have values that the replica once showed, and that are not back. */
@@ -86,13 +95,36 @@ public final class SetAsideRecords implements AutoCloseable {
         parts.clear();
     }
 
+    /** For a store that cannot be opened. */
+    private void addTables(List<Path> tables) {
+        ClockMap writes = StoreRemains.byLabels(tables).writes();
+        if (new CausalContext(storage.lineage(), storage.store().applied()).covers(writes)) {
+            return;
+        }
+        var hashes = new BitSet();
+        try (var remains = new TableRemains(tables)) {
+            RowCursor rows = remains.rows();
+            for (long bytes = 0; bytes < MOST_BYTES_READ && rows.next(); bytes += rows.sizeBytes()) {
+                hashes.set(hashOf(rows.key()));
+            }
+            boolean hasMore = rows.next();
+            parts.add(new Part(() -> false, writes, key -> hasMore || hashes.get(hashOf(key)), () -> {}));
+        }
+    }
+
     /** There may be millions, so only their hashes are kept. */
     private void addUnflushed(SalvagedLog log, ClockMap stored) {
         var hashes = new BitSet();
-        log.unplaced(new CausalContext(storage.lineage(), stored))
-                .forEach(block -> block.writes().forEach(write -> hashes.set(hashOf(write.key()))));
-        if (!hashes.isEmpty()) {
-            parts.add(new Part(() -> false, log.known(), key -> hashes.get(hashOf(key)), () -> {}));
+        long writes = 0;
+        var blocks = log.unplaced(new CausalContext(storage.lineage(), stored)).iterator();
+        while (writes < MOST_WRITES_READ && blocks.hasNext()) {
+            Block block = blocks.next();
+            block.writes().forEach(write -> hashes.set(hashOf(write.key())));
+            writes += block.writeCount();
+        }
+        boolean hasMore = blocks.hasNext();
+        if (writes > 0) {
+            parts.add(new Part(() -> false, log.known(), key -> hasMore || hashes.get(hashOf(key)), () -> {}));
         }
     }
 

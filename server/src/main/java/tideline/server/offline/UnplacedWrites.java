@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import org.slf4j.Logger;
@@ -48,7 +49,11 @@ public final class UnplacedWrites {
         ClockMap newest =
                 LogInspection.extentOf(new FileDisk(folder.log()), lineage).newest();
         var held = new CausalContext(lineage, newest);
-        List<SalvagedLog> logs = folder.quarantine().logs();
+        List<SalvagedLog> logs = new ArrayList<>(folder.quarantine().logs());
+        if (logs.removeIf(SalvagedLog::wasGivenUp)) {
+            LOG.warn(
+                    "writes that were printed and given up before are left out; to have them too, delete salvage/*/given-up");
+        }
         long count = 0;
         try (JsonGenerator json = new JsonFactory().createGenerator(out).setRootValueSeparator(null)) {
             if (!logs.stream().allMatch(log -> log.isHeld(held))) {

@@ -47,7 +47,7 @@ public record Verification(long loggedWrites, long storedRecords, List<String> p
         var held = new CausalContext(
                 lineage, log == null ? ClockMap.EMPTY : log.extent().newest());
         if (!folder.quarantine().logs().stream().allMatch(salvaged -> salvaged.isHeld(held))) {
-            problems.add("a damaged log that was set aside has writes that are not back yet; see 'tideline salvage'");
+            problems.add("a damaged log that was set aside may have writes that are not back; see 'tideline salvage'");
         }
         return new Verification(
                 log == null ? 0 : log.extent().end() - log.extent().start(),

@@ -1,5 +1,6 @@
 package tideline.sync.commit;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
@@ -40,6 +41,9 @@ public final class Salvager {
     private final List<SalvagedLog> logs;
     private final List<SalvagedLog> unprinted;
 
+    /** Those that say themselves that they were given up, which outlasts the memo. For one tick at a time. */
+    private final List<SalvagedLog> marked;
+
     /** One for each log. */
     private final List<SalvagedOwnWrites> ownWrites;
 
@@ -69,6 +73,8 @@ public final class Salvager {
         this.ownWrites = logs.stream()
                 .map(log -> new SalvagedOwnWrites(env, confirmations.disputes(), log))
                 .toList();
+        this.marked =
+                new ArrayList<>(logs.stream().filter(SalvagedLog::wasGivenUp).toList());
         this.survey = survey(env.causalContext(env.newest()));
         this.pending = !survey.isHeld();
         this.isRefillingStore = pending && logs.stream().allMatch(log -> log.isSound(env.lineage()));
@@ -133,7 +139,7 @@ public final class Salvager {
         givenUp = writes;
     }
 
-    /** Whether every write that the replica held before the damage is proven to be readable again. */
+    /** Whether every write that the replica held before the damage is proven to be readable again, or was printed and given up. */
     public boolean isComplete() {
         return survey.isHeld() && applier.hasApplied(placedThrough);
     }
@@ -165,6 +171,9 @@ public final class Salvager {
                 SalvagedOwnWrites own = ownWrites.get(logs.indexOf(log));
                 if (readsAgain) {
                     log.readRefusedAgain();
+                }
+                if (!marked.contains(log) && isLeftToTheOperator(log, held) && DiskRoom.suffices(log::markGivenUp)) {
+                    marked.add(log);
                 }
                 DiskRoom.suffices(() -> {
                     heldByPeers.forEach(heldByPeer -> log.giveWay(heldByPeer, own::neverLeft));
@@ -204,11 +213,15 @@ public final class Salvager {
     private List<Block> nextBlocks(CausalContext held, boolean holdsOthersWrites) {
         Predicate<List<Block>> provesGapsFilled = later -> holdsOthersWrites || holdsOwnAmong(later, held);
         return logs.stream()
-                .filter(log -> unprinted.contains(log) || !StoreRecovery.isGivenUp(log, held, givenUp))
+                .filter(log -> !isLeftToTheOperator(log, held))
                 .map(log -> log.next(held, provesGapsFilled))
                 .filter(blocks -> !blocks.isEmpty())
                 .findFirst()
                 .orElse(List.of());
+    }
+
+    private boolean isLeftToTheOperator(SalvagedLog log, CausalContext held) {
+        return marked.contains(log) || (!unprinted.contains(log) && StoreRecovery.isGivenUp(log, held, givenUp));
     }
 
     /** Whoever holds a write holds all that its author had logged before it. One of an earlier run may only have come back here. */
@@ -223,9 +236,10 @@ public final class Salvager {
     private Survey survey(CausalContext held) {
         return new Survey(
                 logs.stream()
+                        .filter(log -> !marked.contains(log))
                         .map(SalvagedLog::known)
                         .reduce(ClockMap.EMPTY, (one, other) -> one.join(other, env.lineage())),
-                logs.stream().allMatch(log -> log.isHeld(held)),
+                logs.stream().allMatch(log -> log.isHeld(held) || isLeftToTheOperator(log, held)),
                 logs.stream().anyMatch(log -> log.hasUnplaced(held)),
                 unprinted.stream().anyMatch(log -> log.hasUnplaced(held)),
                 logs.stream()

@@ -34,7 +34,9 @@ public final class StoreRecovery {
         // The crash came between a snapshot's install and the raising of the log's maps, or the log is new.
         // The other heads stay above the cutoff: with an unsent write below it, a depot would need a snapshot.
         raise(storage, unlogged(storage));
-        storage.salvage().forEach(salvage -> DiskRoom.suffices(() -> takeBack(salvage, storage, writer, wallMillis)));
+        storage.salvage().stream()
+                .filter(salvage -> !salvage.wasGivenUp())
+                .forEach(salvage -> DiskRoom.suffices(() -> takeBack(salvage, storage, writer, wallMillis)));
         applyLogged(storage);
     }
 

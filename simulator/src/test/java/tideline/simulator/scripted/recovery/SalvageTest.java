@@ -175,6 +175,16 @@ class SalvageTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
+    void evenIfTheMemoThatRecordsTheLossRots() {
+        giveUpWorkAndHaveTheGapFilled(true);
+        train.kill();
+        train.disk().delete("memo");
+        train.start();
+        fleet.runFor(ofSeconds(20));
+        assertNull(read(train, "work"));
+    }
+
+    @RepeatedTest(SEEDS)
     void butThoseThatNobodyHasPrintedComeBack() {
         giveUpWorkAndHaveTheGapFilled(false);
         assertNotNull(read(near, "work"));
