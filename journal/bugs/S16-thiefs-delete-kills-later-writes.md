@@ -2,6 +2,8 @@
 
 Status: partly mended
 
+Scripts: `thiefs-delete-reaches-into-a-tunnel`
+
 ## How it showed
 
 A stolen train deleted two records, and said that this replaced an honest train's clock up to tick 2^43. It was revoked. Every put of that train's to those records then got 200, even with `wait_for=peer`, and 404 on every replica, until it restarted.

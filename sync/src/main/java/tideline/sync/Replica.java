@@ -115,6 +115,8 @@ public final class Replica {
 
     private Replica(ReplicaSettings settings, Host host, Storage storage) {
         env = new Environment(settings, host, storage, this::settleSoon);
+        // Before the parts are made, since one may report a change at once, and the steady clock may read below zero.
+        settledMillis = env.nowMillis();
         ReplicaMetadata saved = ReplicaMetadata.load(storage.disk());
         permit = new CatchUpPermit(env);
         var methodPolicy = new CatchUpMethodPolicy(env);
@@ -164,7 +166,6 @@ public final class Replica {
                 scrubber,
                 installation);
         handover = new Handover(env, links::heldElsewhere, confirmations::areInDoubt);
-        settledMillis = env.nowMillis();
     }
 
     /** Blocks while it replays the log into the store, so that the first reader sees every saved write. */

@@ -1,5 +1,6 @@
 package tideline.simulator.scripted.recovery;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
@@ -312,6 +313,25 @@ class SalvageTest extends Script {
         fleet.addTrain("train-3", "depot-1");
         finish();
         assertEquals(1, snapshotsInstalled());
+    }
+
+    /** On about half of the seeds the steady clock reads below zero after the restart. */
+    @RepeatedTest(6)
+    void aTrainThatStartsWithLostWritesStillShowsNewOnesAtOnce() {
+        readClosureAndWriteInTunnel();
+        train.damageLog(this::spoilClosure);
+        train.loseStore();
+        train.start();
+        fleet.converge();
+        train.workWithoutDelay();
+
+        for (int write = 0; write < 10; write++) {
+            fleet.runFor(ofMillis(570));
+            save(near, 1);
+            fleet.runUntil(() -> train.held().containsAll(near.held()));
+            fleet.runFor(ofMillis(50));
+            assertTrue(train.shown().containsAll(train.held()));
+        }
     }
 
     private void readClosureAndWriteInTunnel() {
