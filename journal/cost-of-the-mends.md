@@ -4,20 +4,20 @@ Against `0b2edc2`. Each [bug's file](bugs) has its own cost in full. A cost is n
 
 ## Speed
 
-The two commits ran alternately, three times each, on a quiet 32-core AMD EPYC virtual machine, with `--seed 1 --no-digest`. The mended one is `16b1fad`, and for the storm `3ba6a30`. They have all but the last few mends.
+The two commits ran alternately, three times each, on a quiet 32-core AMD EPYC virtual machine, with `--seed 1 --no-digest`. The mended one is `b2e71f2`, which has all but the last few mends.
 
 | `bin/tideline bench` | figure | `0b2edc2` | mended |
 |---|---|---|---|
-| `catch-up`, ten minutes out | seconds to current | 6.64, 6.18, 6.74 | 7.14, 6.45, 8.03 |
-| | seconds until its own writes are safe | 0.67, 0.65, 0.58 | 0.53, 0.53, 0.55 |
-| | its clients' write p99, ms | 25.5, 24.1, 47.2 | 34.8, 43.3, 38.8 |
-| `local-writes --seconds 6` | thousand writes a second, singly | 21.0, 24.4, 24.7 | 23.1, 21.3, 21.1 |
-| | thousand writes a second, in batches | 177, 266, 271 | 255, 272, 260 |
-| `storm --trains 39`, with a tenth of the writes and 100 handshakes | seconds to current | 20.6, 12.7, 12.9 | 20.7, 14.6, 17.5 |
-| | the depot's CPU-seconds | 32.1, 21.1, 21.2 | 37.9, 30.0, 34.2 |
-| | the depot's peak memory, MB | 1,493, 822, 781 | 2,113, 1,794, 1,994 |
+| `catch-up`, ten minutes out | seconds to current | 6.82, 6.36, 7.20 | 7.77, 7.05, 6.77 |
+| | seconds until its own writes are safe | 0.52, 0.59, 0.60 | 0.66, 0.59, 0.64 |
+| | its clients' write p99, ms | 33.6, 25.5, 38.2 | 75.5, 43.8, 36.6 |
+| `local-writes --seconds 6` | thousand writes a second, singly | 22.7, 24.6, 26.1 | 22.3, 21.1, 21.5 |
+| | thousand writes a second, in batches | 265, 262, 237 | 255, 272, 263 |
+| `storm --trains 39`, with a tenth of the writes and 100 handshakes | seconds to current | 20.0, 13.1, 12.6 | 18.3, 16.1, 14.5 |
+| | the depot's CPU-seconds | 28.2, 21.3, 20.7 | 35.3, 29.9, 27.6 |
+| | the depot's peak memory, MB | 908, 776, 888 | 1,898, 1,674, 1,281 |
 
-By the medians, a catch-up takes 8% longer, single writes are 13% slower, and batches 2%. The storm takes 36% longer, and its depot 1.6 times the CPU and 2.4 times the memory. The ranges of the times overlap in every row, so three runs settle only the memory.
+By the medians, a catch-up takes 3% longer, single writes are 12% slower, and batches are unchanged. The storm takes 23% longer, and its depot 1.4 times the CPU and 1.9 times the memory. The ranges overlap in every row but those of single writes and of memory, so three runs settle only those.
 The storm's host was busy during its first pair of runs, and no link was capped. The likely causes, which were not measured apart, are the second fsync of L4 and the blocks that C35 sends in parts.
 
 ## Availability
