@@ -19,13 +19,13 @@ A `keep` write lists the values that it replaces, as the store shows them. The n
 
 While the replica is restoring, such a write gets 503 if the store that was set aside shows its record, or cannot say (`SetAsideRecords`). So it does if a log that was set aside has an intact write to that record which no store has, or has over two million such writes.
 That ends once those writes are back, or with `accept-loss`. New records, `merge=latest` and `allow_partial` are saved as before, and the crews' page uses the last.
-If the old store is deleted to make room for its successor, every `keep` write is refused until then.
+If the old store is deleted to make room for its successor, every `keep` write is refused until then, also after a restart (`salvage/store-deleted`).
 
 Saving the write with the old store's list would have refused nothing, but was not tried. Its tombstones would name writes that this replica does not hold, and could reach a peer, and be reclaimed there, before the values that they remove.
 
 A store that cannot be opened, as when its MANIFEST has rotted, has its tables read for their keys at the start. If they have over 128 MB of rows, every `keep` write is refused.
 
-Where nothing can be looked up, the replica behaves as one whose disk was wiped, on which plain writes go on and replace only what has arrived. That is so for a store that was deleted for room before the present start, for the unreadable tables of one that cannot be opened, and for a write that the damage itself destroyed and that a peer brings back.
+Where nothing can be looked up, the replica behaves as one whose disk was wiped, on which plain writes go on and replace only what has arrived. That is so for the unreadable tables of a store that cannot be opened, and for a write that the damage itself destroyed and that a peer brings back.
 
 ## Test
 
@@ -34,7 +34,8 @@ Where nothing can be looked up, the replica behaves as one whose disk was wiped,
 ## Attack
 
 With a table that had rotted, was cut, missing or unreadable, and across a kill, none of 917 acknowledged deletes was undone, nor any of some 26,000 writes made through the swap.
-But all 917 were if the MANIFEST had rotted. And the first form consulted the log only if a store had been set aside too. With one bad sector in the log alone, a delete in a tunnel was undone when the writes behind the gap were placed. Both are mended, and nobody else has rechecked that.
+But all 917 were if the MANIFEST had rotted. And the first form consulted the log only if a store had been set aside too. With one bad sector in the log alone, a delete in a tunnel was undone when the writes behind the gap were placed. The last history check (seed 7410) then killed a depot whose old store had been deleted for room, and its next run took the writes that it had been refusing.
+All three are mended, and nobody else has rechecked that. `OnlyCopyTest.onceAStoreIsDeletedForRoom…` failed without the last mend.
 
 ## Cost
 

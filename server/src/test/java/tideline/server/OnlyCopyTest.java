@@ -73,6 +73,28 @@ class OnlyCopyTest {
     }
 
     @Test
+    void onceAStoreIsDeletedForRoomEvenALaterRunTakesNoWriteThatMayNeedIt() throws Exception {
+        damageStore();
+        try (var hollow = new RandomAccessFile(file("store/hollow").toFile(), "rw")) {
+            hollow.setLength(Files.getFileStore(dir).getTotalSpace());
+        }
+        depot().close();
+        try (DataFolder folder = DataFolder.open(file(""), "depot")) {
+            folder.quarantine().makeRoom();
+        }
+        assertFalse(Files.exists(file(STORE_ASIDE)));
+
+        try (var depot = depot()) {
+            depot.call("DELETE", RECORD, "").expect(503);
+            depot.put("/v1/records/notes/2?merge=latest", "{}").expect(200);
+            try (var _ = new TestServer(trainConfig(depot))) {
+                depot.get(RECORD + "?wait_for=current&timeout=60s").expect(200);
+                depot.call("DELETE", RECORD, "").expect(200);
+            }
+        }
+    }
+
+    @Test
     void aStoreThatCrowdsTheDiskIsKeptUntilAPeerIsKnownToHoldItsWrites() throws Exception {
         damageStore();
         try (var hollow = new RandomAccessFile(file("store/hollow").toFile(), "rw")) {

@@ -46,6 +46,12 @@ public final class SetAsideRecords implements AutoCloseable {
     /** Before the replica starts, and so before anything in the quarantine can be deleted. */
     public SetAsideRecords(Quarantine quarantine, Storage storage) {
         this.storage = storage;
+        if (quarantine.hasDeletedAStore()) {
+            // The logs name all that it held, or it would have been kept.
+            quarantine.logs().stream()
+                    .filter(log -> !log.wasGivenUp())
+                    .forEach(log -> parts.add(new Part(() -> false, log.known(), _ -> true, () -> {})));
+        }
         for (Path folder : quarantine.stores()) {
             try {
                 var store = new SetAsideStore(folder);
