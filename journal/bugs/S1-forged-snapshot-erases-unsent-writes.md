@@ -2,7 +2,7 @@
 
 Status: partly mended
 
-Scripts: `forged-snapshot-erases-unsent-writes --early`, `forged-tags-meet-confirmed-writes train-writes`
+Scripts: `forged-snapshot-erases-unsent-writes --early`, `forged-tags-meet-confirmed-writes train-writes`, `forged-snapshot-erases-writes-to-a-wide-record`
 
 Found by: the owner's list of bugs, and then the helpers who attacked its mends.
 
@@ -33,6 +33,8 @@ and 20 to 159 of 200 deleted records came back with no thief (`bad-sector-brings
 
 **With a record of over 512 KB,** a peer could not tell whether it had had a write, and a copy had all of its original. A rollback across a revocation then brought back a removed field, with no thief (`large-record-gets-back-a-removed-field`, by the same tester).
 Such a record is now read without its values (`RecordOutlines`). If even that is over 2 MB, or the record is damaged, a write is copied whole only where a comparison has shown that the writes differ, and otherwise not at all.
+That has a cost, which the next tester found: a forged snapshot now erases a tunnel's patch to a record of 75,000 fields, though not of 20,000, even if the thief is revoked in time (`forged-snapshot-erases-writes-to-a-wide-record`). It was kept before.
+The change stays, since the loss takes a thief and the wrong answer took none. Reading only the fields that a patch names should mend both, and has yet to be tried: a copy also depends on whether anything else is left in its record.
 
 **This mend had a wrong answer of its own,** with no thief, at a depot of an older release, which cannot compare. A train that was rolled back across a revocation copied its old writes before its snapshot had shown them deleted,
 if it was stopped or crashed during that snapshot (`rolled-back-train-brings-back-a-deleted-record older-restart`, by the same helper), or lost its link for 30 s. No such copy is now made while the replica knows of a backlog that it lacks, which outlives a link and a restart.
