@@ -4,6 +4,8 @@ Status: partly mended
 
 Scripts: `unnamed-train-cannot-send-its-snapshot`
 
+Found by: the owner's list of bugs.
+
 ## How it showed
 
 A train that lists only a neighbour never converges once it is below that neighbour's cutoff. `train-behind-its-neighbours-cutoff-never-converges`
@@ -38,6 +40,8 @@ The four cases of `RelayedWordTest` failed on every seed without the relayed wor
 A train that lists only a neighbour was whole again a second after it lost a table. With one bad block it was never refilled, since only peers that are not neighbours counted for giving up a store: those records and every scan across them gave 503 for good. That was mended, and the script passes.
 
 A later attack: Two such trains in a row matched a model after cuts, kills and reclaimed deletes, in three runs, and a large backlog of their own went up. But one with a new disk never linked, and one whose log was damaged stayed `restoring`, with its writes unsent. The first is mended, and the second is in the known issues.
+
+An attack on the relayed word: three coaches in a row, wiped together under load, restored in 9, 21 and 28 s with no 404. A wiped coach in the middle waited for 2 MB of unsent writes at 1 Mbit/s.
 
 ## Cost
 

@@ -4,6 +4,8 @@ Status: mended
 
 Scripts: none
 
+Found by: the tester of the operator's tools.
+
 ## How it showed
 
 The tester of the operator's tools seeded a train from a depot's backup, retired that depot's only fellow, and later replaced the depot. It held every write again, but stayed `restoring` until the fellow was retired a second time.
@@ -22,7 +24,7 @@ On a train every saved name is hearsay (`KnownDepots`).
 
 ## Attack
 
-None yet.
+A tester also seeded a train under 85565ec and upgraded it, and checked that one which has never linked still makes a wiped depot wait for its fellow. Nothing was found.
 
 ## Cost
 

@@ -4,6 +4,8 @@ Status: mended
 
 Scripts: none
 
+Found by: the developer who mended W22.
+
 ## How it showed
 
 The developer who mended W22 saw it in the code, and then in the simulator. An engine hands its writes to a coach that lists no depot, loses its disk, and reaches its depot before the coach. It stayed `restoring`, and no write passed between the two.
@@ -22,7 +24,7 @@ It offers a path as soon as it has had all that its depot will bring (`Neighbour
 
 ## Attack
 
-None yet.
+A tester had an engine and its coach write in a tunnel for longer than their logs keep, and then wiped the engine. In both runs it restored within 4 s with no 404, and all their writes reached the depot.
 
 ## Cost
 

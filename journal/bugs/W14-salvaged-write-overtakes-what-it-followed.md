@@ -4,6 +4,8 @@ Status: partly mended
 
 Scripts: `older-log-strands-intact-writes`
 
+Found by: the owner's list of bugs.
+
 ## How it showed
 
 A salvaged write is shown, and spreads, without one that its author had read. `salvaged-write-overtakes-what-it-followed`

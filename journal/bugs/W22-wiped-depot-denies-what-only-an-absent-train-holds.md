@@ -4,6 +4,8 @@ Status: partly mended
 
 Scripts: `wiped-depot-denies-what-only-an-absent-train-holds`
 
+Found by: the author of the history check.
+
 ## How it showed
 
 In [the history check](../checks/2027-01-05.md), seeds 406 and 512 (B19, B20). A depot with a restored or empty disk caught up from a sound fellow, and said `current` without writes that it had once held.
@@ -41,6 +43,9 @@ With real processes, a script had a train upload 2 MB at 1 Mbit/s. A depot with 
 
 At first only neighbours that streamed were waited for. A tester wiped a train whose neighbour had no radio. The depot's snapshot left that neighbour below the train's cutoff, so they never streamed, and the train denied a write that it had confirmed.
 That was mended: `AwaitedUploadsTest.aTrainWaitsForANeighbourThatCanDeliverOnlyThroughADepot` failed on every seed before.
+
+The first tester also saw a wiped train wait rightly as a follower and when it ran 85565ec, though not 0b2edc2. A ring of four neighbours under load, three of them wiped at once, restored in 2.6 s.
+A second found that one reset of a neighbour's link ended the wait for good. A replica's own trains and neighbours now count for 2.5 s after their links end, as its depots' trains did. `RelayedWordTest.thoughTheirLinkIsReset…` and `AwaitedUploadsTest.andWaitsForThemThroughResets` failed on every seed before that, and the tester's script passes. A train that takes longer to come back, as after a slow restart, counts as out of reach.
 
 ## Cost
 

@@ -1,8 +1,10 @@
 # W24. A replaced depot takes the word of a fellow that was offline until they linked
 
-Status: mended
+Status: partly mended
 
-Scripts: none
+Scripts: `replaced-depot-takes-the-word-of-one-that-a-newcomer-made-sound`
+
+Found by: the tester of the operator's tools.
 
 ## How it showed
 
@@ -19,7 +21,10 @@ A depot whose linked fellows are all restoring gives no word while any other dep
 It also takes back a word that it gave before it knew that the asker was restoring, and the asker goes by its latest map. The status of both names the depots that are missing.
 The asker applies the same rule to the depots that it lists or knows of itself (`Restoration.takesWordOf`). It tells from the giver's report whether that has a sound fellow.
 
-Two stale depots that are linked to each other are not offline, and their word counts as it always has.
+An address that has never answered is waited for only until two depots have given their word.
+
+**What is left.** Two stale depots that are linked to each other are not offline, and their word counts as it always has, even if one of them is a newcomer that has only copied the other. So does that of two stale spokes which never heard of the depot that has the writes.
+Where a depot of the oldest link version may hide who is in reach, only listed peers are waited for. To close all this, a depot on a new disk must wait for every depot and every address. That was tried for a hub's addresses, and undone, as told below.
 
 ## Test
 
@@ -33,7 +38,14 @@ At first only the giver held the word back. A tester got the same wrong answer w
 Random fleet 9553 then stayed `restoring` for good. Its founder's word was held back for a spoke in a tunnel, and meanwhile a clone made its disk seem old, so that no replica was sound.
 A founder may now found the fleet again, until it restarts or meets a sound peer. `WaysOutTest.aFounderWhoseWordNobodyHasTaken…` failed on every seed before that.
 
+Two more random fleets stayed `restoring`. In each the only sound depot was a clone, which waited for a fellow behind a depot of the oldest link version. `WaysOutTest.aDepotDoesNotHoldItsWordBack…` failed on every seed before that was mended, and both fleets now pass.
+A clone may still be unable to see the depots behind its original. That was not seen.
+
+The history check then failed D23 in two runs of eight: a hub that listed a dead address stayed `restoring` beside both its sound spokes. Hence the rule of two words. `RestoringTest.butAHubWithTwoSoundSpokes…` failed on every seed without it.
+
+A second tester passed the earlier scripts with a giver of 0b2edc2 or 85565ec, and through resets and kills, and found what the script that is left shows, in two runs of two.
+
 ## Cost
 
 A hub on a new disk stays `restoring` until every spoke is back or retired, as does one of three depots while another is away. That includes any depot that a thief has made up and put in the view, which must be retired by name. `accept-loss` also ends the wait.
-Such a depot, or one of two, also waits for any address that it lists and that does not answer, which widens [C39](C39-dead-address-keeps-all-depots-restoring.md).
+A depot that can reach only one sound fellow also waits for any address that it lists and that does not answer, which widens [C39](C39-dead-address-keeps-all-depots-restoring.md).

@@ -4,6 +4,8 @@ Status: partly mended
 
 Scripts: `unwritable-memo-brings-back-deleted-records`
 
+Found by: the tester of the operator's tools, and the tester of the core.
+
 ## How it showed
 
 A train in a tunnel handed writes to its neighbour, and was killed within 5 s. The neighbour delivered them, and they were deleted or replaced. Some other certificate was revoked, and the train stayed off for longer than `--reclaim-after`.
@@ -32,6 +34,8 @@ The three cases of `HandedOutWritesTest` failed on every seed without their part
 ## Attack
 
 At first streams did not wait for the save. The tester of the core killed a train just as it had uploaded, while large batches kept the save queued, and 20 of 20 deleted records came back. That was mended, and in six tries that script no longer got an upload ahead of the save. A `memo` that cannot be written does the same, and is what is left.
+
+A later tester found nothing with a clean stop, a second crash or an upgrade. Uploads began within 0.6 s from a full disk or one that refused the `memo`, and after 31 s from a frozen one.
 
 ## Cost
 

@@ -83,6 +83,25 @@ class RestoringTest extends StateScript {
     }
 
     @RepeatedTest(SEEDS)
+    void butAHubWithTwoSoundSpokesDoesWithoutAnAddressThatNeverAnswers() {
+        Machine nobody = fleet.addDepot("mistyped");
+        fleet.runFor(ofSeconds(1));
+        fleet.scrap(nobody);
+        List<Machine> depots = addStar();
+        Machine hub = depots.getFirst();
+        fleet.converge();
+        save(hub, 5);
+        ReplicaSettings was = hub.settings();
+        hub.restartWith(new ReplicaSettings(was.name(), was.role(), was.address(), List.of("mistyped"), was.fleet())
+                .withTuning(was.tuning()));
+        fleet.converge();
+
+        wipe(hub);
+
+        become(CURRENT, depots.toArray(Machine[]::new));
+    }
+
+    @RepeatedTest(SEEDS)
     void untilTheOneThatIsAwayIsRetired() {
         List<Machine> depots = addStar();
         Machine hub = depots.getFirst();
