@@ -2,7 +2,7 @@
 
 Status: partly mended
 
-Scripts: `wiped-depot-denies-what-only-an-absent-train-holds`
+Scripts: `wiped-depot-denies-what-only-an-absent-train-holds`, `wiped-train-forgets-a-neighbour-that-leaves`
 
 Found by: the author of the history check.
 
@@ -31,10 +31,11 @@ The proof: take two runs that differ only in whether the depot, while cut off fr
 - A train with neighbours waits those 2.5 s too, and then for what each neighbour held as their link came up.
 
 **What is left.** Besides trains that are linked to nobody, one at a depot that the asker has no link to is not waited for. The question would have to be passed on, and that has not been tried.
+Nor is a train that has announced such writes and then left, as the second script shows. A claim could remember them, but a new replica would then wait for any train that is parked in mid-upload. That has not been tried either.
 
 ## Test
 
-Its script shows the train that is away, and passes with `--control`.
+The first script shows the train that is away, and passes with `--control`.
 Six of the first seven cases of `AwaitedUploadsTest` failed on every seed without the mend. The seventh is for the opposite fault. `RestoringTest.aDepotGivesNoWordWhileItsTrainIsBringingTheAskersOwnWrites` still passes.
 `RelayedWordTest.anEngineOnANewDiskWaitsForItsCoachesWrites` failed on every seed before neighbours were waited for.
 With real processes, a script had a train upload 2 MB at 1 Mbit/s. A depot with one fellow, a depot with two, and a new train each said `current` and 404 before the mend, and none did after it.
