@@ -36,4 +36,4 @@ No rule can be right in both cases, and the one above errs so:
 - It *brings back* replaced values, on an image that was taken while it was cut off with unsent writes, and is rolled back across a revocation and by more than `--reclaim-after`.
 
 Two peers that have each acknowledged a different write under one tag, on two sides of a partition, are never compared with each other. The honest writes are saved only as above: the writer must have been out of touch, the claim must pass its last tick, and it must not restart
-between hearing of the revocation and of the claim. It also fetches the forged writes, if the peer that first shows it the claim has them in its log. Otherwise those stay on their own side, and only [the scrub](../docs/protocol.md#comparing-records) finds that they differ.
+between hearing of the revocation and of the claim. It also fetches the forged writes, if the peer that first shows it the claim has them in its log, and that link lasts. Otherwise those stay on their own side, and only [the scrub](../docs/protocol.md#comparing-records) finds that they differ.

@@ -2,7 +2,7 @@
 
 Status: partly mended
 
-Scripts: `forged-snapshot-erases-unsent-writes --early`, `forged-tags-meet-confirmed-writes train-writes`, `forged-snapshot-erases-writes-to-a-wide-record`
+Scripts: `forged-snapshot-erases-unsent-writes --early`, `forged-tags-meet-confirmed-writes train-writes`, `forged-tags-are-not-fetched-after-a-reset-in-the-comparison`, `forged-snapshot-erases-writes-to-a-wide-record`
 
 Found by: the owner's list of bugs, and then the helpers who attacked its mends.
 
@@ -44,6 +44,7 @@ Disputing there only before a whole snapshot would have mended that too, but wou
 So it does if the train links before anybody is revoked, and has crashed or made more writes than were claimed, which the script shows.
 Writes that a peer confirmed across a partition from the forgery are [saved in most cases](../disputed-tags.md), and the writer now also asks the peer that shows it the forgery for the forged writes.
 So both sides end up alike if the writer itself links with a replica that holds those: a depot whose fellow was misled (`forged-tags-meet-confirmed-writes depot-writes`, which now passes), or a train that crosses the partition.
+That link must last until the comparison is over, since it is made only once (`forged-tags-are-not-fetched-after-a-reset-in-the-comparison`, by the last tester). Keeping the span for the next link has yet to be tried, and must not put off the copies of the honest writes.
 A train that hears of the forgery only through its own depot is shown its own writes there, and the forged ones stay on their own side (`train-writes`). The honest writes are everywhere, and the runbook says how to find the others.
 Mending that would take depots that compare every writer's writes with each other after a partition, and write a third's writes again. That was not tried: only the writer knows that nobody has deleted them meanwhile, and 60 depots would each make a copy.
 By reading, writes in `salvage/` are still lost under forged tags if the set-aside `memo` is unreadable too, if only the set-aside store has them, or if their record is too large even without its values. A forged snapshot erases those that a new log has taken back, and those of a train that restarts while it is restoring.
