@@ -2,7 +2,7 @@
 
 Status: partly mended
 
-Scripts: `replaced-depot-takes-the-word-of-one-that-a-newcomer-made-sound`
+Scripts: `replaced-depot-takes-the-word-of-one-that-a-newcomer-made-sound`, `empty-depot-of-0.1.0-makes-a-stale-depot-give-its-word`
 
 Found by: the tester of the operator's tools.
 
@@ -43,7 +43,9 @@ A clone may still be unable to see the depots behind its original. That was not 
 
 The history check then failed D23 in two runs of eight: a hub that listed a dead address stayed `restoring` beside both its sound spokes. Hence the rule of two words. `RestoringTest.butAHubWithTwoSoundSpokes…` failed on every seed without it.
 
-A second tester passed the earlier scripts with a giver of 0b2edc2 or 85565ec, and through resets and kills, and found what the script that is left shows, in two runs of two.
+A second tester passed the earlier scripts with a giver of 0b2edc2 or 85565ec, and through resets and kills, and found what the first script shows, in two runs of two.
+A third showed the price of not waiting behind the oldest version, in the second script. Once an empty depot of 0.1.0 links to the wiped one, the stale depot stops waiting for a fellow that it does not list, and the first wrong answer is back.
+That change stays. The wrong answer is no worse than before this mend, and needs such a depot, whereas without the change a fleet can stay `restoring` with every link up. The script needs a built 0.1.0 in `TIDELINE_OLDEST`, so in CI it misses its case.
 
 ## Cost
 
