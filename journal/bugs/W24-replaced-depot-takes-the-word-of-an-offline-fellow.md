@@ -2,7 +2,7 @@
 
 Status: partly mended
 
-Scripts: `replaced-depot-takes-the-word-of-one-that-a-newcomer-made-sound`, `empty-depot-of-0.1.0-makes-a-stale-depot-give-its-word`
+Scripts: `replaced-depot-takes-the-word-of-one-that-a-newcomer-made-sound`
 
 Found by: the tester of the operator's tools.
 
@@ -24,7 +24,7 @@ The asker applies the same rule to the depots that it lists or knows of itself (
 An address that has never answered is waited for only until two depots have given their word.
 
 **What is left.** Two stale depots that are linked to each other are not offline, and their word counts as it always has, even if one of them is a newcomer that has only copied the other. So does that of two stale spokes which never heard of the depot that has the writes.
-Where a depot of the oldest link version may hide who is in reach, only listed peers are waited for. To close all this, a depot on a new disk must wait for every depot and every address. That was tried for a hub's addresses, and undone, as told below.
+Where a depot of the oldest link version may hide who is in reach, only fellows are waited for, and not the rest of the view. To close all this, a depot on a new disk must wait for every depot and every address. That was tried for a hub's addresses, and undone, as told below.
 
 ## Test
 
@@ -38,14 +38,13 @@ At first only the giver held the word back. A tester got the same wrong answer w
 Random fleet 9553 then stayed `restoring` for good. Its founder's word was held back for a spoke in a tunnel, and meanwhile a clone made its disk seem old, so that no replica was sound.
 A founder may now found the fleet again, until it restarts or meets a sound peer. `WaysOutTest.aFounderWhoseWordNobodyHasTaken…` failed on every seed before that.
 
-Two more random fleets stayed `restoring`. In each the only sound depot was a clone, which waited for a fellow behind a depot of the oldest link version. `WaysOutTest.aDepotDoesNotHoldItsWordBack…` failed on every seed before that was mended, and both fleets now pass.
+Two more random fleets stayed `restoring`. In each the only sound depot was a clone, which waited for a fellow behind a depot of the oldest link version. Waiting only for listed peers beside that version let both pass, but was undone: a tester showed that an empty depot of 0.1.0 then brought the first wrong answer back.
+So that wait stays until a direct link, a retirement or `accept-loss` ends it. About one random fleet in 2,500 meets it. `WaysOutTest.aWaitForAFellowBehindADepotOfTheOldestVersion…` shows the wait and the command.
 A clone may still be unable to see the depots behind its original. That was not seen.
 
 The history check then failed D23 in two runs of eight: a hub that listed a dead address stayed `restoring` beside both its sound spokes. Hence the rule of two words. `RestoringTest.butAHubWithTwoSoundSpokes…` failed on every seed without it.
 
-A second tester passed the earlier scripts with a giver of 0b2edc2 or 85565ec, and through resets and kills, and found what the first script shows, in two runs of two.
-A third showed the price of not waiting behind the oldest version, in the second script. Once an empty depot of 0.1.0 links to the wiped one, the stale depot stops waiting for a fellow that it does not list, and the first wrong answer is back.
-That change stays. The wrong answer is no worse than before this mend, and needs such a depot, whereas without the change a fleet can stay `restoring` with every link up. The script needs a built 0.1.0 in `TIDELINE_OLDEST`, so in CI it misses its case.
+A second tester passed the earlier scripts with a giver of 0b2edc2 or 85565ec, and through resets and kills, and found what the script shows, in two runs of two.
 
 ## Cost
 

@@ -119,13 +119,14 @@ final class Restoration {
         return depots.names().stream().filter(name -> !inReach.contains(name)).toList();
     }
 
-    /** Those, and any others in its view of the fleet. Where the oldest version may hide who is in reach, only its peers. */
+    /** Those, and any others in its view of the fleet. Where the oldest version may hide who is in reach, only those. */
     private List<String> allDepotsOutOfReach(Surroundings around) {
         List<String> inReach = around.depotsInReach();
-        Stream<String> known = around.isReachUnknown()
-                ? depots.names().stream().filter(around.unansweredPeers()::contains)
-                : Stream.concat(depots.names().stream(), around.depotsInView().stream());
-        return known.filter(name -> !inReach.contains(name)).distinct().toList();
+        List<String> inView = around.isReachUnknown() ? List.of() : around.depotsInView();
+        return Stream.concat(depots.names().stream(), inView.stream())
+                .filter(name -> !inReach.contains(name))
+                .distinct()
+                .toList();
     }
 
     /**

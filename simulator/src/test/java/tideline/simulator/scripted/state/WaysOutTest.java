@@ -70,7 +70,7 @@ class WaysOutTest extends StateScript {
 
     /** That version passes on no reports, so the fellow can never be seen to be in reach. */
     @RepeatedTest(SEEDS)
-    void aDepotDoesNotHoldItsWordBackForAFellowThatMayBeBehindOneOfTheOldestVersion() {
+    void aWaitForAFellowBehindADepotOfTheOldestVersionEndsByOneCommand() {
         Machine sound = fleet.addDepot("depot-1", "depot-2");
         Machine second = fleet.addDepot("depot-2", "depot-3");
         fleet.speak(ProtocolVersions.OLDEST);
@@ -85,6 +85,8 @@ class WaysOutTest extends StateScript {
 
         List.of(second, old, hidden).forEach(this::wipe);
 
+        stay(RESTORING, ofSeconds(30), second);
+        second.acceptLoss();
         become(CURRENT, sound, second);
     }
 
