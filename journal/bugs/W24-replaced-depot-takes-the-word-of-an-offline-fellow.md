@@ -2,7 +2,7 @@
 
 Status: partly mended
 
-Scripts: `replaced-depot-takes-the-word-of-one-that-a-newcomer-made-sound`
+Scripts: `replaced-depot-takes-the-word-of-one-that-a-newcomer-made-sound`, `clone-waits-for-a-fellow-behind-the-oldest-version`
 
 Found by: the tester of the operator's tools.
 
