@@ -1,10 +1,10 @@
 # W34. A delete during a store's refill is undone
 
-Status: mended
+Status: partly mended
 
 Found by: the tester who records histories.
 
-Scripts: none
+Scripts: `delete-of-a-destroyed-write-is-undone`, `record-that-is-back-from-a-damaged-log-stays-refused`
 
 ## How it showed
 
@@ -17,15 +17,18 @@ A `keep` write lists the values that it replaces, as the store shows them. The n
 
 ## Mend
 
-While the replica is restoring, such a write gets 503 if the store that was set aside shows its record, or cannot say (`SetAsideRecords`). So it does if a log that was set aside has an intact write to that record which no store has, or has over two million such writes.
+While the replica is restoring, such a write gets 503 if the store that was set aside shows its record, or cannot say (`SetAsideRecords`). So it does if a log that was set aside has an intact write to that record which no store has, or has over a million such writes.
 That ends once those writes are back, or with `accept-loss`. New records, `merge=latest` and `allow_partial` are saved as before, and the crews' page uses the last.
 If the old store is deleted to make room for its successor, every `keep` write is refused until then, also after a restart (`salvage/store-deleted`).
 
 Saving the write with the old store's list would have refused nothing, but was not tried. Its tombstones would name writes that this replica does not hold, and could reach a peer, and be reclaimed there, before the values that they remove.
 
-A store that cannot be opened, as when its MANIFEST has rotted, has its tables read for their keys at the start. If they have over 128 MB of rows, every `keep` write is refused.
+A store that cannot be opened, as when its MANIFEST has rotted, has its tables read for their keys at the start. If they have over a million rows, or 128 MB, every `keep` write is refused.
 
 Where nothing can be looked up, the replica behaves as one whose disk was wiped, on which plain writes go on and replace only what has arrived. That is so for the unreadable tables of a store that cannot be opened, and for a write that the damage itself destroyed and that a peer brings back.
+
+**What is left.** The first script shows that last case. The record's key was destroyed with the write, so the only mend is to refuse every `keep` write after any damage to the log, which would stop a train's writes for a whole tunnel. That was not done.
+The second shows a needless refusal: the log's keys are listed once, at the start, so a record that has since come back from a peer is refused until all the log's writes have, or a restart, or `accept-loss`. Keeping each key's last tags would mend that, and has not been tried.
 
 ## Test
 
@@ -36,6 +39,8 @@ Where nothing can be looked up, the replica behaves as one whose disk was wiped,
 With a table that had rotted, was cut, missing or unreadable, and across a kill, none of 917 acknowledged deletes was undone, nor any of some 26,000 writes made through the swap.
 But all 917 were if the MANIFEST had rotted. And the first form consulted the log only if a store had been set aside too. With one bad sector in the log alone, a delete in a tunnel was undone when the writes behind the gap were placed. The last history check (seed 7410) then killed a depot whose old store had been deleted for room, and its next run took the writes that it had been refusing.
 All three are mended, and nobody else has rechecked that. `OnlyCopyTest.onceAStoreIsDeletedForRoom…` failed without the last mend.
+
+A last attack found that hashes of 23 bits refused nearly every large batch of new records; they now have 64 (`RecoveryFromDamageTest.aRecordWhoseWritesWait…` failed without). It also found that a store whose labels were all unreadable was not consulted. Such a store now goes by the logs, which has no test and was not rechecked.
 
 ## Cost
 

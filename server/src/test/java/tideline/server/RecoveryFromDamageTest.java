@@ -28,6 +28,7 @@ import tideline.clock.Lineage;
 import tideline.clock.Tag;
 import tideline.log.SalvagedLog;
 import tideline.server.Config.Security;
+import tideline.server.disk.Quarantine;
 import tideline.server.offline.UnplacedWrites;
 import tideline.server.offline.Verification;
 import tideline.sync.model.ReplicaSettings;
@@ -248,9 +249,20 @@ class RecoveryFromDamageTest {
     }
 
     @Test
+    void aStoreThatWasGivenUpWithItsLogIsNotPrintedAgain() throws Exception {
+        Path salvage = file("salvage");
+        for (String name : List.of("0001-store", "0002-log", "0003-store", "0004-log")) {
+            Files.createDirectories(salvage.resolve(name));
+        }
+        Files.createFile(salvage.resolve("0002-log/given-up"));
+        assertEquals(List.of(salvage.resolve("0003-store")), new Quarantine(salvage).storesNotGivenUp());
+    }
+
+    @Test
     void aRecordWhoseWritesWaitBehindAGapIsNotDeletedInVain() throws Exception {
         try (var train = train(NOBODY)) {
             write(train, 11, "");
+            train.put("/v1/records/notes/Aa", "{}").expect(200);
         }
         loseFlushes();
         spoil(file(FIRST_SEGMENT), 50);
@@ -259,6 +271,8 @@ class RecoveryFromDamageTest {
             train.call("DELETE", "/v1/records/notes/" + (written - 1), "").expect(503);
             train.call("DELETE", "/v1/records/notes/0", "").expect(200);
             train.put("/v1/records/notes/new", "{}").expect(200);
+            // Java gives it the same hash code.
+            train.put("/v1/records/notes/BB", "{}").expect(200);
         }
     }
 

@@ -121,6 +121,16 @@ public final class Quarantine {
         return setAside("store");
     }
 
+    /** Without those that were set aside before a log which was given up, and so were printed with it. */
+    public List<Path> storesNotGivenUp() {
+        List<Path> givenUp = setAside("log").stream()
+                .filter(log -> new SalvagedLog(new FileDisk(log)).wasGivenUp())
+                .toList();
+        return stores().stream()
+                .filter(store -> givenUp.stream().allMatch(log -> log.compareTo(store) < 0))
+                .toList();
+    }
+
     public boolean isEmpty() {
         return !Files.exists(folder);
     }

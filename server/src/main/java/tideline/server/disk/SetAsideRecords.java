@@ -4,7 +4,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -14,7 +13,6 @@ import tideline.clock.ClockMap;
 import tideline.clock.Tag;
 import tideline.log.SalvagedLog;
 import tideline.record.Key;
-import tideline.record.block.Block;
 import tideline.store.SetAsideStore;
 import tideline.store.StoreRemains;
 import tideline.store.api.StoreDamagedException;
@@ -29,12 +27,7 @@ import tideline.sync.host.Storage;
  * <p>Thread-safe.
  */
 public final class SetAsideRecords implements AutoCloseable {
-    private static final int HASH_BITS = 1 << 23;
-
-    /** Hours of log would delay the start. So many wait only if the store has gone too. */
-    private static final int MOST_WRITES_READ = 2_000_000;
-
-    /** Likewise, of a store's rows. Beyond either, every record counts as included. */
+    /** Of a store's rows, since more would delay the start. Beyond it, or too many keys, every record counts as included. */
     private static final int MOST_BYTES_READ = 128 << 20;
 
     /** A store, or the end of a log that no store had flushed. */
@@ -57,7 +50,7 @@ public final class SetAsideRecords implements AutoCloseable {
                 var store = new SetAsideStore(folder);
                 parts.add(new Part(() -> !Files.exists(folder), store.writes(), store::mayShow, store::close));
             } catch (StoreDamagedException | UncheckedIOException _) {
-                addTables(TableRemains.tablesIn(folder));
+                addTables(TableRemains.tablesIn(folder), quarantine);
             }
         }
         List<Tag> stored = Stream.concat(
@@ -101,40 +94,37 @@ public final class SetAsideRecords implements AutoCloseable {
         parts.clear();
     }
 
-    /** For a store that cannot be opened. */
-    private void addTables(List<Path> tables) {
-        ClockMap writes = StoreRemains.byLabels(tables).writes();
+    /** For a store that cannot be opened. If its labels do not say which writes it had, the logs do. */
+    private void addTables(List<Path> tables, Quarantine quarantine) {
+        StoreRemains labelled = StoreRemains.byLabels(tables);
+        List<Tag> named = new ArrayList<>(labelled.writes().heads());
+        if (!labelled.isWhole() || named.isEmpty()) {
+            quarantine.logs().stream()
+                    .filter(log -> !log.wasGivenUp())
+                    .forEach(log -> named.addAll(log.known().heads()));
+        }
+        ClockMap writes = ClockMap.of(named);
         if (new CausalContext(storage.lineage(), storage.store().applied()).covers(writes)) {
             return;
         }
-        var hashes = new BitSet();
+        var keys = new KeyHashes();
         try (var remains = new TableRemains(tables)) {
             RowCursor rows = remains.rows();
-            for (long bytes = 0; bytes < MOST_BYTES_READ && rows.next(); bytes += rows.sizeBytes()) {
-                hashes.set(hashOf(rows.key()));
+            for (long bytes = 0; bytes < MOST_BYTES_READ && !keys.isFull() && rows.next(); bytes += rows.sizeBytes()) {
+                keys.add(rows.key());
             }
-            boolean hasMore = rows.next();
-            parts.add(new Part(() -> false, writes, key -> hasMore || hashes.get(hashOf(key)), () -> {}));
+            parts.add(new Part(() -> false, writes, rows.next() ? _ -> true : keys.toSet(), () -> {}));
         }
     }
 
-    /** There may be millions, so only their hashes are kept. */
     private void addUnflushed(SalvagedLog log, ClockMap stored) {
-        var hashes = new BitSet();
-        long writes = 0;
+        var keys = new KeyHashes();
         var blocks = log.unplaced(new CausalContext(storage.lineage(), stored)).iterator();
-        while (writes < MOST_WRITES_READ && blocks.hasNext()) {
-            Block block = blocks.next();
-            block.writes().forEach(write -> hashes.set(hashOf(write.key())));
-            writes += block.writeCount();
+        while (!keys.isFull() && blocks.hasNext()) {
+            blocks.next().writes().forEach(write -> keys.add(write.key()));
         }
-        boolean hasMore = blocks.hasNext();
-        if (writes > 0) {
-            parts.add(new Part(() -> false, log.known(), key -> hasMore || hashes.get(hashOf(key)), () -> {}));
+        if (!keys.isEmpty()) {
+            parts.add(new Part(() -> false, log.known(), blocks.hasNext() ? _ -> true : keys.toSet(), () -> {}));
         }
-    }
-
-    private static int hashOf(Key key) {
-        return Math.floorMod(key.hashCode(), HASH_BITS);
     }
 }

@@ -57,7 +57,7 @@ public final class UnplacedWrites {
         long count = 0;
         try (JsonGenerator json = new JsonFactory().createGenerator(out).setRootValueSeparator(null)) {
             if (!logs.stream().allMatch(log -> log.isHeld(held))) {
-                for (Path store : folder.quarantine().stores()) {
+                for (Path store : folder.quarantine().storesNotGivenUp()) {
                     count += print(store, held, json);
                 }
             }
