@@ -24,11 +24,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tideline.base.disk.FileDisk;
 import tideline.base.disk.FileTrees;
+import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.clock.Tag;
 import tideline.log.SalvagedLog;
 import tideline.server.Config.Security;
-import tideline.server.disk.Quarantine;
 import tideline.server.offline.UnplacedWrites;
 import tideline.server.offline.Verification;
 import tideline.sync.model.ReplicaSettings;
@@ -249,13 +249,28 @@ class RecoveryFromDamageTest {
     }
 
     @Test
-    void aStoreThatWasGivenUpWithItsLogIsNotPrintedAgain() throws Exception {
-        Path salvage = file("salvage");
-        for (String name : List.of("0001-store", "0002-log", "0003-store", "0004-log")) {
-            Files.createDirectories(salvage.resolve(name));
+    void whatWasGivenUpOfAStoreIsNotPrintedAgainButLaterLossesAreAwaited() throws Exception {
+        try (var train = train(NOBODY)) {
+            write(train, 1, "");
         }
-        Files.createFile(salvage.resolve("0002-log/given-up"));
-        assertEquals(List.of(salvage.resolve("0003-store")), new Quarantine(salvage).storesNotGivenUp());
+        FileTrees.delete(file("log"));
+        Files.writeString(file("store/CURRENT"), "MANIFEST-999999\n");
+        train(NOBODY).close();
+        try (DataFolder folder = DataFolder.open(file(""), "train")) {
+            assertEquals(40, UnplacedWrites.print(folder, new StringWriter()));
+            folder.quarantine().logs().forEach(SalvagedLog::markPrinted);
+            folder.quarantine().logs().forEach(SalvagedLog::markGivenUp);
+
+            ClockMap later = ClockMap.of(List.of(new Tag(7, 1)));
+            folder.quarantine().awaitWrites(later);
+            assertEquals(
+                    List.of(later),
+                    folder.quarantine().logs().stream()
+                            .filter(log -> !log.wasGivenUp())
+                            .map(SalvagedLog::known)
+                            .toList());
+            assertEquals(0, UnplacedWrites.print(folder, new StringWriter()));
+        }
     }
 
     @Test

@@ -72,6 +72,10 @@ public final class Quarantine {
     /** Records writes that no log here names, such as a store's. In the first place, since the last log is the one to refill from. */
     public void awaitWrites(ClockMap writes) {
         Disk standIn = new FileDisk(folder.resolve("0000-log"));
+        // These writes have not been printed, and must not pass for given up with earlier ones.
+        for (int number = 1; new SalvagedLog(standIn).wasPrinted(); number++) {
+            standIn = new FileDisk(folder.resolve("0000-" + number + "-log"));
+        }
         List<Tag> all = new ArrayList<>(new SalvagedLog(standIn).known().heads());
         all.addAll(writes.heads());
         SalvagedLog.standIn(standIn, ClockMap.of(all));
@@ -119,16 +123,6 @@ public final class Quarantine {
     /** Oldest first. */
     public List<Path> stores() {
         return setAside("store");
-    }
-
-    /** Without those that were set aside before a log which was given up, and so were printed with it. */
-    public List<Path> storesNotGivenUp() {
-        List<Path> givenUp = setAside("log").stream()
-                .filter(log -> new SalvagedLog(new FileDisk(log)).wasGivenUp())
-                .toList();
-        return stores().stream()
-                .filter(store -> givenUp.stream().allMatch(log -> log.compareTo(store) < 0))
-                .toList();
     }
 
     public boolean isEmpty() {

@@ -17,6 +17,7 @@ import tideline.clock.CachedCausalContext;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
+import tideline.clock.Tag;
 import tideline.log.LogInspection;
 import tideline.log.SalvagedLog;
 import tideline.query.index.IndexDefinition;
@@ -50,6 +51,10 @@ public final class UnplacedWrites {
                 LogInspection.extentOf(new FileDisk(folder.log()), lineage).newest();
         var held = new CausalContext(lineage, newest);
         List<SalvagedLog> logs = new ArrayList<>(folder.quarantine().logs());
+        List<Tag> dealtWith = new ArrayList<>(newest.heads());
+        logs.stream()
+                .filter(SalvagedLog::wasGivenUp)
+                .forEach(log -> dealtWith.addAll(log.known().heads()));
         if (logs.removeIf(SalvagedLog::wasGivenUp)) {
             LOG.warn(
                     "writes that were printed and given up before are left out; to have them too, delete salvage/*/given-up");
@@ -57,8 +62,8 @@ public final class UnplacedWrites {
         long count = 0;
         try (JsonGenerator json = new JsonFactory().createGenerator(out).setRootValueSeparator(null)) {
             if (!logs.stream().allMatch(log -> log.isHeld(held))) {
-                for (Path store : folder.quarantine().storesNotGivenUp()) {
-                    count += print(store, held, json);
+                for (Path store : folder.quarantine().stores()) {
+                    count += print(store, new CausalContext(lineage, ClockMap.of(dealtWith)), json);
                 }
             }
             for (SalvagedLog log : logs) {
