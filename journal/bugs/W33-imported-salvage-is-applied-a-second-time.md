@@ -1,10 +1,10 @@
 # W33. Salvaged writes that were imported are applied a second time
 
-Status: mended
+Status: partly mended
 
 Found by: the tester of the operator's tools.
 
-Scripts: none
+Scripts: `salvage-printed-from-a-copy-is-applied-twice`
 
 ## How it showed
 
@@ -32,7 +32,9 @@ An original that some absent peer holds still arrives from that peer. It is a sa
 It held after a kill right behind `accept-loss`, after `--force` before the print, and after a later loss of the store.
 But its first form kept the fact only in `memo`, so the bug came back if that rotted. And after a second bad sector a lone depot waited again for the writes that had been given up, and `salvage` printed them again. The file `given-up` mends both, and the attacker's scripts pass. Nobody else has rechecked that.
 A last attack found that a *store* which had been printed and given up was printed again after later damage. The writes that a given-up log names are now left out of the stores too, and later losses get a stand-in log of their own (`RecoveryFromDamageTest.whatWasGivenUpOfAStore…`, which was not run without the mend; the attacker's script failed without it).
-Not tried: `salvage` on a copy of the folder followed by `accept-loss --force`, which leaves the log unmarked.
+That attack also showed that the file `given-up` had made a worse bug: a later loss was added to a stand-in log that had it, so a saved write was denied and never printed. The separate stand-in mends that, and the attacker's script passes.
+
+**What is left.** `salvage` on a copy of the folder, followed by `accept-loss --force`, leaves the log unmarked, and the bug is as it was. Marking it for `--force` too would strand writes that nobody has printed.
 
 ## Cost
 
