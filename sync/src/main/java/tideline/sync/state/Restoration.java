@@ -158,19 +158,12 @@ final class Restoration {
         awaitedMillis.values().removeIf(millis -> env.nowMillis() - millis >= Heartbeat.REDIAL_MILLIS);
     }
 
-    /**
-     * The depots that this one knows of, and cannot reach. An address that is silent may be one more, or may be mistyped, so
-     * it counts only until two depots have given their word without knowing of one there.
-     */
+    /** All the depots that this one lists or knows of, and cannot reach. By address, if none has answered there. */
     List<String> missingDepots(Surroundings around) {
         List<String> inReach = around.depotsInReach();
-        long words = around.linked().stream()
-                .filter(peer -> peer.isDepot() && peer.heard().hasGivenWord())
-                .map(peer -> peer.holder().name())
-                .distinct()
-                .count();
-        Stream<String> silent = around.unansweredPeers().stream().filter(peer -> words < 2 && !inReach.contains(peer));
-        return Stream.concat(silent, allDepotsOutOfReach(around).stream())
+        return Stream.concat(
+                        around.unansweredPeers().stream().filter(peer -> !inReach.contains(peer)),
+                        allDepotsOutOfReach(around).stream())
                 .distinct()
                 .toList();
     }
