@@ -33,7 +33,7 @@ The storm's host was busy during its first pair of runs, and no link was capped.
 | A stolen train can keep a peer `restoring` until it is revoked, and so any replica that restores beside its depot. | W8, W22 |
 | A replica that is restoring waits for the slowest upload at its depots, and for the writes of its neighbours. A depot, or a train with neighbours, takes 2.5 s longer in any case. | W22 |
 | The first upload after a tunnel waits for a save of `memo`, for up to 30 s. | W28 |
-| A hub on a new disk, or one of three depots, stays `restoring` until every other depot is back or retired. With only one sound fellow, every address that it lists must answer too. | W24 |
+| A hub on a new disk, or one of three depots, stays `restoring` until every other depot is back or retired, and every address that it lists answers. | W24 |
 | Names that were retired at a depot which is later revoked must be retired again, unless its fellows list it as a peer. | S17 |
 | While a depot's disk is full and its memory for frames is too, trains on weak links are cut in mid-message, and dial again. | C37 |
 | A clean stop takes up to 15 s. `--until-synced` never passes on a lone depot with no train. | L1, L16 |

@@ -14,7 +14,7 @@ Two minutes after healing the data was identical, but the depots said `restoring
 ## Cause
 
 A depot takes a train's word only once every peer that it lists has answered, since one that has not may be sound. That came with the mends of W5 and W6. A mistyped address looks just like a depot that is away.
-Since [W24](W24-replaced-depot-takes-the-word-of-an-offline-fellow.md) a single depot on a new disk waits likewise, if it can reach only one sound depot.
+Since [W24](W24-replaced-depot-takes-the-word-of-an-offline-fellow.md) a single depot on a new disk waits likewise, if no fellow of its has a link to a third that is sound.
 
 ## Mend
 

@@ -21,10 +21,8 @@ A depot whose linked fellows are all restoring gives no word while any other dep
 It also takes back a word that it gave before it knew that the asker was restoring, and the asker goes by its latest map. The status of both names the depots that are missing.
 The asker applies the same rule to the depots that it lists or knows of itself (`Restoration.takesWordOf`). It tells from the giver's report whether that has a sound fellow.
 
-An address that has never answered is waited for only until two depots have given their word.
-
-**What is left.** Two stale depots that are linked to each other are not offline, and their word counts as it always has, even if one of them is a newcomer that has only copied the other. So does that of two stale spokes which never heard of the depot that has the writes.
-Where a depot of the oldest link version may hide who is in reach, only fellows are waited for, and not the rest of the view. To close all this, a depot on a new disk must wait for every depot and every address. That was tried for a hub's addresses, and undone, as told below.
+**What is left.** Two stale depots that are linked to each other are not offline, and their word counts as it always has, even if one of them is a newcomer that has only copied the other.
+Where a depot of the oldest link version may hide who is in reach, only fellows are waited for, and not the rest of the view. To close all this, a depot on a new disk must wait for every depot and every address. That has not been tried, and goes beyond the rule that one sound depot's word ends restoring.
 
 ## Test
 
@@ -42,11 +40,12 @@ Two more random fleets stayed `restoring`. In each the only sound depot was a cl
 So that wait stays until a direct link, a retirement or `accept-loss` ends it. About one random fleet in 2,500 meets it. `WaysOutTest.aWaitForAFellowBehindADepotOfTheOldestVersion…` shows the wait and the command.
 A clone may still be unable to see the depots behind its original. That was not seen.
 
-The history check then failed D23 in two runs of eight: a hub that listed a dead address stayed `restoring` beside both its sound spokes. Hence the rule of two words. `RestoringTest.butAHubWithTwoSoundSpokes…` failed on every seed without it.
+The history check then failed D23 in two runs of eight: a hub that listed a dead address stayed `restoring` beside both its sound spokes. Letting the words of two depots stand in for a silent address mended that, but was undone: a tester got `current` and 404 from a hub beside two offline spokes, while a third had its write.
+So the wait stays, as C39. `RestoringTest.aHubWaitsForAnAddressThatDoesNotAnswer…` fails with that shortcut.
 
 A second tester passed the earlier scripts with a giver of 0b2edc2 or 85565ec, and through resets and kills, and found what the script shows, in two runs of two.
 
 ## Cost
 
 A hub on a new disk stays `restoring` until every spoke is back or retired, as does one of three depots while another is away. That includes any depot that a thief has made up and put in the view, which must be retired by name. `accept-loss` also ends the wait.
-A depot that can reach only one sound fellow also waits for any address that it lists and that does not answer, which widens [C39](C39-dead-address-keeps-all-depots-restoring.md).
+A depot whose sound fellows have no link to each other also waits for any address that it lists and that does not answer, which widens [C39](C39-dead-address-keeps-all-depots-restoring.md).

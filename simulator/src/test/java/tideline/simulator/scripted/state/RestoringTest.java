@@ -83,7 +83,7 @@ class RestoringTest extends StateScript {
     }
 
     @RepeatedTest(SEEDS)
-    void butAHubWithTwoSoundSpokesDoesWithoutAnAddressThatNeverAnswers() {
+    void aHubWaitsForAnAddressThatDoesNotAnswerEvenBesideTwoSoundSpokes() {
         Machine nobody = fleet.addDepot("mistyped");
         fleet.runFor(ofSeconds(1));
         fleet.scrap(nobody);
@@ -98,6 +98,9 @@ class RestoringTest extends StateScript {
 
         wipe(hub);
 
+        // A spoke that the others have never heard of may be there, with writes that they lack.
+        stay(RESTORING, ofSeconds(40), hub);
+        hub.acceptLoss();
         become(CURRENT, depots.toArray(Machine[]::new));
     }
 
