@@ -40,7 +40,8 @@ With a table that had rotted, was cut, missing or unreadable, and across a kill,
 But all 917 were if the MANIFEST had rotted. And the first form consulted the log only if a store had been set aside too. With one bad sector in the log alone, a delete in a tunnel was undone when the writes behind the gap were placed. The last history check (seed 7410) then killed a depot whose old store had been deleted for room, and its next run took the writes that it had been refusing.
 All three are mended, and nobody else has rechecked that. `OnlyCopyTest.onceAStoreIsDeletedForRoom…` failed without the last mend.
 
-A last attack found that hashes of 23 bits refused nearly every large batch of new records; they now have 64 (`RecoveryFromDamageTest.aRecordWhoseWritesWait…` failed without). It also found that a store whose labels were all unreadable was not consulted. Such a store now goes by the logs, which has no ordinary test; the attacker's script passes.
+A last attack found that hashes of 23 bits refused nearly every large batch of new records; they now have 64 (`RecoveryFromDamageTest.aRecordWhoseWritesWait…` failed without). It also found that a store whose labels were all unreadable was not consulted. Such a store now goes by the logs, and the attacker's script passes.
+That change hid the end of the log, whose writes then counted as the store's. Only what its labels name counts now. `StoreFaultTest.norIfNoLabelSays…` failed before that, and the attacker's second script passes.
 
 ## Cost
 

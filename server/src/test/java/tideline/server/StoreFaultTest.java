@@ -33,6 +33,7 @@ import tideline.record.Write;
 import tideline.record.block.Blocks;
 import tideline.server.disk.Quarantine;
 import tideline.server.offline.UnplacedWrites;
+import tideline.store.rocks.TableRemains;
 import tideline.sync.model.ReplicaSettings;
 import tideline.sync.model.Role;
 import tideline.sync.model.SyncTuning;
@@ -238,6 +239,24 @@ class StoreFaultTest {
         Files.writeString(file("store/CURRENT"), "MANIFEST-999999\n");
         try (var train = train(NOBODY)) {
             train.call("DELETE", "/v1/records/notes/1", "").expect(503);
+            train.put("/v1/records/work/new", "{}").expect(200);
+        }
+    }
+
+    @Test
+    void norIfNoLabelSaysHowMuchOfTheLogItHad() throws Exception {
+        try (var depot = TestServer.depot(dir, "depot")) {
+            fill(depot);
+        }
+        try (var train = train(NOBODY)) {
+            train.put("/v1/records/work/only-logged", "{}").expect(200);
+        }
+        for (Path table : TableRemains.tablesIn(file("store"))) {
+            Files.write(table, new byte[(int) Files.size(table)]);
+        }
+        Files.writeString(file("store/CURRENT"), "MANIFEST-999999\n");
+        try (var train = train(NOBODY)) {
+            train.call("DELETE", "/v1/records/work/only-logged", "").expect(503);
             train.put("/v1/records/work/new", "{}").expect(200);
         }
     }

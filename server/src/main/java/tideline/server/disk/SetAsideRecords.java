@@ -45,19 +45,19 @@ public final class SetAsideRecords implements AutoCloseable {
                     .filter(log -> !log.wasGivenUp())
                     .forEach(log -> parts.add(new Part(() -> false, log.known(), _ -> true, () -> {})));
         }
+        List<Tag> stored = new ArrayList<>(storage.store().applied().heads());
         for (Path folder : quarantine.stores()) {
             try {
                 var store = new SetAsideStore(folder);
                 parts.add(new Part(() -> !Files.exists(folder), store.writes(), store::mayShow, store::close));
+                stored.addAll(store.writes().heads());
             } catch (StoreDamagedException | UncheckedIOException _) {
-                addTables(TableRemains.tablesIn(folder), quarantine);
+                List<Path> tables = TableRemains.tablesIn(folder);
+                StoreRemains labelled = StoreRemains.byLabels(tables);
+                addTables(tables, labelled, quarantine);
+                stored.addAll(labelled.writes().heads());
             }
         }
-        List<Tag> stored = Stream.concat(
-                        parts.stream().map(Part::writes),
-                        Stream.of(storage.store().applied()))
-                .flatMap(map -> map.heads().stream())
-                .toList();
         quarantine.logs().stream()
                 .filter(log -> !log.wasGivenUp())
                 .forEach(log -> addUnflushed(log, ClockMap.of(stored)));
@@ -95,8 +95,7 @@ public final class SetAsideRecords implements AutoCloseable {
     }
 
     /** For a store that cannot be opened. If its labels do not say which writes it had, the logs do. */
-    private void addTables(List<Path> tables, Quarantine quarantine) {
-        StoreRemains labelled = StoreRemains.byLabels(tables);
+    private void addTables(List<Path> tables, StoreRemains labelled, Quarantine quarantine) {
         List<Tag> named = new ArrayList<>(labelled.writes().heads());
         if (!labelled.isWhole() || named.isEmpty()) {
             quarantine.logs().stream()
