@@ -92,5 +92,6 @@ What older pages call a *removal* is now a tombstone.
 - [One file for each](bugs), and [the suspicions](suspicions.md)
 - [What the mends cost](cost-of-the-mends.md)
 - [An attack on where they meet](attack-on-the-seams.md)
+- [What the testers found](testers.md)
 - [Changed tests, judged](changed-tests.md)
 - [The checks against the promises](checks)

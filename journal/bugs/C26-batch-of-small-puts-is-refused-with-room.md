@@ -45,6 +45,8 @@ Five ways to mend the first were weighed, and none was kept. The refusal changes
 A later attack: As for C28, in the same run. Drafts against disputed tags, a clean stop and a change of clock were only read, and nothing was found.
 
 A later attack: A staged batch of 1,500 puts met kills before and after its commit, a clean stop, a full disk at three steps, and an I/O error. An indexed count saw all of it or none, its key saved it once, and the train agreed. Nothing was found.
+That a refused draft gives back its stamps was attacked too. A staged batch got 507 nine times beside four other writers. No refused batch was shown, each later write won, and three replicas agreed.
+
 
 ## Cost
 

@@ -25,6 +25,8 @@ No block is made if no write was copied.
 
 A tester ran five replicas with 3 MB logs twice, with 173 kills and with resets of links. None died, though nothing shows that the race was reached. By reading, it found that what is held could also grow between two writes of one clock.
 Made to happen in a test, that threw "ticks are not consecutive", so it would have stopped the sender, and sent nothing wrong. Each clock's held tick is now asked for once (`BlocksTest.norDoesWhatIsHeld…`).
+Another tester ran five replicas with 3 MB logs through 34 kills, resets and snapshots on that code. None died or lost a write, though again nothing shows that the race was reached.
+
 
 ## Cost
 

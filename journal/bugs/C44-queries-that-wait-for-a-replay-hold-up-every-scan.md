@@ -22,7 +22,8 @@ An index that had been resumed counted as built. So a query did not wait for it 
 
 ## Attack
 
-None yet.
+On three cores, with heaps of 256 MB and 2 GB, a tester had 32 counts and the list of conflicts wait for 16 replays while indexes were dropped and redefined. All counts were right, and scans, writes and the status took at most 0.1 s.
+A clean stop in the replay answered the waiting query, and wide blocks did not run a heap of 1 GB out of memory.
 
 ## Cost
 

@@ -23,7 +23,7 @@ The time is set first.
 
 ## Attack
 
-Nobody has tried to break this mend yet.
+A tester read it, and started a real train with a damaged log, which went as before. The bug needs the simulator's negative clock, so real processes cannot show it.
 
 ## Cost
 

@@ -48,6 +48,8 @@ A later attack: Only its script was run, with `control`, and it passed.
 Against the turn: all converged on the expected records after a kill of the depot in the turn or just after it, a restart of the fellow with a flapping train, and whole snapshots from either or both.
 But an unrelated revocation during a turn had every new start of the train's snapshot thrown away, so the only copies were on no depot after 204 s (`revocation-in-a-trains-turn-stalls-both-snapshots`). The two transfers now have a note each of who added to them. `aRevocationInTheTrainsTurn…` failed on two seeds of three before that, and the script passes.
 A parked compacted transfer, a power cut at the renames and the unparking for a full disk were not reached.
+Another tester tried two revocations and a kill of the depot in one turn, and revoking the train itself. Both transfers ended as they should.
+
 
 ## Cost
 

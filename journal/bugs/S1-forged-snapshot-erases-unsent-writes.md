@@ -2,7 +2,7 @@
 
 Status: partly mended
 
-Scripts: `forged-snapshot-erases-unsent-writes --early`, `forged-tags-meet-confirmed-writes train-writes`, `forged-tags-are-not-fetched-after-a-reset-in-the-comparison`, `forged-snapshot-erases-writes-to-a-wide-record`, `forged-snapshot-erases-writes-after-log-damage plain`
+Scripts: `forged-snapshot-erases-unsent-writes --early`, `forged-tags-meet-confirmed-writes train-writes`, `forged-tags-are-not-fetched-after-a-reset-in-the-comparison`, `forged-snapshot-erases-writes-to-a-wide-record`, `forged-snapshot-erases-writes-after-log-damage plain`, `rolled-back-train-brings-back-a-deleted-record`
 
 Found by: the owner's list of bugs, and then the helpers who attacked its mends.
 

@@ -31,6 +31,8 @@ A tester revoked a train, backed the authority up, issued that train's replaceme
 If all of a name's known certificates are revoked, it now lists a number of those that would be issued next. `andAReplacementForAName…` failed before that.
 
 Rotations before and after a backup, also of certificates of 0b2edc2, shut out that train and no other, across a restart of the depot, and its replacement linked and could be revoked in turn.
+Another tester revoked a name twice before the backup, and went through two rounds of revoking and issuing. The key stayed shut out.
+
 
 ## Cost
 

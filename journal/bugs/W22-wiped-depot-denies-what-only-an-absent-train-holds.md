@@ -47,6 +47,8 @@ That was mended: `AwaitedUploadsTest.aTrainWaitsForANeighbourThatCanDeliverOnlyT
 
 The first tester also saw a wiped train wait rightly as a follower and when it ran 85565ec, though not 0b2edc2. A ring of four neighbours under load, three of them wiped at once, restored in 2.6 s.
 A second found that one reset of a neighbour's link ended the wait for good. A replica's own trains and neighbours now count for 2.5 s after their links end, as its depots' trains did. `RelayedWordTest.thoughTheirLinkIsReset…` and `AwaitedUploadsTest.andWaitsForThemThroughResets` failed on every seed before that, and the tester's script passes. A train that takes longer to come back, as after a slow restart, counts as out of reach.
+A third could not end the wait with 19 resets at a wiped train, or six at a wiped depot.
+
 
 ## Cost
 

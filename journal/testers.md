@@ -1,0 +1,16 @@
+# What the testers found
+
+On 6 January 2027 four testers, who had written none of the code, each spent about an hour on `9c58d54` and the commits after it. They were given the promises and the known bugs, and counted only what they could repeat on real processes, with a control that passed.
+Nine more each spent up to half an hour on mends that had just been made. Each [bug's file](bugs) says who found it, and what became of the attack on its mend.
+
+| part | found | what held |
+|---|---|---|
+| the core | W28, in two forms | 48 runs with kills, power cuts, and full, wiped and old disks, against a checker of its own. Interrupted snapshots, and 504,000 records of awkward values. |
+| clients and connectors | L21, L22, L23, W25, W26, W29 to W32, C42, and leads that became W35 and W36 | Queries, paging and conflicts against a model, over 0.95 million writes. Both clients' updates, feeds and live queries through kills and cuts. |
+| the operator's tools | W24, W27, W28, W33, S25, C41 | 22 random runs of backup, restore, replacement, revocation, upgrades and downgrades among four builds, with 430,000 confirmed writes. |
+| the record against each promise | W34, and a case of W11 | See [its record](checks/2027-01-06.md). |
+
+**Nearly every attack on a mend found something,** and several found a bug that the mend had made. Four changes were undone for that reason, wholly or in part: two that shortened a wait of W24's and so gave a wrong answer, one of S1's that brought back deleted records with no thief, and C40's single lock.
+Others were mended again: a lost write in W33's mend, a stall in L12's, and an undone delete in W34's. Two were kept and are known issues, since the old bug was worse: S1's mend loses a write to a very wide record, and W24's widens C39.
+
+**Not tried.** Systemd, browsers other than Chromium, ZFS and XFS, tokens and `--http-tls` under faults, records of over 32 MB beside snapshots, and power cuts during `restore` or `certs`. Leads that nobody reproduced are among [the suspicions](suspicions.md#not-settled-yet).
