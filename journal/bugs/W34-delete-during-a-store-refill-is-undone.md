@@ -4,7 +4,7 @@ Status: partly mended
 
 Found by: the tester who records histories.
 
-Scripts: `delete-of-a-destroyed-write-is-undone`, `record-that-is-back-from-a-damaged-log-stays-refused`
+Scripts: `delete-of-a-destroyed-write-is-undone`, `record-that-is-back-from-a-damaged-log-stays-refused`, `delete-of-a-row-in-a-lost-block-is-undone`
 
 ## How it showed
 
@@ -29,6 +29,7 @@ Where nothing can be looked up, the replica behaves as one whose disk was wiped,
 
 **What is left.** The first script shows that last case. The record's key was destroyed with the write, so the only mend is to refuse every `keep` write after any damage to the log, which would stop a train's writes for a whole tunnel. That was not done.
 The second shows a needless refusal: the log's keys are listed once, at the start, so a record that has since come back from a peer is refused until all the log's writes have, or a restart, or `accept-loss`. Keeping each key's last tags would mend that, and has not been tried.
+The third shows a store that cannot be opened and has a bad block too. Refusing the range of keys that the block may have held would mend that, and has not been tried either.
 
 ## Test
 
