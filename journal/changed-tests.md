@@ -2,7 +2,7 @@
 
 ## From 9c58d54e on
 
-Someone who wrote none of them read every change from 9c58d54e to 02fa5ad4 to a test, oracle or known-issue script, going by each commit's diff. No test of the ordinary suite was deleted, and no limit or seed was changed.
+Someone who wrote none of them read every change from 9c58d54e to 13c66baf to a test, oracle or known-issue script, going by each commit's diff. No test that the ordinary suite had at the start was deleted, and no limit or seed was changed.
 A verdict rests on reading, unless it says that something was run.
 
 ### Found weaker, and made strict again
@@ -16,6 +16,9 @@ A verdict rests on reading, unless it says that something was run.
 - **`StateAudit` and `PeerClaims`** let a train that lists no depot be restored by a neighbour, as C31 requires. They ask only for what that neighbour held, and not for the 6 s a link, and they take its word that it keeps up. `RelayedWordTest` has the scripted cases. Nothing changed for other replicas.
 - **The history check's operator** (changed by this reviewer, so **not judged by a second helper**) also runs `accept-loss` for a write that was under way as the run destroyed the end of its log. The replica must say `lost-writes`, must not have been `current` since, and no replica may hold the next tick.
   It cannot prove that this write was logged, so a replica that waited wrongly in just that case would be let off. In the history of seed 7107 it names one tag, on the one train that waited, and in that of 7112 none.
+- **Two tests of this session now demand a wait, and then `accept-loss`,** where they demanded `current`: `RestoringTest.aHubWaitsForAnAddress…` and `WaysOutTest.aWaitForAFellowBehind…`. Each rule that they held gave a wrong answer, and was undone.
+  The new forms are as exact, but hold a wait that D23 forbids. The README lists those waits, as C39 and W24.
+- **`DisputedTagsTest.andAForgedSnapshot…` lost its case `log`,** also of this session. The case was right, and its mend was undone. `audit/known/forged-snapshot-erases-writes-after-log-damage` now shows the bug.
 - **The new Btrfs case of `DiskFaultsIT`** is skipped, even in CI, wherever its mount fails.
 
 ### The others
@@ -26,12 +29,14 @@ A verdict rests on reading, unless it says that something was run.
 | `StoreFaultTest.aBadBlockWhereTheIndexes…` | It defines an index in the damaged block. | The old form was wrong: it demanded W2's needless refusal. Same assertions. |
 | `PageIT.aCrewOnAnotherOrigin…` | Waits for the conflict to go before it reads. | The old form raced. Stricter, with the same assertions after it. |
 | `HandedOutWritesTest`, new in this session | Three writes 0.4 s apart before the crash, and not two 1 s apart. | Same assertions. The crash comes sooner after the last write. |
-| `ReceiptsTest`, `errors.test.ts`, `BadInputTest`, `ExtremesIT` | More cases. | Stricter. |
+| `RecoveryFromDamageTest.whatWasGivenUpOfAStore…`, new in this session | Prints a real store, where it looked at empty folders. | Stricter, but it no longer has a second, later store that must still be printed. |
+| `ReceiptsTest`, `errors.test.ts`, `BadInputTest`, `ExtremesIT`, `BacklogTest`, `CommandLineIT`, `DisputedTagsTest.aWriterThatCrosses…` | More cases. | Stricter. |
 | `SalvagedLogTest`, `QueryEngineTest`, `DisputedTagsTest`, `Forger`, `ScriptedReplica`, `SharedRevocations` | Follow new signatures, or have a new option that is off. | As strict. |
 | `audit/known`: the full Btrfs, the fellow's snapshot | Each now shows what is left of its bug. | Sound. Their old forms were run on 02fa5ad4, and pass. |
 | `audit/known`: the train with no depot | Only its mode `damaged` is kept, under a new name. | Sound. The old form was run, and that is the mode in which it fails. |
 | `audit/known`: seven deleted scripts | Their bugs are mended. | Six were run on 02fa5ad4 and pass. The seventh, C40's, is now a case of `ExtremesIT`, with its seed. It had once passed without its mend, so `QueryEngineTest` is the guard. |
-| The planted bugs | Nothing. | Each still applies. They were not planted and run. |
+| `audit/known/empty-depot-of-0.1.0-…` | Added, and deleted when the rule that caused it was undone. | Not run by this reviewer. |
+| The planted bugs | Nothing. | Each still applied on 02fa5ad4. They were not planted and run. |
 
 ## From 85565ec on
 
