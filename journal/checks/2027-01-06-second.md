@@ -89,7 +89,7 @@ Nine refused writes with room on the disk (finding 1), and in two of those, depo
 |---|---|---|---|---|---|---|
 | 7401 | 63f6830d | `--with fsync,eio,no-inodes,damage-store --mostly fsync,eio,damage-store --every 2 --without flap` | 20–145 | 18,983 | 25 / 15 | none |
 | 7402 | 63f6830d | `--with wipe,old,backup --mostly wipe,old,backup,blackout --every 1.5 --without flap` | 150–119 | 15,165 | 47 / 37 | none |
-| 7410 | 87583fc5 | `--with damage-store,wipe,old --mostly damage-store,wipe --every 2 --without flap` | 43–160 | 21,152 | 25 / 9 | B18 D1 B5 D9 D13 D14 D1 D10 D12 D16 |
+| 7410 | 87583fc5 | `--with damage-store,wipe,old --mostly damage-store,wipe --every 2 --without flap` | 43–160 | 21,152 | 25 / 9 | B5 B18 D1 D9 D10 D12 D13 D14 D16 |
 | 7411 | b2e71f2d | `--seconds 90 --retention 3600 --without full,flicker --mostly blackout --every 3 --tls` | 28–62 | 19,114 | 56 / 49 | none |
 | 7412 | b2e71f2d | `--with fsync,eio,no-inodes --mostly fsync,full,blackout --every 2` | 24–58 | 27,852 | 48 / 29 | none |
 | 7413 | 5c0c3789 | `--with clock-ahead,clock-behind,wipe,old,backup --mostly old,backup --every 1.5 --without flap` | 34–50 | 30,670 | 26 / 11 | none |
