@@ -9,13 +9,13 @@ A verdict rests on reading, unless it says that something was run.
 
 - **The history check let refusals during a store's refill pass** (W34), as if no system could avoid them. The old form was right: the saved B14 forbids them, and W34's own file names a mend that would refuse nothing.
   They fail a run again, under the name `B14-refill`, so that they hide no other refusal. `--tolerate B14-refill` lets such a run pass.
+- **The history check's operator** was changed by this reviewer to run `accept-loss` also for a write that was under way as the run destroyed the end of its log. A second helper judged the old form wrong (it failed seed 7107 for a right wait), but the new one less strict:
+  it could not prove that the write was logged, so a replica that waited wrongly in just that case would be let off. The change was undone, and the false alarm can come again. A strict form would compare the log before and after the damage.
 
 ### Narrower, or looser
 
 - **`StoreFaultTest.aConnectionOutlivesTheReplacementOfTheStore`** gives each client a record of its own. It is as strict about connections. The old form was not wrong: it had a second write to one record during a refill, which promise 5 wants taken. It gave way to W34's cost.
 - **`StateAudit` and `PeerClaims`** let a train that lists no depot be restored by a neighbour, as C31 requires. They ask only for what that neighbour held, and not for the 6 s a link, and they take its word that it keeps up. `RelayedWordTest` has the scripted cases. Nothing changed for other replicas.
-- **The history check's operator** (changed by this reviewer, so **not judged by a second helper**) also runs `accept-loss` for a write that was under way as the run destroyed the end of its log. The replica must say `lost-writes`, must not have been `current` since, and no replica may hold the next tick.
-  It cannot prove that this write was logged, so a replica that waited wrongly in just that case would be let off. In the history of seed 7107 it names one tag, on the one train that waited, and in that of 7112 none.
 - **Two tests of this session now demand a wait, and then `accept-loss`,** where they demanded `current`: `RestoringTest.aHubWaitsForAnAddress…` and `WaysOutTest.aWaitForAFellowBehind…`. Each rule that they held gave a wrong answer, and was undone.
   The new forms are as exact, but hold a wait that D23 forbids. The README lists those waits, as C39 and W24.
 - **`DisputedTagsTest.andAForgedSnapshot…` lost its case `log`,** also of this session. The case was right, and its mend was undone. `audit/known/forged-snapshot-erases-writes-after-log-damage` now shows the bug.

@@ -4,9 +4,9 @@ import shutil
 import subprocess
 import time
 
-from common import holds, later, log_of
+from common import holds, log_of
 from fleet import FAULTS, HOST, LAUNCHER, encode
-from history_oracle import LOG_DAMAGE, REPLACED, join, split
+from history_oracle import LOG_DAMAGE, join, split
 
 CLEAN_EXITS = (0, 143)
 
@@ -98,8 +98,6 @@ class Operator:
             if name.startswith("depot") and name not in in_reach | {node.name} and f'"{name}"' in encode(status.get("waiting_for")):
                 suspects = join(suspects, self.on_harmed_disk(name))
         tags = [f"{clock}:{tick}" for clock, tick in suspects.items()]
-        if any(wait["reason"] == "lost-writes" for wait in status.get("waiting_for", [])):
-            tags += self.unanswered_at_the_logs_end(node.name)
         return [tag for tag in tags if not any(holds(other, tag, 0) for other in self.rig.nodes)]
 
     def on_harmed_disk(self, name, harms=None):
@@ -118,23 +116,6 @@ class Operator:
             if event["kind"] == "fault":
                 earlier.append((event["end"], at_risk))
         return at_risk
-
-    def unanswered_at_the_logs_end(self, name):
-        """Nobody saw the tag of a write that was still under way as the end of that log was destroyed. If it was logged, it has the next tick."""
-        events, tags = sorted((event for event in self.history[:] if event.get("node") == name), key=lambda event: event.get("start", event["end"])), []
-        last, under_way = None, []  # of this life: the last write that was answered, and those that were not
-        for event in events:
-            if event["kind"] == "write" and "tag" in event["lines"][-1]:
-                last = max(last or event, event, key=lambda write: split(write["lines"][-1]["tag"])[1])
-            elif event["kind"] == "write" and event["status"] is None and "ConnectionRefused" not in event.get("error", ""):
-                under_way.append(event)
-            elif event.get("what") == "starting":
-                last, under_way = None, []
-            elif event.get("what") == "accepted" or event.get("how") in REPLACED or event["kind"] == "status" and event.get("state") == "current":
-                tags = []
-            elif event.get("how") in ("last-sector", "cut-log") and last and any(write["end"] > last["start"] for write in under_way):
-                tags.append(later(last["lines"][-1]["tag"], 1))
-        return tags
 
     def accept_loss(self, node, gone, status):
         """If it is refused, what `salvage/` has is saved first. That is not imported, since each value must name one write."""

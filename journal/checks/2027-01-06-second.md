@@ -6,6 +6,8 @@ Every replica was a process of its own. The load is that of the whole machine of
 **In short.** On the last code, twelve runs lost no write that was bound to survive, gave no wrong answer, and always had identical data within the minute. But **only one of the ten with every known fault broke nothing.**
 Nine refused writes with room on the disk (finding 1), and in two of those, depots stayed `restoring` (finding 2). Both are costs of this session's mends of wrong answers. Eight or nine processes with small data say little about the promises on load.
 
+These runs had an operator that would also accept the loss of an unanswered write at a destroyed end of the log. That was [judged less strict, and undone](../changed-tests.md#from-9c58d54e-on) afterwards. It can have hidden a wrong wait (D23) in that case.
+
 ## On the last code
 
     audit/history/check-history --seed N OPTIONS
