@@ -64,7 +64,7 @@ A disk is replaced only after `--until-synced`, and a *blackout* cuts the power 
 5. **The storm's uploads were not over a minute after healing** (B10): 20 of 175 stand-ins were left, while another fleet of this check shared the cores. The depot lived, and the fleet converged.
    The seed passed on a later commit without that fleet. Load is the likely cause, and is not a proved one.
 6. **A gap in the checker's operator** (D23). `cut-log` destroyed a write that was logged but had not been answered. The train waited for it, as the rule on restoring wants, and named `accept-loss`.
-   The operator runs that only for tags which a client has seen, so it never did. The same case was set up by hand, and `accept-loss` ended the wait at once. Another checker has since [mended the operator](../changed-tests.md).
+   The operator runs that only for tags which a client has seen, so it never did. The same case was set up by hand, and `accept-loss` ended the wait at once. A change for this was [judged less strict, and undone](../changed-tests.md#from-9c58d54e-on).
 
 ## The scenarios and the reproducers
 
