@@ -190,7 +190,7 @@ final class SecondaryIndex {
         }
         try {
             takeStepsThrough(view.step());
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | Error e) {
             // Steps have left the queue that the rows do not reflect.
             forget();
             throw e;

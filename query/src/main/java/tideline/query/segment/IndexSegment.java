@@ -1,14 +1,13 @@
 package tideline.query.segment;
 
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
+import java.io.IOException;
 import java.util.List;
 import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
 import tideline.base.bytes.Checksums;
 
 /**
- * Some rows of an index, and the entries that list them. Immutable. Its blocks are in a mapped file, or on the heap if
+ * Some rows of an index, and the entries that list them. Immutable. Its blocks are in a file, or on the heap if
  * they are few, and its footer is always on the heap.
  *
  * <pre>
@@ -50,14 +49,14 @@ public final class IndexSegment {
     }
 
     private final long number;
-    private final MemorySegment bytes;
+    private final SegmentBytes bytes;
     private final int footerBytes;
     private final Footer footer;
 
-    IndexSegment(long number, MemorySegment bytes) {
+    IndexSegment(long number, SegmentBytes bytes) {
         this.number = number;
         this.bytes = bytes;
-        long trailerStart = bytes.byteSize() - TRAILER_BYTES;
+        long trailerStart = bytes.size() - TRAILER_BYTES;
         footerBytes = trailerStart < 0 ? -1 : new ByteReader(read(trailerStart, TRAILER_BYTES)).fixedInt();
         if (footerBytes < 0 || footerBytes > trailerStart) {
             throw new IndexFailure(this);
@@ -124,20 +123,19 @@ public final class IndexSegment {
         return number;
     }
 
-    MemorySegment bytes() {
+    SegmentBytes bytes() {
         return bytes;
     }
 
     /** Its bitmap of dead rows included. */
     long heapBytes() {
-        return footerBytes + rowCount() / Byte.SIZE + (bytes.isMapped() ? 0 : bytes.byteSize());
+        return footerBytes + rowCount() / Byte.SIZE + (bytes instanceof SegmentBytes.OnHeap ? bytes.size() : 0);
     }
 
     void copy(long from, byte[] into, int size) {
         try {
-            MemorySegment.copy(bytes, ValueLayout.JAVA_BYTE, from, into, 0, size);
-        } catch (InternalError _) {
-            // This is how the JVM reports a mapped page that cannot be read.
+            bytes.copy(from, into, size);
+        } catch (IOException _) {
             throw new IndexFailure(this);
         }
     }

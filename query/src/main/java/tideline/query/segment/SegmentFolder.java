@@ -1,13 +1,10 @@
 package tideline.query.segment;
 
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.File;
 import java.io.IOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -19,17 +16,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
 import tideline.base.budget.Thresholds;
 import tideline.base.bytes.ByteWriter;
 
 /** One index's segments. It counts the users of each, and deletes it when the last has let go. Thread-safe. */
 public final class SegmentFolder implements AutoCloseable {
     /** Most smaller segments are merged away within seconds, so they get a file only if a checkpoint needs one. */
-    private static final int LEAST_MAPPED_BYTES = Thresholds.of(512 << 10, 512);
-
-    /** The JDK copies what is written through a native buffer of that size, which the thread then keeps. */
-    private static final int WRITE_BYTES = 256 << 10;
+    private static final int LEAST_FILE_BYTES = Thresholds.of(512 << 10, 512);
 
     /** Whether the indexes together may grow by so much. */
     public interface Room {
@@ -42,14 +35,12 @@ public final class SegmentFolder implements AutoCloseable {
     }
 
     private static final class Usage {
-        final @Nullable Arena mapping;
         int users = 1;
         boolean hasFile;
         boolean isDurable;
 
-        Usage(@Nullable Arena mapping) {
-            this.mapping = mapping;
-            this.hasFile = mapping != null;
+        Usage(boolean hasFile) {
+            this.hasFile = hasFile;
         }
     }
 
@@ -91,9 +82,9 @@ public final class SegmentFolder implements AutoCloseable {
     public void makeDurable(SegmentLevels levels) {
         for (IndexSegment segment : levels.segments().map(LiveSegment::segment).toList()) {
             Usage usage = usageOf(segment);
-            if (!usage.hasFile) {
-                write(segment.number(), segment.bytes().asByteBuffer());
-                diskBytes.addAndGet(segment.bytes().byteSize());
+            if (!usage.hasFile && segment.bytes() instanceof SegmentBytes.OnHeap(byte[] bytes)) {
+                write(segment.number(), ByteBuffer.wrap(bytes));
+                diskBytes.addAndGet(segment.bytes().size());
                 usage.hasFile = true;
             }
             if (!usage.isDurable) {
@@ -118,35 +109,33 @@ public final class SegmentFolder implements AutoCloseable {
         }
     }
 
-    /** Leaves the files. Whoever still reads a segment fails. */
+    /** Leaves the files. Whoever still reads a segment may fail. */
     @Override
     public synchronized void close() {
-        open.values().stream()
-                .map(usage -> usage.mapping)
-                .filter(Objects::nonNull)
-                .forEach(Arena::close);
+        open.keySet().forEach(segment -> segment.bytes().close());
         open.clear();
     }
 
     /** The caller is its one user. */
     IndexSegment add(ByteWriter contents) {
         long number = nextNumber.getAndIncrement();
-        if (contents.size() < LEAST_MAPPED_BYTES && room.isAmpleFor(contents.size())) {
-            return register(new IndexSegment(number, MemorySegment.ofArray(contents.toBytes())), null);
+        if (contents.size() < LEAST_FILE_BYTES && room.isAmpleFor(contents.size())) {
+            return register(new IndexSegment(number, new SegmentBytes.OnHeap(contents.toBytes())));
         }
         write(number, ByteBuffer.wrap(contents.buffer(), 0, contents.size()));
-        return map(number);
+        return open(number);
     }
 
     /** The caller is its one user. A file that is of no use is deleted. */
-    @SuppressWarnings("MustBeClosedChecker") // its last user closes it
-    IndexSegment map(long number) {
-        Arena mapping = Arena.ofShared();
-        try (FileChannel file = FileChannel.open(fileOf(number), READ)) {
-            MemorySegment bytes = file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), mapping);
-            return register(new IndexSegment(number, bytes), mapping);
+    IndexSegment open(long number) {
+        SegmentBytes bytes = null;
+        try {
+            bytes = new SegmentBytes.InFile(fileOf(number));
+            return register(new IndexSegment(number, bytes));
         } catch (IOException | IndexFailure e) {
-            mapping.close();
+            if (bytes != null) {
+                bytes.close();
+            }
             fileOf(number).toFile().delete();
             throw e instanceof IndexFailure failure ? failure : new IndexFailure(e);
         }
@@ -165,24 +154,23 @@ public final class SegmentFolder implements AutoCloseable {
         deletions.forEach(Runnable::run);
     }
 
-    private synchronized IndexSegment register(IndexSegment segment, @Nullable Arena mapping) {
+    private synchronized IndexSegment register(IndexSegment segment) {
         if (!room.isLeftFor(0, segment.heapBytes())) {
             throw new IndexFailure("the indexes' share of the memory is used up");
         }
-        open.put(segment, new Usage(mapping));
+        boolean hasFile = segment.bytes() instanceof SegmentBytes.InFile;
+        open.put(segment, new Usage(hasFile));
         heapBytes.addAndGet(segment.heapBytes());
-        diskBytes.addAndGet(mapping == null ? 0 : segment.bytes().byteSize());
+        diskBytes.addAndGet(hasFile ? segment.bytes().size() : 0);
         return segment;
     }
 
     private void delete(IndexSegment segment, Usage usage) {
         heapBytes.addAndGet(-segment.heapBytes());
-        if (usage.mapping != null) {
-            usage.mapping.close();
-        }
+        segment.bytes().close();
         if (usage.hasFile) {
             fileOf(segment.number()).toFile().delete();
-            diskBytes.addAndGet(-segment.bytes().byteSize());
+            diskBytes.addAndGet(-segment.bytes().size());
         }
     }
 
@@ -194,7 +182,8 @@ public final class SegmentFolder implements AutoCloseable {
             Files.createDirectories(path);
             try (FileChannel file = FileChannel.open(fileOf(number), CREATE_NEW, WRITE)) {
                 for (int at = 0; at < contents.limit(); ) {
-                    at += file.write(contents.slice(at, Math.min(WRITE_BYTES, contents.limit() - at)));
+                    at += file.write(
+                            contents.slice(at, Math.min(SegmentBytes.MOST_BYTES_A_CALL, contents.limit() - at)));
                 }
             }
         } catch (IOException e) {

@@ -31,7 +31,7 @@ public record SegmentLevels(List<List<LiveSegment>> all) {
     public static HeldLevels readFrom(ByteReader in, SegmentFolder folder) {
         List<IndexSegment> opened = new ArrayList<>();
         Function<ByteReader, LiveSegment> open = _ -> {
-            opened.add(folder.map(in.fixedLong()));
+            opened.add(folder.open(in.fixedLong()));
             return LiveSegment.of(opened.getLast(), BitSet.valueOf(in.sized()));
         };
         try {
@@ -93,7 +93,7 @@ public record SegmentLevels(List<List<LiveSegment>> all) {
     static long weight(List<LiveSegment> level) {
         long weight = 0;
         for (LiveSegment live : level) {
-            long rowBytes = live.segment().bytes().byteSize() / live.segment().rowCount();
+            long rowBytes = live.segment().bytes().size() / live.segment().rowCount();
             weight += live.liveRows() * Math.max(1, rowBytes / USUAL_ROW_BYTES);
         }
         return weight;

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.sun.management.ThreadMXBean;
 import java.io.File;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -231,6 +232,25 @@ class QueryEngineTest {
         }
 
         @Test
+        void aFileThatCannotBeReadCostsNoWrite() throws Exception {
+            define();
+            ask();
+            engine.close();
+            engine = new QueryEngine(dir.resolve("indexes"), store, log, lineage, disk);
+            assertEquals(BY_INDEX, ask());
+            // Only the optimising compiler, which the tests leave off, lets a mapped page's fault slip past a catch.
+            assertFalse(Files.readString(Path.of("/proc/self/maps")).contains(dir.resolve("indexes") + "/"));
+            assertTrue(indexBytes() > 0);
+            for (File segment : segmentFiles().toList()) {
+                Files.write(segment.toPath(), new byte[0]);
+            }
+
+            write(List.of(put("8", 7)));
+            assertEquals(BY_SCAN.found() + 1, askOvertakenBy(() -> {}).found());
+            assertEquals(new Result<>(BY_INDEX.found() + 1, "by-line"), ask());
+        }
+
+        @Test
         void aDefinitionIsFoundBehindAnyNumberOfDroppedOnes() {
             write(IntStream.range(0, 10_000)
                     .mapToObj(i -> new Edit(
@@ -395,11 +415,13 @@ class QueryEngineTest {
     }
 
     private long indexBytes() {
+        return segmentFiles().mapToLong(File::length).sum();
+    }
+
+    private Stream<File> segmentFiles() {
         return childrenOf(dir.resolve("indexes").toFile())
                 .flatMap(QueryEngineTest::childrenOf)
-                .filter(file -> file.getName().endsWith(".segment"))
-                .mapToLong(File::length)
-                .sum();
+                .filter(file -> file.getName().endsWith(".segment"));
     }
 
     private static Stream<File> childrenOf(File folder) {
