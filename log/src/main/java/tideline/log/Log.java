@@ -158,6 +158,12 @@ public final class Log implements AutoCloseable {
         return catalog.index().find(held);
     }
 
+    /** The nearest at or before a position, or the log's start if that is later. Does no IO. */
+    public Checkpoint checkpointBefore(long position) {
+        SegmentHead head = catalog.index().holding(position).head();
+        return new Checkpoint(head.start(), head.checkpoint());
+    }
+
     /** Roughly, since it counts whole segments. The newest writes may be far larger than the log's mean. Does no IO. */
     public double bytesPerWriteFrom(long position) {
         return catalog.index().bytesPerWriteFrom(position);

@@ -160,6 +160,7 @@ public final class Server implements AutoCloseable {
         disk.register(stored.store()::dropPreparedSnapshots);
         disk.register(blockingReplica::canMakeRoom);
         var api = new HttpApi(
+                config.replica().name(),
                 blockingReplica,
                 queries,
                 feedEpochs,

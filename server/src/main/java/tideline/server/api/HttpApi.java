@@ -69,6 +69,7 @@ public final class HttpApi implements Handler {
     private final List<Route> routes;
 
     public HttpApi(
+            String name,
             BlockingReplica replica,
             QueryEngine engine,
             FeedEpochs feedEpochs,
@@ -88,7 +89,7 @@ public final class HttpApi implements Handler {
         var writes =
                 new RecordWrites(replica, repeats, new PreconditionCost(store, scheduler), ownPuts, setAside, metrics);
         var indexes = new IndexCalls(engine, writes);
-        var changeFeeds = new ChangeFeeds(replica, feedEpochs, spools);
+        var changeFeeds = new ChangeFeeds(replica, name, feedEpochs, spools);
         var backups = new BackupCall(replica);
         var statusCalls = new StatusCalls(replica, metrics);
         var fleetCalls = new FleetCalls(replica);

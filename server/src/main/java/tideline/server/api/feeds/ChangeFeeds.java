@@ -25,7 +25,8 @@ public final class ChangeFeeds {
     /**
      * A place in the feed, given out as each event's id.
      *
-     * @param run see {@link FeedEpochs}
+     * @param run see {@link FeedEpochs}. Its upper half is mixed with the {@link LogPrefix}'s fingerprint, so that an id
+     *     has the form that earlier releases take
      * @param position how many writes of this log came before it
      * @param installed how many writes had by then come in snapshots, which the log does not show
      */
@@ -47,6 +48,10 @@ public final class ChangeFeeds {
             return new Cursor(run, newPosition, installed);
         }
 
+        static Cursor after(LogPrefix prefix, long run, long installed) {
+            return new Cursor(run ^ ((long) prefix.fingerprint() << Integer.SIZE), prefix.position(), installed);
+        }
+
         @Override
         public String toString() {
             return HexFormat.of().toHexDigits(run) + "-" + position + "-" + installed;
@@ -54,6 +59,7 @@ public final class ChangeFeeds {
     }
 
     private final BlockingReplica replica;
+    private final String writer;
     private final FeedEpochs feedEpochs;
     private final SpoolSpace spools;
     private final Quota feeds = new Quota(Limit.FEEDS);
@@ -61,7 +67,8 @@ public final class ChangeFeeds {
     private ClockMap countedAtOldest = ClockMap.EMPTY;
     private long installed;
 
-    public ChangeFeeds(BlockingReplica replica, FeedEpochs feedEpochs, SpoolSpace spools) {
+    public ChangeFeeds(BlockingReplica replica, String writer, FeedEpochs feedEpochs, SpoolSpace spools) {
+        this.writer = writer;
         this.spools = spools;
         this.replica = replica;
         this.feedEpochs = feedEpochs;
@@ -76,6 +83,11 @@ public final class ChangeFeeds {
                 new FeedSubscription(replica, this, call.request(), collection, events).follow(start);
             }
         });
+    }
+
+    /** This replica's name. */
+    String writer() {
+        return writer;
     }
 
     FeedEpochs feedEpochs() {

@@ -11,7 +11,7 @@ import tideline.clock.Lineage;
 import tideline.record.Write;
 import tideline.record.block.Block;
 import tideline.record.block.DecodedBlock;
-import tideline.server.api.feeds.ChangeFeeds.Cursor;
+import tideline.server.api.feeds.FeedSubscription.Place;
 import tideline.server.api.json.JsonOutput;
 import tideline.server.api.json.RecordWriter;
 
@@ -25,30 +25,30 @@ record ChangeWriter(Lineage lineage, @Nullable String collection, OutputStream o
     private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     /**
-     * Returns the position reached, before which no write has been left out.
+     * Moves the place on, and leaves out no write before it.
      *
-     * @param start the position of the first block, which may be before the cursor
+     * @param start the position of the first block, which may be before the place
      * @param shouldPause asked after each write. The first yes ends the stretch, since the answer can change at any moment
      */
-    long write(List<Block> blocks, long start, Cursor from, BooleanSupplier shouldPause) throws IOException {
+    void write(List<Block> blocks, long start, Place place, BooleanSupplier shouldPause) throws IOException {
         long startNanos = System.nanoTime();
-        long position = start;
+        long blockStart = start;
         try (JsonGenerator json = JsonOutput.generator(out)) {
             var writer = new RecordWriter(json, lineage);
             for (Block block : blocks) {
                 DecodedBlock decoded = block.decoded();
-                int first = Math.clamp(from.position() - position, 0, decoded.size());
-                position += first;
+                int first = Math.clamp(place.passed().position() - blockStart, 0, decoded.size());
+                blockStart += decoded.size();
                 for (int row = first; row < decoded.size(); row++) {
-                    position++;
                     Write write = decoded.write(row);
+                    place.passed().add(write, block);
                     if (collection == null || collection.equals(write.key().collection())) {
-                        json.writeRaw("id: " + from.at(position) + "\nevent: change\ndata: ");
+                        json.writeRaw("id: " + place.id() + "\nevent: change\ndata: ");
                         writer.writeChange(write);
                         json.writeRaw("\n\n");
                     }
                     if (shouldPause.getAsBoolean()) {
-                        return position;
+                        return;
                     }
                 }
                 if (System.nanoTime() - startNanos > SLICE_NANOS) {
@@ -56,6 +56,5 @@ record ChangeWriter(Lineage lineage, @Nullable String collection, OutputStream o
                 }
             }
         }
-        return position;
     }
 }

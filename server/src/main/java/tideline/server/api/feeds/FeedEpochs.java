@@ -16,7 +16,7 @@ import java.util.zip.CRC32C;
  *
  * <p>A wiped, restored or cloned disk uses the same positions for other writes. So each start draws a random id, and
  * notes how long the log was. A position from an earlier run holds if every start since then found the log at least
- * that long.
+ * that long. That cannot see a machine that is reverted within one run, which is what {@link LogPrefix} is for.
  *
  * <p>The file is a checksum and then (id, log length) for the latest runs, newest first. It is overwritten in place,
  * which needs no room on a full disk. If that is torn, earlier cursors are refused, which is safe.
@@ -54,6 +54,16 @@ public final class FeedEpochs {
 
     long current() {
         return entries.getLong(FIRST);
+    }
+
+    /** The run whose id has the same lower half, or else the argument. */
+    long runLike(long id) {
+        for (int at = FIRST; at < FILE_BYTES; at += ENTRY_BYTES) {
+            if ((int) entries.getLong(at) == (int) id) {
+                return entries.getLong(at);
+            }
+        }
+        return id;
     }
 
     boolean stillHolds(long run, long position) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
@@ -31,14 +32,28 @@ final class FeedSubscription {
     private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long KEEP_ALIVE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+    /** Where a subscriber stands. The last two are as in {@link Cursor}. */
+    record Place(LogPrefix passed, long run, long installed) {
+        Cursor id() {
+            return Cursor.after(passed, run, installed);
+        }
+    }
+
     /** How far one stretch of work got. */
     private sealed interface Step {}
 
-    private record Advanced(long position) implements Step {}
+    private record Advanced() implements Step {}
 
     private record Unreadable(TickRanges writes) implements Step {}
 
     private record Lost(String reason, String why) implements Step {}
+
+    private static final Lost ANOTHER_DISK = new Lost(
+            "another-disk", "that id is from another replica, or from before this disk was replaced or reverted");
+    private static final Lost SNAPSHOT =
+            new Lost("snapshot", "this replica skipped writes, by installing a snapshot or a compacted transfer");
+    private static final Lost TRUNCATED = new Lost("truncated", "the log no longer goes back that far");
+    private static final Lost DAMAGED = new Lost("damaged", "that part of the log is damaged");
 
     private final BlockingReplica replica;
     private final Storage storage;
@@ -67,49 +82,61 @@ final class FeedSubscription {
     }
 
     void follow(@Nullable Cursor start) throws IOException {
-        Cursor cursor = begin(start);
+        Place place = start == null ? ready(now()) : resume(start);
         while (!replica.isStopping()) {
-            cursor = advance(cursor);
+            place = advance(place);
             // The id moves a subscriber to a quiet collection past the writes that it was not sent.
-            keepAlive(": still here\nid: " + cursor);
+            keepAlive(": still here\nid: " + place.id());
         }
     }
 
-    private Cursor begin(@Nullable Cursor start) throws IOException {
-        if (start == null) {
-            return announce("ready", now(), "{}");
+    private Place resume(Cursor start) throws IOException {
+        FeedEpochs epochs = changeFeeds.feedEpochs();
+        long run = epochs.runLike(start.run());
+        LogExtent extent = storage.log().extent();
+        if (!epochs.stillHolds(run, start.position()) || start.position() > extent.end()) {
+            return reset(ANOTHER_DISK);
         }
-        if (!changeFeeds.feedEpochs().stillHolds(start.run(), start.position())
-                || start.position() > storage.log().extent().end()) {
-            return reset("another-disk", "that id is from another replica, or from before this disk was replaced");
+        if (changeFeeds.endOf(extent).installed() != start.installed()) {
+            return readyAndReset(start, SNAPSHOT);
         }
-        return announce(
-                "ready", new Cursor(changeFeeds.feedEpochs().current(), start.position(), start.installed()), "{}");
+        Optional<LogPrefix> found = decoding(() -> Optional.ofNullable(
+                LogPrefix.before(storage.log(), storage.lineage(), changeFeeds.writer(), start.position())));
+        if (!(found.orElse(null) instanceof LogPrefix passed)) {
+            return readyAndReset(
+                    start, start.position() < storage.log().extent().start() ? TRUNCATED : DAMAGED);
+        }
+        // An earlier release's id has no fingerprint, nor has the start of the log.
+        if (start.run() != run && !start.equals(Cursor.after(passed, run, start.installed()))) {
+            return passed.lacksAnOwnHead() ? readyAndReset(start, TRUNCATED) : reset(ANOTHER_DISK);
+        }
+        return ready(new Place(passed, epochs.current(), start.installed()));
     }
 
     @SuppressWarnings("ThreadPriorityCheck") // virtual threads are not pre-empted, so the yield is for fairness
-    private Cursor advance(Cursor cursor) throws IOException {
+    private Place advance(Place place) throws IOException {
         // In this order: whatever the writers up to this end had read is in the store's map, and then in the log's.
         long end = storage.log().extent().end();
         ClockMap shown = storage.store().applied();
         LogExtent extent = storage.log().extent();
-        if (changeFeeds.endOf(extent).installed() != cursor.installed()) {
-            return reset("snapshot", "this replica skipped writes, by installing a snapshot or a compacted transfer");
+        if (changeFeeds.endOf(extent).installed() != place.installed()) {
+            return reset(SNAPSHOT);
         }
-        if (cursor.position() == end || isInstalling(shown, extent)) {
+        place.passed().forgetUpTo(extent.oldest());
+        if (place.passed().position() == end || isInstalling(shown, extent)) {
             idle();
-            return cursor;
+            return place;
         }
-        Step step = step(cursor, end);
+        Step step = decoding(() -> step(place, end));
         out.flush();
         Thread.yield();
         return switch (step) {
-            case Advanced(long position) -> cursor.at(position);
+            case Advanced() -> place;
             case Unreadable(TickRanges writes) -> {
                 awaitReadable(held -> held.covers(writes));
-                yield cursor;
+                yield place;
             }
-            case Lost(String reason, String why) -> reset(reason, why);
+            case Lost lost -> reset(lost);
         };
     }
 
@@ -118,46 +145,70 @@ final class FeedSubscription {
         return !shown.equals(extent.newest()) && !new CausalContext(storage.lineage(), extent.newest()).covers(shown);
     }
 
-    private Step step(Cursor cursor, long end) throws IOException {
+    private interface Decoding<T> {
+        T run() throws IOException;
+    }
+
+    private <T> T decoding(Decoding<T> work) throws IOException {
         try {
             request.acquire(changeFeeds.decoders());
-            return switch (storage.log().read(cursor.position(), end, nothing, READ_BYTES)) {
-                case LogRead.Found(var blocks, long next) -> write(blocks, next - Blocks.writeCount(blocks), cursor);
-                case LogRead.Gone() -> new Lost("truncated", "the log no longer goes back that far");
-                case LogRead.Damaged _ -> new Lost("damaged", "that part of the log is damaged");
-            };
+            return work.run();
         } finally {
             request.release(changeFeeds.decoders());
         }
     }
 
-    /** @param start the position of the first block, which may be before the cursor */
-    private Step write(List<Block> blocks, long start, Cursor from) throws IOException {
+    private Step step(Place place, long end) throws IOException {
+        return switch (storage.log().read(place.passed().position(), end, nothing, READ_BYTES)) {
+            case LogRead.Found(var blocks, long next) -> write(blocks, next - Blocks.writeCount(blocks), place);
+            case LogRead.Gone() -> TRUNCATED;
+            case LogRead.Damaged _ -> DAMAGED;
+        };
+    }
+
+    /** @param start the position of the first block, which may be before the place */
+    private Step write(List<Block> blocks, long start, Place place) throws IOException {
         List<Block> shown = blocks.stream()
                 .takeWhile(block -> isReadable(held -> held.covers(block.ranges())))
                 .toList();
         if (shown.isEmpty() && !blocks.isEmpty()) {
             return new Unreadable(blocks.getFirst().ranges());
         }
-        return new Advanced(changes.write(shown, start, from, out::isClientBehind));
+        changes.write(shown, start, place, out::isClientBehind);
+        return new Advanced();
     }
 
     /** The end of the log, once it is readable: a client that reads after hearing of it then misses nothing. */
-    private Cursor now() throws IOException {
+    private Place now() throws IOException {
         LogExtent extent = storage.log().extent();
         awaitReadable(held -> held.covers(extent.newest()));
-        return changeFeeds.endOf(extent);
+        Cursor end = changeFeeds.endOf(extent);
+        return new Place(
+                decoding(() -> LogPrefix.atEnd(storage.log(), storage.lineage(), changeFeeds.writer(), extent)),
+                end.run(),
+                end.installed());
     }
 
-    private Cursor reset(String reason, String why) throws IOException {
-        String detail = "Cannot resume: " + why + ". Read the records again; the feed goes on from now.";
-        return announce("reset", now(), "{\"reason\":\"" + reason + "\",\"detail\":\"" + detail + "\"}");
+    private Place ready(Place place) throws IOException {
+        announce("ready", place.id(), "{}");
+        return place;
     }
 
-    private Cursor announce(String event, Cursor cursor, String data) throws IOException {
-        out.write(("id: " + cursor + "\nevent: " + event + "\ndata: " + data + "\n\n").getBytes(UTF_8));
+    private Place readyAndReset(Cursor start, Lost lost) throws IOException {
+        announce("ready", start, "{}");
+        return reset(lost);
+    }
+
+    private Place reset(Lost lost) throws IOException {
+        String detail = "Cannot resume: " + lost.why() + ". Read the records again; the feed goes on from now.";
+        Place place = now();
+        announce("reset", place.id(), "{\"reason\":\"" + lost.reason() + "\",\"detail\":\"" + detail + "\"}");
+        return place;
+    }
+
+    private void announce(String event, Cursor id, String data) throws IOException {
+        out.write(("id: " + id + "\nevent: " + event + "\ndata: " + data + "\n\n").getBytes(UTF_8));
         out.flush();
-        return cursor;
     }
 
     private void awaitReadable(Predicate<CausalContext> isEnough) throws IOException {

@@ -1,5 +1,6 @@
 package tideline.server.api.feeds;
 
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -8,6 +9,7 @@ import static tideline.server.TestServer.eventually;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -92,6 +94,40 @@ class ChangeFeedsTest {
             assertEquals("another-disk", second.next().data().get("reason").asText());
             String tag = other.put("/v1/records/c/1", "{}").tag();
             assertEquals(tag, second.next().data().get("tag").asText());
+        }
+    }
+
+    /** A machine that is reverted with its memory has no start at which its log is short, and nor has this one. */
+    @Test
+    void saysSoWhenOtherWritesHaveTakenTheCursorsPlaceWithinOneRun() throws Exception {
+        String cursor;
+        try (var before = TestServer.depot(dir.resolve("before"), "depot-1")) {
+            before.put("/v1/records/c/lost", "{}").expect(200);
+            cursor = cursorOf(before);
+        }
+        try (var reverted = TestServer.depot(dir.resolve("after"), "depot-1")) {
+            reverted.put("/v1/records/c/1", "{}").expect(200);
+            reverted.put("/v1/records/c/2", "{}").expect(200);
+        }
+        Files.copy(dir.resolve("before/depot-1/runs"), dir.resolve("after/depot-1/runs"), REPLACE_EXISTING);
+
+        try (var reverted = TestServer.depot(dir.resolve("after"), "depot-1");
+                var feed = new Subscriber(reverted, "", cursor)) {
+            assertEquals("reset", feed.next().name());
+        }
+    }
+
+    @Test
+    void resumesFromTheIdOfAnEarlierRelease() throws Exception {
+        try (var depot = TestServer.depot(dir, "depot-1")) {
+            // Before any write there is nothing to take a fingerprint of.
+            String run = cursorOf(depot).split("-")[0];
+            depot.put("/v1/records/c/1", "{}").expect(200);
+            String second = depot.put("/v1/records/c/2", "{}").tag();
+            try (var feed = new Subscriber(depot, "", run + "-1-0")) {
+                assertEquals("ready", feed.next().name());
+                assertEquals(second, feed.next().data().get("tag").asText());
+            }
         }
     }
 

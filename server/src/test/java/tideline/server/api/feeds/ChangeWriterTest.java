@@ -12,15 +12,17 @@ import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import tideline.clock.Clock;
+import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.clock.Tag;
+import tideline.log.Checkpoint;
 import tideline.record.Key;
 import tideline.record.Merge;
 import tideline.record.Op;
 import tideline.record.Write;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
-import tideline.server.api.feeds.ChangeFeeds.Cursor;
+import tideline.server.api.feeds.FeedSubscription.Place;
 
 class ChangeWriterTest {
     private final Lineage lineage = new Lineage();
@@ -33,16 +35,11 @@ class ChangeWriterTest {
         var writer = new ChangeWriter(lineage, null, out);
         var looks = new AtomicInteger();
         // Or loading the classes would use up the first stretch's time.
-        new ChangeWriter(lineage, null, OutputStream.nullOutputStream())
-                .write(blocks, 0, new Cursor(0, 0, 0), () -> false);
+        new ChangeWriter(lineage, null, OutputStream.nullOutputStream()).write(blocks, 0, atStart(), () -> false);
 
-        for (long reached = 0; reached < 7; ) {
-            int first = reached < 5 ? 0 : 1;
-            reached = writer.write(
-                    blocks.subList(first, 2),
-                    5L * first,
-                    new Cursor(0, reached, 0),
-                    () -> looks.incrementAndGet() == 2);
+        for (Place place = atStart(); place.passed().position() < 7; ) {
+            int first = place.passed().position() < 5 ? 0 : 1;
+            writer.write(blocks.subList(first, 2), 5L * first, place, () -> looks.incrementAndGet() == 2);
         }
 
         List<String> ticks = Pattern.compile("depot-1:\\w+:(\\d+)")
@@ -51,6 +48,10 @@ class ChangeWriterTest {
                 .map(tag -> tag.group(1))
                 .toList();
         assertEquals(List.of("1", "2", "3", "4", "5", "6", "7"), ticks);
+    }
+
+    private Place atStart() {
+        return new Place(new LogPrefix(lineage, "depot-1", new Checkpoint(0, ClockMap.EMPTY)), 0, 0);
     }
 
     private Block block(long firstTick, long lastTick) {
