@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import tideline.lab.Prerequisite;
@@ -40,19 +41,24 @@ record Mount(Path path) implements AutoCloseable {
         return new Mount(path);
     }
 
-    /** Many kernels lack it, so the test is skipped there even in CI. */
+    /** Many kernels lack it, and only there is the test skipped even in CI. */
     static Mount btrfs(Path path, Path image) throws Exception {
-        String script = "truncate -s 128M \"$0\" && mkfs.btrfs -q \"$0\" && mount -o loop \"$0\" \"$1\"";
-        Process process = new ProcessBuilder(
-                        "sh",
-                        "-c",
-                        script,
-                        image.toString(),
-                        Files.createDirectories(path).toString())
-                .redirectErrorStream(true)
-                .start();
-        String output = new String(process.getInputStream().readAllBytes(), UTF_8);
-        assumeTrue(process.waitFor() == 0, "there is no Btrfs here: " + output);
+        try (var file = new RandomAccessFile(image.toFile(), "rw")) {
+            file.setLength(128 << 20);
+        }
+        runOrSkip("mkfs.btrfs", "-q", image.toString());
+        try {
+            run(
+                    "mount",
+                    "-o",
+                    "loop",
+                    image.toString(),
+                    Files.createDirectories(path).toString());
+        } catch (IOException refusal) {
+            // Only now, since the attempt loads the module if there is one.
+            assumeTrue(Files.readString(Path.of("/proc/filesystems")).contains("btrfs"), "this kernel has no Btrfs");
+            Prerequisite.require(false, "mount failed here: " + refusal.getMessage());
+        }
         return new Mount(path);
     }
 
@@ -76,14 +82,17 @@ record Mount(Path path) implements AutoCloseable {
         new ProcessBuilder("umount", "--lazy", path.toString()).start().onExit().join();
     }
 
+    private static void run(String... command) throws IOException, InterruptedException {
+        Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+        String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+        if (process.waitFor() != 0) {
+            throw new IOException(output);
+        }
+    }
+
     private static void runOrSkip(String... command) throws InterruptedException {
         try {
-            Process process =
-                    new ProcessBuilder(command).redirectErrorStream(true).start();
-            String output = new String(process.getInputStream().readAllBytes(), UTF_8);
-            if (process.waitFor() != 0) {
-                throw new IOException(output);
-            }
+            run(command);
         } catch (IOException refusal) {
             Prerequisite.require(false, command[0] + " failed here: " + refusal.getMessage());
         }
