@@ -129,9 +129,28 @@ public final class TidelineCommand {
                 .setExpandAtFiles(false)
                 // Or an id that starts with -h would print the help, and exit as if it had been saved.
                 .setPosixClusteredShortOptionsAllowed(false)
+                .setExecutionStrategy(TidelineCommand::run)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setParameterExceptionHandler(TidelineCommand::misused)
                 .setExecutionExceptionHandler(TidelineCommand::failed);
+    }
+
+    /** In {@code delete defects -h} the last word may be meant as an id, and a script would take 0 for done. */
+    private static int run(ParseResult parsed) {
+        List<ParseResult> commands = Stream.iterate(parsed, Objects::nonNull, ParseResult::subcommand)
+                .toList();
+        boolean isHelpAmongOperands = commands.stream()
+                .anyMatch(each -> each.isUsageHelpRequested()
+                        && !each.matchedPositionals().isEmpty());
+        int exitCode = new CommandLine.RunLast().execute(parsed);
+        if (isHelpAmongOperands) {
+            parsed.commandSpec()
+                    .commandLine()
+                    .getErr()
+                    .println("tideline: nothing was done. An id that starts with a dash must come after --.");
+            return CommandLine.ExitCode.USAGE;
+        }
+        return exitCode;
     }
 
     private static Duration duration(String text) {

@@ -205,9 +205,12 @@ class CommandLineIT {
 
     @Test
     void anIdThatStartsLikeTheOptionForHelpIsNotReportedAsSaved() throws Exception {
-        for (String id : List.of("-hK3x9", "-h=", "-h=true")) {
+        for (String id : List.of("-hK3x9", "-h=", "-h=true", "-h", "--help")) {
             assertEquals(2, exitCode(GuardedDepot.WRITE_TOKEN, "put", "dashes", id, "{}"), id);
         }
+        assertEquals(2, exitCode(GuardedDepot.WRITE_TOKEN, "delete", "dashes", "-h"));
+        assertEquals(2, exitCode(GuardedDepot.WRITE_TOKEN, "index", "delete", "dashes", "-h"));
+        assertEquals(0, exitCode(GuardedDepot.WRITE_TOKEN, "delete", "-h"));
     }
 
     @Test
