@@ -1,4 +1,4 @@
-import { conflictTags, wouldReplaceUnseen } from "./conflicts.js";
+import { conflictTags, hasNull, wouldReplaceUnseen } from "./conflicts.js";
 import { isRefusal, Refused } from "./errors.js";
 import { follow } from "./events.js";
 import { allowing, answerTo, type Http, paged, waiting } from "./http.js";
@@ -141,6 +141,7 @@ export class Collection<T extends object = Body> {
   /**
    * Settles a field's conflicts, as they were when `record` was read. If a value has arrived since, the choice could
    * replace it unseen. So nothing is saved, and this throws a `Refused` with status 412: read the record, and ask again.
+   * A `null` is kept if it is one of the field's values, and otherwise removes the field.
    */
   async resolve<Field extends keyof T>(
     record: Stored<T>,
@@ -157,8 +158,10 @@ export class Collection<T extends object = Body> {
         const what = `'${String(field)}' of ${this.name}/${record.id}`;
         throw new Refused(412, `Nothing was saved, because ${what} has changed. Read it, and decide again.`);
       }
+      const nulls = value === null && hasNull(now, field) ? [String(field)] : undefined;
       try {
-        return await this.#write("patch", record.id, { [field]: value }, { ...options, resolves, ifMatch: now.etag });
+        const conditional = { ...options, resolves, ifMatch: now.etag };
+        return await this.#write("patch", record.id, { [field]: value }, conditional, nulls);
       } catch (error) {
         if (!isRefusal(error, 412)) throw error;
       }
@@ -175,13 +178,20 @@ export class Collection<T extends object = Body> {
   }
 
   /** As a batch of one, in which no id can be mistaken for part of a path. */
-  async #write(op: BatchLine["op"], id: string, body: object | undefined, options: WriteOptions): Promise<Saved> {
+  async #write(
+    op: BatchLine["op"],
+    id: string,
+    body: object | undefined,
+    options: WriteOptions,
+    nulls?: string[],
+  ): Promise<Saved> {
     const { resolves, ifMatch, ifNoneMatch, ...others } = options;
     const line = {
       op,
       collection: this.name,
       id,
       body,
+      nulls,
       resolves,
       ...("ifMatch" in options && { if_match: ifMatch }),
       if_none_match: ifNoneMatch,

@@ -17,6 +17,10 @@ export function choices<T>(record: Stored<T>): Map<keyof T, T[keyof T][]> {
 export const conflictTags = <T>(record: Stored<T>, field: keyof T): Tag[] =>
   (own(record.conflicts, field) ?? []).map(({ tag }) => tag);
 
+/** Whether one of the field's values, shown or conflicting, is `null`. */
+export const hasNull = <T>(record: Stored<T>, field: keyof T): boolean =>
+  own(record.body, field) === null || (own(record.conflicts, field) ?? []).some(({ value }) => value === null);
+
 /** A write replaces the value that its field shows when it is saved. A removal, or `latest`, takes the conflicting ones too, and any write takes its own replica's. */
 export function wouldReplaceUnseen<T>(seen: Stored<T>, now: Stored<T>, field: keyof T): boolean {
   const known = conflictTags(seen, field);

@@ -81,6 +81,24 @@ test("a refusal, no answer and an abort can be told apart", async () => {
   await assert.rejects(defects.get("D1", never), { name: "TimeoutError" });
 });
 
+test("a null that is chosen in a conflict stays a value, and any other removes the field", async (t) => {
+  type Job = { crew: string | null; tool: string | null };
+  const train = await new Replica("train-2").start("--peer=127.0.0.1:2");
+  t.after(() => train.remove());
+  const jobs = depot.client.collection<Job>("jobs");
+  const { tag } = await train.client.collection<Job>("jobs").put("J1", { crew: null, tool: "saw" });
+  await jobs.put("J1", { crew: "north", tool: "drill" });
+  await train.kill();
+  await train.start(`--peer=${depot.listen}`);
+  const record = (await jobs.get("J1", { waitFor: tag, timeout: "60s" }))!;
+
+  await jobs.resolve(record, "crew", null);
+  await jobs.resolve(record, "tool", null);
+
+  const { body, conflicts } = (await jobs.get("J1"))!;
+  assert.deepEqual([body, conflicts], [{ crew: null }, {}]);
+});
+
 test("edits made in a tunnel give a choice where they differ, and it is resolved", async (t) => {
   const train = await new Replica("train-1").start("--peer=127.0.0.1:2");
   t.after(() => train.remove());

@@ -1,7 +1,7 @@
 // A line's open defects. Every read and write goes to the replica on this train, so a tunnel changes nothing here.
 
 import { completed, contentOf, dangerOf, disputesOf, jsonOf, severityOf, tagsToSettle, valuesOf } from "./disputes.js";
-import { call, evenIfPartial, Refusal, send, watch } from "./replica.js";
+import { call, DOUBT_MILLIS, evenIfPartial, Refusal, send, watch } from "./replica.js";
 
 const COLLECTION = "line-defects";
 const MOST_SHOWN = 50;
@@ -39,6 +39,9 @@ let newest;
 /** Whether `newest` came over a connection that still seems to work. If not, it is shown, but not vouched for. */
 let isFresh = false;
 let isUnreachable = false;
+/** What the last poll found. */
+let polled;
+let doubtTimer;
 let dangerous = [];
 let disputed = [];
 let problemUntil = 0;
@@ -64,6 +67,7 @@ function watchAfresh() {
 function doubtNewest() {
   isFresh = false;
   draw();
+  drawSync();
 }
 
 /** The list has the newest defects, and above them any other that is dangerous or disputed, however old. */
@@ -149,10 +153,13 @@ function set(seen, fields) {
     const chosen = completed(seen, fields);
     // With its line, a defect that the office deletes meanwhile still comes back on the list.
     const body = { line: seen.body.line, ...chosen };
+    // A patch would otherwise remove a field whose chosen value is null.
+    const nulls = Object.keys(body).filter((field) => body[field] === null);
     await save({
       op: "patch",
       id: seen.id,
       body,
+      ...(nulls.length && { nulls }),
       resolves: tagsToSettle(seen, Object.keys(chosen)),
       // A proxy that compresses marks it as weak, and it would then match nothing.
       if_match: answer.headers.get("ETag").replace(/^W\//, ""),
@@ -183,7 +190,21 @@ function explain(error) {
   return `That was not saved. ${error.message}`;
 }
 
+/** A poll that hangs is given up only after 15 s, and the last one must not vouch for so long. */
 function showSync(state, unsent) {
+  polled = { state, unsent, isRecent: true };
+  clearTimeout(doubtTimer);
+  doubtTimer = setTimeout(() => {
+    polled.isRecent = false;
+    drawSync();
+  }, DOUBT_MILLIS);
+  drawSync();
+}
+
+function drawSync() {
+  if (!polled) return;
+  const { unsent, isRecent } = polled;
+  const state = polled.state === "current" && !(isFresh && isRecent) ? "catching-up" : polled.state;
   const words = {
     current: "Up to date",
     "catching-up": "Catching up",
@@ -234,7 +255,7 @@ async function refresh() {
     dangerous = await allPages((bookmark) => call("POST", evenIfPartial("query"), { ...query, bookmark }));
     disputed = conflicted.filter((record) => disputesOf(record).length).sort((a, b) => severityOf(b) - severityOf(a));
     draw();
-    showSync(status.state === "current" && !isFresh ? "catching-up" : status.state, status.unsent_writes);
+    showSync(status.state, status.unsent_writes);
     // The list now shows what was saved, so a complaint that there has been time to read is out of date.
     if (Date.now() > problemUntil) byId("problem").hidden = true;
   } catch {

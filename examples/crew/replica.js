@@ -3,6 +3,9 @@
 const RETRY_MILLIS = 1000;
 const PATIENCE_MILLIS = 15_000;
 
+/** A replica says something every five seconds, and `current` may outlast a cut by ten. */
+export const DOUBT_MILLIS = 7000;
+
 /** Whoever serves this page says where the replica is, and what token it takes if it needs one. */
 const { url, token } = await (await fetch("replica.json")).json();
 
@@ -39,6 +42,7 @@ export async function send(method, path, body) {
 
 /**
  * Calls `show` with a query's result, now and whenever it changes, and `lose` when the last one may be out of date.
+ * If it then turns out not to be, it is shown again.
  * Returns a function that stops it.
  *
  * It uses a WebSocket, because each EventSource would take one of the six connections that a browser allows to a host,
@@ -47,10 +51,12 @@ export async function send(method, path, body) {
 export function watch(query, show, lose) {
   let socket;
   let timer;
+  let doubtTimer;
   let stopped = false;
   let silenceMillis = PATIENCE_MILLIS;
   const close = () => {
     clearTimeout(timer);
+    clearTimeout(doubtTimer);
     if (socket) Object.assign(socket, { onmessage: null, onclose: null }).close();
   };
   const retry = () => {
@@ -64,7 +70,7 @@ export function watch(query, show, lose) {
     call("POST", "tickets").then(({ ticket }) => {
       if (stopped) return;
       const path = evenIfPartial("query/live", { q: JSON.stringify(query), ticket });
-      const read = resultReader(show);
+      const read = resultReader();
       socket = new WebSocket(`${url.replace(/^http/, "ws")}/v1/${path}`);
       socket.binaryType = "arraybuffer";
       socket.onclose = retry;
@@ -72,7 +78,10 @@ export function watch(query, show, lose) {
       socket.onmessage = (message) => {
         clearTimeout(timer);
         timer = setTimeout(retry, silenceMillis);
-        read(message);
+        clearTimeout(doubtTimer);
+        doubtTimer = setTimeout(lose, DOUBT_MILLIS);
+        const result = read(message);
+        if (result) show(result);
       };
       // So if even the first answer is late, the query may just be slow.
       timer = setTimeout(() => {
@@ -87,15 +96,20 @@ export function watch(query, show, lose) {
   };
 }
 
-/** Binary messages are pieces of an event stream, cut anywhere. A text message is a refusal. */
-function resultReader(show) {
+/**
+ * Binary messages are pieces of an event stream, cut anywhere. A text message is a refusal. The reader gives the last
+ * result whenever one has come, or a comment, which says that it still holds.
+ */
+function resultReader() {
   const decoder = new TextDecoder();
   let partialLine = "";
+  let result;
   return ({ data }) => {
     if (typeof data === "string") throw new Error(JSON.parse(data).detail);
     const lines = decoder.decode(data, { stream: true }).split("\n");
     lines[0] = partialLine + lines[0];
     partialLine = lines.pop();
-    for (const line of lines) if (line.startsWith("data:")) show(JSON.parse(line.slice("data:".length)));
+    for (const line of lines) if (line.startsWith("data:")) result = JSON.parse(line.slice("data:".length));
+    return lines.some((line) => /^(data)?:/.test(line)) ? result : undefined;
   };
 }

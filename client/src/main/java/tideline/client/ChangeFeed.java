@@ -1,6 +1,9 @@
 package tideline.client;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -17,13 +20,23 @@ public final class ChangeFeed implements AutoCloseable {
 
     public sealed interface Event {}
 
-    /** A write, as it was made. The record may show something else, if a concurrent write outranks it. */
+    /**
+     * A write, as it was made. The record may show something else, if a concurrent write outranks it.
+     *
+     * @param nulls the fields that a patch sets to null. It removes any other that is null in its body
+     */
     public record Change(
             Edit.Op op,
             String collection,
             String id,
             @Nullable Json body,
-            Tag tag) implements Event {}
+            Tag tag,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> nulls)
+            implements Event {
+        public Change(Edit.Op op, String collection, String id, @Nullable Json body, Tag tag) {
+            this(op, collection, id, body, tag, List.of());
+        }
+    }
 
     /** Some writes are not in the log (it was cut, or a snapshot came instead): read the records again. */
     public record Reset(String reason) implements Event {}

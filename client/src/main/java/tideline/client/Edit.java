@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One write to be made, in the shape of a batch line. Start from {@link #put}, {@link #patch} or {@link #delete}.
  *
+ * @param nulls the fields that a patch sets to null, where it would otherwise remove them
  * @param resolves the conflicting values that this write settles
  * @param ifMatch the ETag that the record must have, or {@code *} for any
  * @param ifNoneMatch {@code *} if the record must not exist
@@ -18,6 +19,7 @@ public record Edit(
         String collection,
         String id,
         @Nullable Json body,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> nulls,
         Merge merge,
         List<Tag> resolves,
         @JsonProperty("if_match") @Nullable String ifMatch,
@@ -42,10 +44,23 @@ public record Edit(
     }
 
     public Edit {
+        nulls = List.copyOf(nulls);
         resolves = List.copyOf(resolves);
         if (ifMatch != null && ifNoneMatch != null) {
             throw new IllegalArgumentException("an edit takes one condition: that its record is unchanged, or absent");
         }
+    }
+
+    public Edit(
+            Op op,
+            String collection,
+            String id,
+            @Nullable Json body,
+            Merge merge,
+            List<Tag> resolves,
+            @Nullable String ifMatch,
+            @Nullable String ifNoneMatch) {
+        this(op, collection, id, body, List.of(), merge, resolves, ifMatch, ifNoneMatch);
     }
 
     /** Sets the body's fields and removes all others. */
@@ -62,12 +77,17 @@ public record Edit(
         return new Edit(Op.DELETE, collection, id, null, Merge.KEEP, List.of(), null, null);
     }
 
+    /** These fields, which the patch gives as null, are set to null and not removed. */
+    public Edit keepingNull(List<String> fields) {
+        return new Edit(op, collection, id, body, fields, merge, resolves, ifMatch, ifNoneMatch);
+    }
+
     public Edit merging(Merge merge) {
-        return new Edit(op, collection, id, body, merge, resolves, ifMatch, ifNoneMatch);
+        return new Edit(op, collection, id, body, nulls, merge, resolves, ifMatch, ifNoneMatch);
     }
 
     public Edit resolving(List<Tag> conflicts) {
-        return new Edit(op, collection, id, body, merge, conflicts, ifMatch, ifNoneMatch);
+        return new Edit(op, collection, id, body, nulls, merge, conflicts, ifMatch, ifNoneMatch);
     }
 
     /**
@@ -80,12 +100,12 @@ public record Edit(
             throw new IllegalArgumentException(
                     "there is no ETag to compare " + id + " with. Only a record that was read with get has one");
         }
-        return new Edit(op, collection, id, body, merge, resolves, etag, ifNoneMatch);
+        return new Edit(op, collection, id, body, nulls, merge, resolves, etag, ifNoneMatch);
     }
 
     /** Refused, with the rest of its batch, if that replica has the record. */
     public Edit ifAbsent() {
-        return new Edit(op, collection, id, body, merge, resolves, ifMatch, "*");
+        return new Edit(op, collection, id, body, nulls, merge, resolves, ifMatch, "*");
     }
 
     /**

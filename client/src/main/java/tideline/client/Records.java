@@ -15,6 +15,8 @@ import tideline.client.TidelineException.Refused;
  * pass {@link Edit}s to {@link Tideline#write}.
  */
 public final class Records<T> {
+    private static final Json NULL = Json.parse("null");
+
     private final Tideline replica;
     private final Reads reads;
     private final String collection;
@@ -101,16 +103,20 @@ public final class Records<T> {
 
     /**
      * Sets a field and settles the conflicts that {@code seen} shows on it. If another value has arrived since, whether
-     * it won or lost, the choice could replace it unseen, so then nothing is saved.
+     * it won or lost, the choice could replace it unseen, so then nothing is saved. A null is kept if it is one of the
+     * field's values, and otherwise removes the field.
      *
      * @throws Refused as a {@linkplain Refused#isPreconditionFailure failed precondition}, if the field has another
      *     value by now, or the record is gone
      */
     public Tag resolve(Stored<T> seen, String field, @Nullable Object value) {
-        Edit choice = Edit.patch(collection, seen.id(), Collections.singletonMap(field, value));
-        while (get(seen.id()).orElse(null) instanceof Stored<T> now && showsTheSame(seen, now, field)) {
-            Optional<Tag> saved =
-                    attempt(choice.resolving(seen.conflictTags(field)).ifUnchanged(now.etag()));
+        Edit choice = Edit.patch(collection, seen.id(), Collections.singletonMap(field, value))
+                .resolving(seen.conflictTags(field));
+        while (reads.get(collection, seen.id(), Json.class).orElse(null) instanceof Stored<Json> now
+                && showsTheSame(seen, now, field)) {
+            boolean keepsNull = Json.of(value).equals(NULL) && hasNull(now, field);
+            Optional<Tag> saved = attempt(
+                    choice.keepingNull(keepsNull ? List.of(field) : List.of()).ifUnchanged(now.etag()));
             if (saved.isPresent()) {
                 return saved.get();
             }
@@ -122,7 +128,7 @@ public final class Records<T> {
     }
 
     /** Only a field with conflicts says which write it shows. */
-    private static boolean showsTheSame(Stored<?> seen, Stored<?> now, String field) {
+    private boolean showsTheSame(Stored<T> seen, Stored<Json> now, String field) {
         if (!seen.conflictTags(field).containsAll(now.conflictTags(field))) {
             return false;
         }
@@ -131,7 +137,13 @@ public final class Records<T> {
         }
         return Objects.equals(
                 Json.of(seen.body()).members().get(field),
-                Json.of(now.body()).members().get(field));
+                Json.of(now.body().as(type)).members().get(field));
+    }
+
+    private static boolean hasNull(Stored<Json> record, String field) {
+        return Objects.equals(record.body().members().get(field), NULL)
+                || record.conflicts().getOrDefault(field, List.of()).stream()
+                        .anyMatch(conflict -> conflict.value().equals(NULL));
     }
 
     private Tag tagOf(Http.Answer answer) {

@@ -21,17 +21,19 @@ final class Splitter {
             return List.of(edit);
         }
         List<Map.Entry<String, Json>> fields = new ArrayList<>(body.members().entrySet());
-        // Only a put can set a field to null, so those go in the first part. A patch would remove them.
+        // A put's nulls go in the first part, since a plain patch would remove them.
         fields.sort(Comparator.comparing(field -> !field.getValue().equals(NULL)));
 
         List<Edit> parts = new ArrayList<>();
         for (Map<String, Json> part : withinLimit(fields)) {
+            List<String> nulls = edit.nulls().stream().filter(part::containsKey).toList();
             if (parts.isEmpty()) {
                 parts.add(new Edit(
                         edit.op(),
                         edit.collection(),
                         edit.id(),
                         Json.of(part),
+                        nulls,
                         edit.merge(),
                         edit.resolves(),
                         edit.ifMatch(),
@@ -41,6 +43,7 @@ final class Splitter {
                         "no write can set " + edit.id() + "'s fields, over 1 MiB of which are null");
             } else {
                 parts.add(Edit.patch(edit.collection(), edit.id(), part)
+                        .keepingNull(nulls)
                         .merging(edit.merge())
                         .resolving(edit.resolves()));
             }

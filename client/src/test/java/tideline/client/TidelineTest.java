@@ -117,6 +117,21 @@ class TidelineTest {
     }
 
     @Test
+    void choosingNullKeepsItIfItIsOneOfTheValuesAndOtherwiseRemovesTheField() {
+        for (String record :
+                List.of(disputed(2, "a:1:2").replaceFirst("\"value\":\\d", "\"value\":null"), disputed(2, "a:1:2"))) {
+            replica.answers(200, record);
+            replica.answers(200, record);
+            replica.answers(200, "{\"tags\":[\"a:1:3\"]}");
+
+            defects.resolve(defects.get("D1").orElseThrow(), "severity", null);
+
+            String sent = replica.requests.getLast().body();
+            assertEquals(record.contains("null"), sent.contains("\"nulls\":[\"severity\"]"), sent);
+        }
+    }
+
+    @Test
     void noConditionIsDropped() {
         Edit edit = Edit.delete("defects", "D1");
 

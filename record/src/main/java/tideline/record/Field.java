@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A top-level field of a write's body.
  *
- * @param json the value as UTF-8 JSON text on one line, never changed; or null where a patch removes the field. In a
- *     put, JSON's {@code null} is a value like any other.
+ * @param json the value as UTF-8 JSON text on one line, never changed; or null where a patch removes the field.
+ *     JSON's {@code null} is a value like any other.
  */
 public record Field(String name, byte @Nullable [] json) {
     private static final int OVERHEAD_BYTES = 80;
@@ -20,6 +20,11 @@ public record Field(String name, byte @Nullable [] json) {
 
     public static Field tombstone(String name) {
         return new Field(name, null);
+    }
+
+    /** Whether its value is JSON's {@code null}, which is no removal. */
+    public boolean isNull() {
+        return json != null && json[0] == 'n';
     }
 
     /** Roughly. */

@@ -17,7 +17,7 @@ record ImportLine(Edit edit, boolean hasConflicts) {
     static final String INDEXES = "tideline-indexes";
 
     private static final List<String> OF_A_WRITE =
-            List.of("op", "collection", "id", "body", "merge", "resolves", "if_match", "if_none_match");
+            List.of("op", "collection", "id", "body", "nulls", "merge", "resolves", "if_match", "if_none_match");
 
     /** These tell of the record that was read, and ask nothing of the new write. */
     private static final List<String> OF_A_RECORD = List.of("tag", "conflicts", "winners", "written_at_millis", "etag");
@@ -48,8 +48,9 @@ record ImportLine(Edit edit, boolean hasConflicts) {
                 collection,
                 id,
                 members.get("body"),
+                members.get("nulls") instanceof Json names ? listOf(names, String[].class, "nulls") : List.of(),
                 choice(members, "merge", Edit.Merge.class, Edit.Merge.KEEP),
-                members.get("resolves") instanceof Json tags ? tagsIn(tags) : List.of(),
+                members.get("resolves") instanceof Json tags ? listOf(tags, Tag[].class, "resolves") : List.of(),
                 string(members, "if_match"),
                 string(members, "if_none_match"));
         boolean isPlain = edit.op() == Edit.Op.PUT && edit.ifMatch() == null && edit.ifNoneMatch() == null;
@@ -61,12 +62,12 @@ record ImportLine(Edit edit, boolean hasConflicts) {
                 members.get("conflicts") instanceof Json all && !all.members().isEmpty());
     }
 
-    private static List<Tag> tagsIn(Json array) {
-        Tag[] tags = array.as(Tag[].class);
-        if (Arrays.stream(tags).anyMatch(Objects::isNull)) {
-            throw new IllegalArgumentException("give \"resolves\" as an array of tags");
+    private static <T> List<T> listOf(Json array, Class<T[]> type, String name) {
+        T[] elements = array.as(type);
+        if (Arrays.stream(elements).anyMatch(Objects::isNull)) {
+            throw new IllegalArgumentException("give \"" + name + "\" as an array of strings");
         }
-        return List.of(tags);
+        return List.of(elements);
     }
 
     /** By its exact name, where Jackson would also take a number for its place in the list. */

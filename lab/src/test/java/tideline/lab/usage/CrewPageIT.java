@@ -103,6 +103,23 @@ class CrewPageIT {
     }
 
     @Test
+    void aNullThatIsChosenStaysAValue() {
+        enterTunnel();
+        String crack = "{\"crew\":null,\"line\":12,\"note\":\"Crack\",\"severity\":3,\"status\":\"open\"}";
+        train.client().records(DEFECTS, Json.class).put("D1", Json.parse(crack));
+        office.patch("D1", Map.of("crew", "north"));
+        train.link().heal();
+        browser.awaitText(".choices", "train-1 set its crew to null");
+
+        browser.run(
+                "[...document.querySelectorAll('.choices button')].find((b) => b.textContent.includes('null')).click()");
+
+        browser.awaitNone(".conflict");
+        awaitDepot();
+        assertEquals(Json.parse(crack), office.get("D1").orElseThrow().body());
+    }
+
+    @Test
     void aRatingThatTheCrewHasNotSeenIsNotReplaced() {
         browser.run("window.oldButton = document.querySelector('.defect button')");
         office.patch("D1", Map.of("severity", 5));
@@ -213,6 +230,30 @@ class CrewPageIT {
         logOnLine30("Loose clip");
 
         browser.awaitText("#defects", "Loose clip");
+    }
+
+    /** It is given up after 15 s, and {@code current} may outlast a cut by only 10. */
+    @Test
+    void aSilentSocketIsDoubtedBeforeItIsGivenUpAndTrustedAgainIfItSpeaks() {
+        watchOverASocketThatDies();
+        browser.run("window.silent = socket");
+        browser.awaitText("#sync", "Up to date");
+
+        browser.awaitText("#sync", "Catching up");
+        assertEquals(true, browser.run("silent.isDead = false; return silent.readyState === WebSocket.OPEN"));
+
+        browser.run("silent.onmessage({ data: new TextEncoder().encode(': still here\\n\\n') })");
+        browser.awaitText("#sync", "Up to date");
+        assertEquals(true, browser.run("return socket === silent"));
+    }
+
+    @Test
+    void norIsThePageUpToDateWhileItsPollHangs() {
+        browser.awaitText("#sync", "Up to date");
+
+        browser.run("window.fetch = () => new Promise(() => {})");
+
+        browser.awaitText("#sync", "Catching up");
     }
 
     @Test

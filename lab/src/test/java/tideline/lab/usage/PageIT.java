@@ -108,6 +108,30 @@ class PageIT {
     }
 
     @Test
+    void aNullThatIsChosenStaysAValue() {
+        SmallFleet.Train train = fleet.trains().getFirst();
+        Records<Json> office = fleet.depot().records("defects", Json.class);
+        Json unassigned = Json.parse("{\"crew\":null}");
+        train.link().cut();
+        train.link().reset();
+        Tag inTunnel = train.client().records("defects", Json.class).put("nobody", unassigned);
+        office.patch("nobody", Map.of("crew", "north"));
+        train.link().heal();
+        fleet.depot().after(inTunnel, PATIENCE).digest();
+        try {
+            browser.open(fleet.depotUrl() + "/?nobody#conflicts");
+            browser.awaitText("#record .choice.busy", "null");
+
+            browser.click("#record .choice.busy button");
+
+            browser.awaitText("#record-note", "No record has a conflict");
+            assertEquals(unassigned, office.get("nobody").orElseThrow().body());
+        } finally {
+            office.delete("nobody");
+        }
+    }
+
+    @Test
     void settlingAllOfALaterPageOfConflictsLeadsBackToTheFirst() {
         SmallFleet.Train train = fleet.trains().getFirst();
         Records<Json> office = fleet.depot().records("a-many", Json.class);

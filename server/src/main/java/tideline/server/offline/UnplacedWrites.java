@@ -31,6 +31,7 @@ import tideline.record.block.Block;
 import tideline.record.entry.StoredRecord;
 import tideline.record.merge.RecordState;
 import tideline.server.DataFolder;
+import tideline.server.api.json.RecordWriter;
 import tideline.store.rocks.TableRemains;
 import tideline.store.row.RowCursor;
 
@@ -122,6 +123,7 @@ public final class UnplacedWrites {
                 json.writeRawValue(field.json() == null ? "null" : new String(field.json(), UTF_8));
             }
             json.writeEndObject();
+            RecordWriter.writeNulls(json, isIndex ? Op.PUT : op, fields);
         }
         json.writeEndObject();
         json.writeRaw('\n');

@@ -51,7 +51,8 @@ async function settle(seen, name, value) {
   if (new Map(Object.entries(now.winners ?? {})).get(name)?.tag !== seen.winners[name].tag) throw new Refusal("", 412);
   const resolves = seen.conflicts[name].map((conflict) => conflict.tag);
   if (now.conflicts[name].some((conflict) => !resolves.includes(conflict.tag))) throw new Refusal("", 412);
-  await write({ op: "patch", collection, id, body: { [name]: value }, resolves, if_match: now.etag });
+  const nulls = value === null ? [name] : [];
+  await write({ op: "patch", collection, id, body: { [name]: value }, nulls, resolves, if_match: now.etag });
 }
 
 function explain(error) {

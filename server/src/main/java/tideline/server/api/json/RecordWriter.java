@@ -76,10 +76,24 @@ public record RecordWriter(JsonGenerator json, Lineage lineage, Function<Field, 
         json.writeStringField("id", write.key().id());
         if (write.op() != Op.DELETE) {
             writeBody(write.fields());
+            writeNulls(json, write.op(), write.fields());
         }
         json.writeStringField("merge", write.merge().name().toLowerCase(Locale.ROOT));
         json.writeStringField("tag", lineage.format(write.tag()));
         json.writeEndObject();
+    }
+
+    /** The member of a batch's line which says that a patch sets these fields to null, and does not remove them. */
+    public static void writeNulls(JsonGenerator json, Op op, List<Field> fields) throws IOException {
+        if (op == Op.PATCH && fields.stream().anyMatch(Field::isNull)) {
+            json.writeArrayFieldStart("nulls");
+            for (Field field : fields) {
+                if (field.isNull()) {
+                    json.writeString(field.name());
+                }
+            }
+            json.writeEndArray();
+        }
     }
 
     private void writeBody(List<Field> fields) throws IOException {

@@ -5,8 +5,10 @@ import static tideline.server.http.Problem.badRequest;
 import static tideline.server.http.Problem.quote;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.Tag;
 import tideline.record.Edit;
@@ -92,12 +94,14 @@ final class BatchParser {
      */
     private static final class Line {
         private static final List<String> MEMBERS =
-                List.of("op", "collection", "id", "body", "merge", "resolves", "if_match", "if_none_match");
+                List.of("op", "collection", "id", "body", "nulls", "merge", "resolves", "if_match", "if_none_match");
+        private static final List<String> NOT_STRINGS = List.of("body", "nulls", "resolves");
 
         private @Nullable Op op;
         private @Nullable String collection;
         private @Nullable String id;
         private @Nullable List<Field> body;
+        private Set<String> nulls = Set.of();
         private Merge merge;
         private List<Tag> resolves = List.of();
         private @Nullable String ifMatch;
@@ -129,7 +133,7 @@ final class BatchParser {
         }
 
         private void readMember(String member, JsonInput json) {
-            if (!member.equals("body") && !member.equals("resolves") && !json.isAt('"')) {
+            if (!NOT_STRINGS.contains(member) && !json.isAt('"')) {
                 throw badRequest("Give " + quote(member) + " as a string.");
             }
             switch (member) {
@@ -137,11 +141,27 @@ final class BatchParser {
                 case "collection" -> collection = json.word();
                 case "id" -> id = json.string();
                 case "body" -> body = BodyParser.fields(json);
+                case "nulls" -> nulls = names(json);
                 case "merge" -> merge = InputChecks.merge(json.word());
                 case "if_match" -> ifMatch = json.string();
                 case "if_none_match" -> ifNoneMatch = json.string();
                 default -> resolves = tags(json);
             }
+        }
+
+        private static Set<String> names(JsonInput json) {
+            if (!json.take('[')) {
+                throw badRequest("Give 'nulls' as an array of the names of fields.");
+            }
+            int start = json.position();
+            Set<String> names = new HashSet<>();
+            for (boolean more = !json.take(']'); more; more = json.hasAnother(']')) {
+                names.add(json.word());
+                if (json.position() - start > BodyParser.MAX_BODY_BYTES) {
+                    throw Problem.tooLarge(BodyParser.BODY_TOO_LARGE);
+                }
+            }
+            return names;
         }
 
         private static List<Tag> tags(JsonInput json) {
@@ -170,7 +190,7 @@ final class BatchParser {
                     op,
                     merge,
                     InputChecks.writable(InputChecks.key(collection, id)),
-                    BodyParser.forOp(op, fields),
+                    BodyParser.forOp(op, fields, nulls),
                     resolves,
                     InputChecks.precondition(ifMatch, ifNoneMatch));
         }

@@ -8,7 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
 import tideline.record.Field;
 import tideline.record.Op;
 import tideline.server.api.json.InputChecks;
@@ -58,8 +58,17 @@ final class BodyParser {
 
     /** In a patch {@code null} removes a field, and in a put it is a value. */
     static List<Field> forOp(Op op, List<Field> fields) {
+        return forOp(op, fields, Set.of());
+    }
+
+    /** @param nulls the fields whose null is a value even in a patch */
+    static List<Field> forOp(Op op, List<Field> fields, Set<String> nulls) {
+        Predicate<Field> isKept = field -> field.isNull() && nulls.contains(field.name());
+        if (!nulls.isEmpty() && fields.stream().filter(isKept).count() != nulls.size()) {
+            throw badRequest("Name in 'nulls' only fields that are null in the 'body'.");
+        }
         if (op == Op.PATCH) {
-            fields.replaceAll(field -> isNull(field.json()) ? Field.tombstone(field.name()) : field);
+            fields.replaceAll(field -> field.isNull() && !isKept.test(field) ? Field.tombstone(field.name()) : field);
         }
         return fields;
     }
@@ -68,9 +77,5 @@ final class BodyParser {
         if (sizeBytes > MAX_BODY_BYTES) {
             throw Problem.tooLarge(BODY_TOO_LARGE);
         }
-    }
-
-    private static boolean isNull(byte @Nullable [] value) {
-        return value != null && value[0] == 'n';
     }
 }

@@ -86,6 +86,28 @@ class ChangeFeedsTest {
     }
 
     @Test
+    void aPatchThatSetsANullIsToldFromOneThatRemovesAField() throws Exception {
+        String patch =
+                "{\"op\":\"patch\",\"collection\":\"c\",\"id\":\"1\",\"body\":{\"a\":null,\"b\":null},\"nulls\":%s}";
+        try (var depot = TestServer.depot(dir, "depot-1");
+                var train = TestServer.train(dir, "train-1", depot.listenAddress());
+                var feed = new Subscriber(train, "?wait_for=current&timeout=60s", "")) {
+            depot.put("/v1/records/c/1", "{\"a\":1,\"b\":2}").expect(200);
+            for (String wrong : List.of("[\"c\"]", "\"a\"", "[1]", "[null]")) {
+                depot.call("POST", "/v1/batch", patch.formatted(wrong)).expect(400);
+            }
+            depot.call("POST", "/v1/batch", patch.formatted("[\"a\"]")).expect(200);
+
+            assertEquals("ready", feed.next().name());
+            assertFalse(feed.next().data().has("nulls"));
+            assertEquals("[\"a\"]", feed.next().data().get("nulls").toString());
+            assertEquals(
+                    "{\"a\":null}",
+                    train.get("/v1/records/c/1").json().get("body").toString());
+        }
+    }
+
+    @Test
     void saysSoWhenTheCursorIsFromAnotherDisk() throws Exception {
         try (var one = TestServer.depot(dir, "depot-1");
                 var other = TestServer.depot(dir, "depot-2");
