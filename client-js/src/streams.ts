@@ -1,7 +1,7 @@
 // The two ways to open an event stream. Both give the same bytes.
 
 import { createQuerySerializer } from "openapi-fetch";
-import { Refused } from "./errors.js";
+import { NoAnswer, Refused } from "./errors.js";
 import { answerTo, type Http } from "./http.js";
 import type { operations } from "./schema.js";
 
@@ -46,7 +46,8 @@ function bytesOf(socket: WebSocket, signal: AbortSignal): Bytes {
       if (typeof data === "string") {
         const { status, detail } = JSON.parse(data);
         close();
-        stream.error(new Refused(status, detail));
+        // A ticket lapses with a restart, or any change of the tokens. A token that is withdrawn gets no new one.
+        stream.error(status === 401 ? new NoAnswer(detail) : new Refused(status, detail));
       } else if (stream.desiredSize! < 0) {
         close();
         stream.close();

@@ -117,3 +117,17 @@ test("a page hears why a stream is refused, and a slow reader misses nothing", {
   }, ids.length);
   assert.deepEqual(read, ids);
 });
+
+test("a feed whose ticket has lapsed on the way fetches another", { skip }, async (t) => {
+  const tab = await (await start(t, "http")).openTab();
+  const first = await tab.evaluate(async () => {
+    let lapses = 1;
+    window.WebSocket = class extends WebSocket {
+      constructor(url: string | URL) {
+        super(lapses-- > 0 ? String(url).replace("ticket=", "ticket=0") : url);
+      }
+    };
+    return (await train.changes().next()).value?.type;
+  });
+  assert.equal(first, "ready");
+});

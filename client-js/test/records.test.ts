@@ -65,8 +65,9 @@ test("a replica with a new disk lists its records only if a partial list will do
   const train = await new Replica("train-1").start("--peer=127.0.0.1:2");
   t.after(() => train.remove());
   const notes = train.client.collection("notes");
-  await assert.rejects(notes.put("N1", {}, { ifNoneMatch: "*" }), { status: 503, state: "restoring" });
   await assert.rejects(notes.count(), { status: 503, state: "restoring" });
+  // Not first: a refusal that takes longer on its way than the replica had been up is rightly a NoAnswer.
+  await assert.rejects(notes.put("N1", {}, { ifNoneMatch: "*" }), { status: 503, state: "restoring" });
 
   await notes.put("N1", {}, { ifNoneMatch: "*", allowPartial: true });
   assert.equal(await notes.count({}, { allowPartial: true }), 1);

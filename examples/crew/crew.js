@@ -43,6 +43,8 @@ let isUnreachable = false;
 let polled;
 let doubtTimer;
 let dangerous = [];
+/** The line that they were fetched for, unless a poll has failed since. */
+let dangerousLine;
 let disputed = [];
 let problemUntil = 0;
 /** Unknown until the replica has said. */
@@ -80,8 +82,10 @@ function draw() {
   redraw("defects", listed, defectCard);
   redraw("conflicts", disputed, (record) => disputesOf(record).map((writes) => conflictCard(record, writes)));
   byId("incomplete").hidden = !isRestoring;
-  byId("note").textContent = isFresh && isRestoring === false ? noteBelow(listed) : "";
+  byId("note").textContent = isListWhole() && isRestoring === false ? noteBelow(listed) : "";
 }
+
+const isListWhole = () => isFresh && dangerousLine === line();
 
 function noteBelow(listed) {
   if (newest.bookmark) return `These are the newest ${MOST_SHOWN}, and all that are urgent or worse.`;
@@ -204,7 +208,7 @@ function showSync(state, unsent) {
 function drawSync() {
   if (!polled) return;
   const { unsent, isRecent } = polled;
-  const state = polled.state === "current" && !(isFresh && isRecent) ? "catching-up" : polled.state;
+  const state = polled.state === "current" && !(isListWhole() && isRecent) ? "catching-up" : polled.state;
   const words = {
     current: "Up to date",
     "catching-up": "Catching up",
@@ -253,12 +257,15 @@ async function refresh() {
     );
     const query = openDefects({ severity: { $gte: DANGEROUS } });
     dangerous = await allPages((bookmark) => call("POST", evenIfPartial("query"), { ...query, bookmark }));
+    dangerousLine = query.selector.line;
     disputed = conflicted.filter((record) => disputesOf(record).length).sort((a, b) => severityOf(b) - severityOf(a));
     draw();
     showSync(status.state, status.unsent_writes);
     // The list now shows what was saved, so a complaint that there has been time to read is out of date.
     if (Date.now() > problemUntil) byId("problem").hidden = true;
   } catch {
+    dangerousLine = undefined;
+    draw();
     showSync("unreachable");
   }
 }
@@ -312,6 +319,9 @@ form.onsubmit = async (event) => {
     if (JSON.stringify(entered()) === key) form.reset();
   }
 };
-byId("line").onchange = watchLine;
+byId("line").onchange = () => {
+  watchLine();
+  refresh();
+};
 watchLine();
 poll();

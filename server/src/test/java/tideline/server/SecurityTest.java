@@ -1,5 +1,6 @@
 package tideline.server;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -242,6 +243,28 @@ class SecurityTest {
             assertEquals(
                     200, https.send(request.build(), BodyHandlers.ofString()).statusCode());
             assertThrows(IOException.class, () -> depot.get("/v1/status"));
+        }
+    }
+
+    /** That is how nginx asks, and under TLS it takes even a reset for the proper end of an answer. */
+    @Test
+    void anExportThatCannotComeInChunksSaysItsLengthUnderTls() throws Exception {
+        try (var depot = TestServer.depot(dir, "depot-1")) {
+            depot.put(RECORD, "{\"text\":\"" + "é".repeat(200_000) + "\"}").expect(200);
+        }
+        var security = new Security(issue(fleet, "depot-1"), true, null, false);
+        try (var depot = new TestServer(TestServer.config(dir, "depot-1", Role.DEPOT, security));
+                var proxy = trustingTheFleet()
+                        .getSocketFactory()
+                        .createSocket("127.0.0.1", depot.httpAddress().port())) {
+            proxy.getOutputStream()
+                    .write("GET /v1/export?wait_for=current&timeout=60s HTTP/1.0\r\nHost: localhost\r\n\r\n"
+                            .getBytes(ISO_8859_1));
+
+            String[] answer = new String(proxy.getInputStream().readAllBytes(), ISO_8859_1).split("\r\n\r\n", 2);
+
+            assertTrue(answer[1].length() > 400_000, answer[0]);
+            assertTrue(answer[0].lines().anyMatch(("Content-Length: " + answer[1].length())::equals), answer[0]);
         }
     }
 

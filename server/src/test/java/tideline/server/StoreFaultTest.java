@@ -16,6 +16,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -374,6 +375,56 @@ class StoreFaultTest {
                                 .get("body")
                                 .toString());
             }
+        }
+    }
+
+    @Test
+    void whatIsPrintedFromAStoreLeavesAloneTheFieldsThatItsWritesDidNotTouch() throws Exception {
+        String photo = "{\"photo\":\"" + "x".repeat(700_000) + "\"}";
+        List<String> ids = List.of("patched", "large", "put", "deleted");
+        try (var depot = TestServer.depot(dir, "depot")) {
+            for (String id : ids) {
+                depot.call("PATCH", "/v1/records/c/" + id, "{\"a\":0}").expect(200);
+                depot.call("PATCH", "/v1/records/c/" + id, "{\"b\":0,\"c\":0}").expect(200);
+            }
+            depot.call("PATCH", "/v1/records/c/large", photo).expect(200);
+            depot.put("/v1/records/c/gone", "{\"a\":0}").expect(200);
+            try (var train = train(depot.listenAddress())) {
+                train.get("/v1/status?wait_for=current&timeout=60s").expect(200);
+            }
+            try (var train = train(NOBODY)) {
+                train.call("PATCH", "/v1/records/c/patched", "{\"a\":1}").expect(200);
+                train.call("PATCH", "/v1/records/c/large", "{\"a\":1,\"photo\":null,\"plan\":" + photo + "}")
+                        .expect(200);
+                train.put("/v1/records/c/put", "{\"a\":1}").expect(200);
+                train.call("DELETE", "/v1/records/c/deleted", "").expect(200);
+                train.call("DELETE", "/v1/records/c/gone", "").expect(200);
+            }
+            String last = "";
+            for (String id : ids) {
+                last = depot.call("PATCH", "/v1/records/c/" + id, "{\"b\":2,\"d\":2}")
+                        .tag();
+            }
+            FileTrees.delete(file("log"));
+            Files.delete(file("store/CURRENT"));
+            try (var train = train(depot.listenAddress())) {
+                train.get("/v1/records/c/put?allow_partial=true&timeout=60s&wait_for=" + last)
+                        .expect(200);
+            }
+            var lines = new StringWriter();
+            try (DataFolder folder = DataFolder.open(file(""), "train")) {
+                UnplacedWrites.print(folder, lines);
+            }
+            depot.call("POST", "/v1/batch", lines.toString()).expect(200);
+
+            depot.call("PATCH", "/v1/records/c/large", "{\"plan\":null}").expect(200);
+            List<String> bodies = new ArrayList<>();
+            for (String id : ids) {
+                bodies.add(depot.get("/v1/records/c/" + id).json().path("body").toString());
+            }
+            String patched = "{\"a\":1,\"b\":2,\"c\":0,\"d\":2}";
+            assertEquals(List.of(patched, patched, "{\"a\":1,\"b\":2,\"d\":2}", "{\"b\":2,\"d\":2}"), bodies);
+            depot.get("/v1/records/c/gone").expect(404);
         }
     }
 

@@ -6,10 +6,12 @@ import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStreamWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
+import tideline.base.disk.FileDisk;
 import tideline.log.SalvagedLog;
 import tideline.server.DataFolder;
 import tideline.server.StartupException;
@@ -33,8 +35,21 @@ public final class SalvageCommand implements Callable<Integer> {
             // Not System.out, which would hide a full disk.
             var out = new OutputStreamWriter(new FileOutputStream(FileDescriptor.out), UTF_8);
             System.err.printf("%,d writes%n", UnplacedWrites.print(folder, out));
+            syncOutput();
             folder.quarantine().logs().forEach(SalvagedLog::markPrinted);
             return 0;
+        }
+    }
+
+    /** The mark outlasts a power cut, and lets the writes be given up without a question. So their copy must too. */
+    private static void syncOutput() throws IOException {
+        Path output = Path.of("/proc/self/fd/1");
+        if (Files.isRegularFile(output)) {
+            FileDescriptor.out.sync();
+            // A shell may have opened it in a folder that this user cannot read.
+            if (Files.readSymbolicLink(output).getParent() instanceof Path parent && Files.isReadable(parent)) {
+                new FileDisk(parent).syncFolder();
+            }
         }
     }
 }

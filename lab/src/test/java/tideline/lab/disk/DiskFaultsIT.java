@@ -86,6 +86,35 @@ class DiskFaultsIT {
         }
     }
 
+    /** It marks the writes as printed, and they are then given up without a question. */
+    @Test
+    void whatSalvageHasPrintedIntoAFileOutlastsAPowerCut() throws Exception {
+        try (var disk = Mount.ext4(dir.resolve("disk"), dir.resolve("image"));
+                var depot = replica("depot", Role.DEPOT, dir.resolve("data"))) {
+            depot.start();
+            notes.write(depot.api(), 20, 100);
+            assertEquals(0, depot.stop());
+            FileTrees.delete(dir.resolve("data/log"));
+            Files.delete(dir.resolve("data/store/CURRENT"));
+            depot.start();
+            assertEquals(0, depot.stop());
+
+            Process salvage = new ProcessBuilder(
+                            depot.spec().launcher().getLast(),
+                            "salvage",
+                            dir.resolve("data").toString())
+                    .redirectOutput(disk.path().resolve("saved").toFile())
+                    .start();
+            assertEquals(0, salvage.waitFor());
+
+            Path afterTheCut = Files.copy(dir.resolve("image"), dir.resolve("image-after"));
+            try (var after = Mount.ext4(dir.resolve("after"), afterTheCut)) {
+                assertEquals(
+                        20, Files.readAllLines(after.path().resolve("saved")).size());
+            }
+        }
+    }
+
     @Test
     void preparedSnapshotsGiveWayBeforeAnyWriteIsRefused() throws Exception {
         try (var disk = Mount.tmpfs(dir.resolve("disk"), "128m");

@@ -131,15 +131,33 @@ class CrewPageIT {
 
     @Test
     void anOldDangerousDefectIsListedAheadOfFiftyNewerOnes() {
-        for (int i = 10; i < 62; i++) {
-            int severity = i == 10 ? 5 : 1;
-            var body = Map.of("line", 7, "status", "open", "note", "N" + i, "logged_at", "" + i, "severity", severity);
-            office.put("N" + i, Json.of(body));
-        }
+        logADangerousDefectAndFiftyNewerOnLine7();
         browser.click("#line option[value='7']");
 
         browser.awaitText("#note", "newest 50");
         browser.awaitText("#defects li", "N10");
+    }
+
+    @Test
+    void norIsALineVouchedForBeforeItsDangerousDefectsHaveBeenFetched() {
+        browser.awaitText("#sync", "Up to date");
+        browser.run("""
+                const real = window.fetch;
+                const held = new Promise((resolve) => (window.release = resolve));
+                window.fetch = async (url, request) => {
+                  if (url.includes("/query?")) await held;
+                  return real(url, request);
+                };
+                """);
+        logADangerousDefectAndFiftyNewerOnLine7();
+        browser.click("#line option[value='7']");
+
+        browser.awaitText("#defects", "N61");
+        assertEquals("", browser.run("return document.getElementById('note').textContent"));
+
+        browser.run("release()");
+        browser.awaitText("#note", "newest 50");
+        browser.awaitText("#sync", "Up to date");
     }
 
     @Test
@@ -289,6 +307,14 @@ class CrewPageIT {
         browser.click("#line option[value='30']");
         browser.awaitText("#defects", "Worn paint");
         browser.run("socket.isDead = true");
+    }
+
+    private static void logADangerousDefectAndFiftyNewerOnLine7() {
+        for (int i = 10; i < 62; i++) {
+            int severity = i == 10 ? 5 : 1;
+            var body = Map.of("line", 7, "status", "open", "note", "N" + i, "logged_at", "" + i, "severity", severity);
+            office.put("N" + i, Json.of(body));
+        }
     }
 
     private static void logOnLine30(String note) {

@@ -126,7 +126,7 @@ public final class HttpApi implements Handler {
 
     @Override
     public Response handle(Request request) throws IOException {
-        return repeats.attend(request.header(RepeatedWrites.KEY_HEADER), () -> serve(request));
+        return repeats.attend(RepeatedWrites.keyOf(request), () -> serve(request));
     }
 
     private Response serve(Request request) throws IOException {
@@ -240,10 +240,13 @@ public final class HttpApi implements Handler {
             String methods = String.join(", ", allowed);
             throw new Problem(405, "Use one of " + methods + " here.", Map.of("Allow", methods));
         }
-        // Neither gets a 404, which would say that the record does not exist.
+        // None gets a 404, which would say that the record does not exist.
         if (Collections.indexOfSubList(path, List.of("v1", "records")) > 0) {
             throw Problem.badRequest(
                     "The path has something before /v1/records. Give the replica's URL without a path.");
+        }
+        if (path.indexOf("records") == 0) {
+            throw Problem.badRequest("The path must begin with /v1/records. A proxy must pass it on unchanged.");
         }
         if (path.size() > 4 && path.get(1).equals("records")) {
             throw Problem.badRequest("The path goes on after the id. Write a '/' in an id as %2F.");

@@ -14,6 +14,7 @@ import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -139,6 +140,10 @@ final class BlockingChannel extends ChannelInboundHandlerAdapter {
     /** A client that has closed looks like one that has only finished sending, so both get a moment more. */
     boolean isOpen() {
         return channel.isActive() && !(inputEnded && System.nanoTime() - inputEndedAtNanos > HALF_OPEN.toNanos());
+    }
+
+    boolean isEncrypted() {
+        return channel.pipeline().get(SslHandler.class) != null;
     }
 
     /** Whether the next {@link #send} will return without waiting. */

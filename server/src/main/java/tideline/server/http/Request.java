@@ -64,6 +64,14 @@ public final class Request {
         return head.headers().contains(name) ? String.join(",", head.headers().getAll(name)) : null;
     }
 
+    /**
+     * Whether only its length can show this client that a long answer was cut short. HTTP/1.0 has no chunks, and under
+     * TLS nginx takes even a reset for a proper end.
+     */
+    public boolean needsLength() {
+        return head.protocolVersion().equals(HttpVersion.HTTP_1_0) && wire.isEncrypted();
+    }
+
     public boolean clientHasGone() {
         return !wire.isOpen();
     }

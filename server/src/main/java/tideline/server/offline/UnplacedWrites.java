@@ -45,7 +45,7 @@ public final class UnplacedWrites {
 
     private UnplacedWrites() {}
 
-    /** Prints them as the lines of a batch, and returns how many there are. The logs' come last, in their order. */
+    /** Prints them as the lines of a batch, and returns how many there are. The logs' come last, in their order. It flushes, and does not close. */
     public static long print(DataFolder folder, Writer out) throws IOException {
         var lineage = new Lineage();
         ClockMap newest =
@@ -61,10 +61,13 @@ public final class UnplacedWrites {
                     "writes that were printed and given up before are left out; to have them too, delete salvage/*/given-up");
         }
         long count = 0;
-        try (JsonGenerator json = new JsonFactory().createGenerator(out).setRootValueSeparator(null)) {
+        try (JsonGenerator json = new JsonFactory()
+                .createGenerator(out)
+                .disable(JsonGenerator.Feature.AUTO_CLOSE_TARGET)
+                .setRootValueSeparator(null)) {
             if (!logs.stream().allMatch(log -> log.isHeld(held))) {
                 for (Path store : folder.quarantine().stores()) {
-                    count += print(store, new CausalContext(lineage, ClockMap.of(dealtWith)), json);
+                    count += print(store, folder.store(), new CausalContext(lineage, ClockMap.of(dealtWith)), json);
                 }
             }
             for (SalvagedLog log : logs) {
@@ -76,14 +79,23 @@ public final class UnplacedWrites {
         return count;
     }
 
-    private static long print(Path store, CausalContext held, JsonGenerator json) throws IOException {
+    private static long print(Path store, Path presentStore, CausalContext held, JsonGenerator json)
+            throws IOException {
         long count = 0;
         var cached = new CachedCausalContext(held);
-        try (var remains = new TableRemains(store)) {
+        try (var remains = new TableRemains(store);
+                var present = new TableRemains(presentStore)) {
+            RowCursor presentRows = present.rows();
+            boolean hasPresent = presentRows.next();
             for (RowCursor rows = remains.rows(); rows.next(); ) {
                 StoredRecord stored = rows.state() instanceof RecordState small ? small.reduced() : rows.state();
                 if (!stored.isWithin(cached)) {
-                    for (Edit edit : SalvagedEdits.beyond(held, rows.key(), stored)) {
+                    while (hasPresent && presentRows.compareKeyTo(rows) < 0) {
+                        hasPresent = presentRows.next();
+                    }
+                    StoredRecord now =
+                            hasPresent && presentRows.compareKeyTo(rows) == 0 ? presentRows.state() : RecordState.EMPTY;
+                    for (Edit edit : SalvagedEdits.beyond(cached, rows.key(), stored, now)) {
                         print(edit.op(), edit.key(), edit.merge(), edit.fields(), json);
                         count++;
                     }

@@ -51,6 +51,7 @@ class BadInputTest {
                 put(400, "/v1/records/c/%FF", "{}", "UTF-8"),
                 put(400, "/v1/records/c/a/b", "{}", "%2F"),
                 put(400, "/v1/v1/records/c/1", "{}", "without a path"),
+                put(400, "/records/c/1", "{}", "/v1/records"),
                 put(400, RECORD + "?merge=newest", "{}", "keep or latest"),
                 put(400, RECORD + "?marge=latest", "{}", "this call takes"),
                 put(400, RECORD + "?resolves=1", "{}", "not a tag"),

@@ -92,6 +92,16 @@ class ConditionalWritesTest {
     }
 
     @Test
+    void anEmptyKeyIsNoKey() throws Exception {
+        String path = "/v1/records/c/sloppy";
+        for (int n : new int[] {1, 2, 1}) {
+            depot.call("PUT", path, "{\"n\":" + n + "}", "Idempotency-Key", "").expect(200);
+        }
+
+        assertEquals(1, depot.get(path).json().at("/body/n").asInt());
+    }
+
+    @Test
     void aMissingETagIsNotTakenForNoCondition() throws Exception {
         String line = "{\"op\":\"delete\",\"collection\":\"c\",\"id\":\"listed\",\"if_match\":null}";
 

@@ -96,11 +96,32 @@ public final class RecordReads {
 
     public Response export(Call call) throws IOException {
         ReplicaState state = awaitRestored(call);
-        Response response = Response.of(
-                200,
-                "application/x-ndjson",
-                out -> scheduler.stream(Reading.ofView(this::writeExport), call.request(), out));
-        return StateHeader.stamp(response, state);
+        HttpHeaders headers = new DefaultHttpHeaders().set("Content-Type", "application/x-ndjson");
+        Reading reading = Reading.ofView((view, out) -> {
+            // Any other answer shows by its own form where it ends.
+            if (call.request().needsLength()) {
+                var length = new ByteCounter();
+                writeExport(view, length);
+                headers.set("Content-Length", length.count);
+            }
+            writeExport(view, out);
+        });
+        return StateHeader.stamp(
+                new Response(200, headers, out -> scheduler.stream(reading, call.request(), out)), state);
+    }
+
+    private static final class ByteCounter extends OutputStream {
+        private long count;
+
+        @Override
+        public void write(int value) {
+            count++;
+        }
+
+        @Override
+        public void write(byte[] bytes, int offset, int length) {
+            count += length;
+        }
     }
 
     /** The SHA-256 of the export, so that anybody can check it. */

@@ -115,8 +115,7 @@ public final class RecordWrites {
         if (edits.isEmpty()) {
             return List.of();
         }
-        return repeats.saveOnce(
-                call.request().header(RepeatedWrites.KEY_HEADER), edits, identity -> commit(edits, identity, call));
+        return repeats.saveOnce(RepeatedWrites.keyOf(call.request()), edits, identity -> commit(edits, identity, call));
     }
 
     private List<Tag> commit(List<Edit> edits, @Nullable String identity, Call call) throws IOException {

@@ -24,6 +24,7 @@ import tideline.record.Field;
 import tideline.record.Precondition;
 import tideline.server.api.call.BlockingReplica;
 import tideline.server.http.Problem;
+import tideline.server.http.Request;
 import tideline.server.http.Response;
 import tideline.sync.commit.Receipt;
 import tideline.sync.commit.ReceiptFile;
@@ -38,7 +39,7 @@ import tideline.sync.model.ReplicaState;
  * surely reach, and a client that first sent its request before then knows that it may have been saved. Thread-safe.
  */
 public final class RepeatedWrites {
-    public static final String KEY_HEADER = "Idempotency-Key";
+    private static final String KEY_HEADER = "Idempotency-Key";
     public static final String KEPT_HEADER = "Tideline-Keys-Kept-Millis";
 
     private static final int MAX_BYTES = 4 << 20;
@@ -75,6 +76,11 @@ public final class RepeatedWrites {
     public RepeatedWrites(BlockingReplica replica) {
         this.replica = replica;
         ReceiptFile.read(replica.storage().disk(), this::remember);
+    }
+
+    /** An empty one is none, or else all who send such a one would share it. */
+    public static @Nullable String keyOf(Request request) {
+        return request.header(KEY_HEADER) instanceof String key && !key.isBlank() ? key : null;
     }
 
     /**
