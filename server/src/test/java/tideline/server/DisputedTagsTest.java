@@ -12,6 +12,8 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.FutureTask;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -164,6 +166,23 @@ class DisputedTagsTest {
         eventually("salvage is deleted", () -> !Files.exists(dir.resolve("train-1/salvage")));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void writesThatANewLogHasTakenBackOutliveAForgedSnapshot(boolean restartsAgain) throws Exception {
+        forgeSnapshot(30);
+        saveTen();
+        setLogAside();
+        if (restartsAgain) {
+            TestServer.train(dir, "train-1", tunnel.address()).close();
+        }
+
+        depot.close();
+        revokeThief();
+        train = new TestServer(secured("train-1", Role.TRAIN, restartDepot(ProtocolVersions.NEWEST)));
+
+        awaitBothHold(10);
+    }
+
     @Test
     void andAForgedSnapshotOnceTheThiefIsRevoked() throws Exception {
         enterTunnelWithALogThatWasCut();
@@ -256,6 +275,30 @@ class DisputedTagsTest {
         assertEquals(600_000, record.at("/body/scan").asText().length());
         assertEquals("open", record.at("/body/status").asText());
         assertEquals(2, record.get("body").size());
+    }
+
+    @Test
+    void aPatchToARecordOfVeryManyFieldsOutlivesAForgedSnapshot() throws Exception {
+        tunnel.leave();
+        for (int part = 0; part < 15; part++) {
+            String fields = IntStream.range(part * 5_000, (part + 1) * 5_000)
+                    .mapToObj("\"sensor-%024d\":1"::formatted)
+                    .collect(Collectors.joining(",", "{", "}"));
+            lastSent = Lineage.parse(train.call("PATCH", note("line") + "?wait_for=peer&timeout=60s", fields)
+                    .tag());
+        }
+        tunnel.enter();
+        eventually("the train is cut off", () -> stateOf(train).equals("offline"));
+        train.call("PATCH", note("line"), "{\"limit\":20,\"status\":\"closed\"}")
+                .expect(200);
+        train.call("PATCH", note("line"), "{\"status\":null}").expect(200);
+        forgeSnapshot(5);
+
+        restartBothWithARevocation(ProtocolVersions.NEWEST);
+
+        awaitBothHold(1);
+        assertEquals(
+                "{\"limit\":20}", depot.get(note("line")).json().get("body").toString());
     }
 
     /** The depot's log has moved on, so only the record can say that it has had the patch. */
@@ -365,6 +408,39 @@ class DisputedTagsTest {
                                 .json()
                                 .get("digest")
                                 .equals(other.get("/v1/digest").json().get("digest")));
+            }
+        }
+    }
+
+    /** Its own depot shows it the claim, but has its real writes under those tags. */
+    @Test
+    void andSoDoesOneThatReachesThatSideOnlyOnALaterLink() throws Exception {
+        forge(30);
+        saveTen();
+        train.close();
+        depot.close();
+        revokeThief();
+        try (var partition = new Tunnel(restartDepot(ProtocolVersions.NEWEST));
+                var toFirst = new Tunnel(depot.listenAddress())) {
+            partition.enter();
+            toFirst.enter();
+            try (var other = new TestServer(secured("depot-2", Role.DEPOT, partition.address()));
+                    var toOther = new Tunnel(other.listenAddress())) {
+                train = new TestServer(secured("train-1", Role.TRAIN, toFirst.address(), toOther.address()));
+                train.put(note("after") + "?wait_for=peer&timeout=60s", "{}").expect(200);
+                partition.leave();
+                eventually(
+                        "its writes are copied",
+                        () -> depot.get(note("saved-9")).status() == 200);
+                depot.call("DELETE", note("other-2"), "").expect(200);
+                String copied = depot.get(note("saved-0")).tag();
+                toOther.enter();
+
+                toFirst.leave();
+
+                awaitBothHold(1 + 29 + 10 + 1);
+                eventually("so has the other depot", () -> recordsAt(other) == 1 + 29 + 10 + 1);
+                assertEquals(copied, depot.get(note("saved-0")).tag());
             }
         }
     }
@@ -569,6 +645,19 @@ class DisputedTagsTest {
     private void loseStore() throws Exception {
         train.close();
         Files.createFile(dir.resolve("train-1/store/DAMAGED"));
+    }
+
+    private void setLogAside() throws Exception {
+        train.close();
+        Files.move(
+                dir.resolve("train-1/log"),
+                Files.createDirectory(dir.resolve("train-1/salvage")).resolve("0001-log"));
+    }
+
+    private void forgeSnapshot(int ticks) throws Exception {
+        try (var thief = new Forger(depot, ClockMap.EMPTY)) {
+            thief.installSnapshotOf(ClockMap.of(List.of(new Tag(lastSent.clock(), lastSent.tick() + ticks))));
+        }
     }
 
     private void forge(int writes) throws Exception {

@@ -127,7 +127,7 @@ public final class Replica {
                 saved == null ? "" : saved.confirmer(),
                 saved == null ? ClockMap.EMPTY : saved.doubted(),
                 saved == null ? null : saved.lastContact(),
-                saved == null ? ClockMap.EMPTY : saved.gaps().backlogs(),
+                saved == null ? SavedGaps.NONE : saved.gaps(),
                 saved != null && saved.restoring());
         applier = new Applier(env);
         committer = new GroupCommitter(env, applier, confirmations);

@@ -18,7 +18,9 @@ import tideline.record.Merge;
 import tideline.record.Merged;
 import tideline.record.Op;
 import tideline.record.Write;
+import tideline.record.entry.EntrySlice;
 import tideline.record.merge.RecordState;
+import tideline.record.subset.FieldOutline;
 
 class WriteRemainsTest {
     private static final Key KEY = new Key("notes", "a");
@@ -62,6 +64,43 @@ class WriteRemainsTest {
 
         assertEquals(atWriter.visible(KEY), atPeer.visible(KEY));
         assertEquals(bodyOf(before), bodyOf(atWriter));
+    }
+
+    @Property(tries = 3_000)
+    void aCopyIsTheSameIfOnlyTheFieldsOfItsOriginalAreRead(@ForAll long seed) {
+        var random = new Random(seed);
+        var lineage = new Lineage();
+        List.of(ORIGINAL, OTHER).forEach(clock -> lineage.add(new Clock(clock, "w" + clock, List.of())));
+        RecordState record = RecordState.EMPTY;
+        List<Write> writes = new ArrayList<>();
+        for (int n = 1, all = 1 + random.nextInt(8); n <= all; n++) {
+            RecordState held = random.nextInt(4) == 0 ? RecordState.EMPTY : record;
+            Tag tag = new Tag(random.nextInt(3) == 0 ? OTHER : ORIGINAL, n);
+            writes.addAll(new WritePreparer(lineage, "w" + tag.clock(), _ -> held)
+                    .prepare(List.of(anyEdit(random, n)), tag, n, 0));
+            record = record.merge(RecordState.of(writes.getLast()));
+        }
+
+        for (Write write : writes) {
+            List<EntrySlice> names = write.fields().stream()
+                    .map(field -> EntrySlice.of(field.name()))
+                    .toList();
+            RecordState outline = FieldOutline.of(record.reduceQuickly(), names::contains);
+            long sent = random.nextLong(write.tag().tick());
+            assertEquals(
+                    WriteRemains.of(write, record.survivors()).copy(new Tag(COPY, 1), sent),
+                    WriteRemains.of(write, outline.survivors()).copy(new Tag(COPY, 1), sent));
+            assertEquals(
+                    outline.survivors(),
+                    outline.merge(RecordState.of(withoutValues(write))).survivors());
+        }
+    }
+
+    private static Write withoutValues(Write write) {
+        List<Field> fields = write.fields().stream()
+                .map(field -> field.json() == null ? field : Field.of(field.name(), "0"))
+                .toList();
+        return new Write(write.tag(), write.stamp(), write.op(), write.merge(), write.key(), fields, write.replaces());
     }
 
     private static List<Field> bodyOf(RecordState state) {

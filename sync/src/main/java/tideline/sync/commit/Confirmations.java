@@ -12,6 +12,7 @@ import tideline.log.SalvagedLog;
 import tideline.record.block.Block;
 import tideline.sync.host.Environment;
 import tideline.sync.metadata.LastContact;
+import tideline.sync.metadata.SavedGaps;
 import tideline.sync.wire.Message.CompareWrites;
 import tideline.sync.wire.Peer;
 
@@ -58,7 +59,7 @@ public final class Confirmations {
             String confirmer,
             ClockMap doubted,
             @Nullable LastContact lastContact,
-            ClockMap backlog,
+            SavedGaps gaps,
             boolean isRestoring) {
         this.env = env;
         this.written = ownPartOf(env.newest());
@@ -67,9 +68,13 @@ public final class Confirmations {
         this.doubted = doubted.meet(env.causalContext(written));
         attribute(confirmer, this.confirmed);
         // A disk that has lost own writes hears from honest peers of ticks that its log has never handed out.
-        boolean mayLackOwn = isRestoring || !env.storage().salvage().stream().allMatch(SalvagedLog::isSpent);
-        LastContact account = mayLackOwn ? null : lastContact;
+        List<SalvagedLog> setAside =
+                env.storage().salvage().stream().filter(log -> !log.isSpent()).toList();
+        ClockMap beforeDamage = gaps.mayBeOld() ? null : HandedOutWrites.beforeDamage(env, setAside);
+        boolean mayLackOwn = isRestoring || !setAside.isEmpty();
+        LastContact account = mayLackOwn && beforeDamage == null ? null : lastContact;
         handedOut = new HandedOutWrites(env, written, account);
+        handedOut.add(beforeDamage == null ? ClockMap.EMPTY : beforeDamage);
         handedOut.add(this.confirmed);
         exposed = account == null
                 ? new ExposedWrites(
@@ -77,7 +82,7 @@ public final class Confirmations {
                 : new ExposedWrites(env, handedOut, this.confirmed, account.revocations());
         disputes = new TagDisputes(env, handedOut, exposed);
         if (lastContact != null) {
-            disputes.reopen(lastContact.unfinished(), backlog);
+            disputes.reopen(lastContact.unfinished(), gaps.backlogs());
         }
     }
 
@@ -152,6 +157,7 @@ public final class Confirmations {
         for (TickSpan span : exposed.notePeerHolds(held)) {
             if (peer.canTake(CompareWrites.class) && covers(confirmed, new Tag(span.clock(), span.afterTick() + 1))) {
                 overtakenAt.computeIfAbsent(peer, _ -> new ArrayList<>()).add(span);
+                disputes.noteStillSought(peer, span);
                 unchecked.merge(peer, own, this::join);
             }
         }

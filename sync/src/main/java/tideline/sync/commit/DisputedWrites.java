@@ -60,7 +60,7 @@ public final class DisputedWrites {
     public static List<Write> copiesOf(
             List<Write> originals, long agreedTick, Tag after, View view, boolean areLacked) {
         List<Write> copies = new ArrayList<>();
-        var records = new RecordOutlines(view);
+        var records = new RecordOutlines(view, originals);
         for (Write write : originals) {
             Tag tag = new Tag(after.clock(), after.tick() + copies.size() + 1);
             RecordState record = recordOf(write, records);
@@ -114,7 +114,7 @@ public final class DisputedWrites {
     /** Null if it is too large even to outline, or is damaged. */
     private static @Nullable RecordState recordOf(Write write, RecordOutlines records) {
         try {
-            return records.of(write.key());
+            return records.of(write);
         } catch (StoreDamagedException _) {
             return null;
         }

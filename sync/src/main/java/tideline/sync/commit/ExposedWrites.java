@@ -18,6 +18,7 @@ final class ExposedWrites {
     private final HandedOutWrites handedOut;
     private final List<TickSpan> exposed = new ArrayList<>();
     private final List<TickSpan> overtaken = new ArrayList<>();
+    private final SoughtForgeries sought = new SoughtForgeries();
     private ClockMap writtenInTouch;
     private long revocations;
 
@@ -51,6 +52,7 @@ final class ExposedWrites {
             if (held.covers(span.clock(), lastTick + 1) && handedOut.hasSeenAllOf(span.clock())) {
                 exposed.remove(span);
                 overtaken.add(span);
+                sought.add(span);
             }
         }
         return List.copyOf(overtaken.subList(before, overtaken.size()));
@@ -58,6 +60,15 @@ final class ExposedWrites {
 
     boolean isEmpty() {
         return exposed.isEmpty();
+    }
+
+    /** Whether some have yet to be written again. */
+    boolean hasOvertaken() {
+        return !overtaken.isEmpty();
+    }
+
+    SoughtForgeries sought() {
+        return sought;
     }
 
     /** They are being written again anyway. */

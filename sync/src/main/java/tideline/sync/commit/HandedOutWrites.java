@@ -8,8 +8,10 @@ import org.jspecify.annotations.Nullable;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.clock.Tag;
+import tideline.log.SalvagedLog;
 import tideline.sync.host.Environment;
 import tideline.sync.metadata.LastContact;
+import tideline.sync.metadata.ReplicaMetadata;
 
 /**
  * Which of this replica's own writes may have left it. A peer that says that it holds any other has some explaining to
@@ -42,6 +44,20 @@ public final class HandedOutWrites {
         map = saved == null || saved.hadLinks() ? written : written.meet(env.causalContext(saved.handedOut()));
         revocationsAtContact = saved == null ? revocations() : saved.revocations();
         ended.addAll(saved == null ? List.of() : saved.ended());
+    }
+
+    /**
+     * For a log that has replaced a damaged one, and may lack some of the writes that had left it. Null unless that one said
+     * exactly which those were, or honest peers would seem to hold ticks that never left this disk.
+     */
+    static @Nullable ClockMap beforeDamage(Environment env, List<SalvagedLog> setAside) {
+        return setAside.size() == 1
+                        && ReplicaMetadata.load(setAside.getFirst().disk()) instanceof ReplicaMetadata old
+                        && old.accountForNewLog() instanceof LastContact account
+                        && account.handedOut().heads().stream()
+                                .allMatch(head -> env.lineage().knows(head.clock()))
+                ? account.handedOut()
+                : null;
     }
 
     /** They must be this replica's own. */

@@ -1,72 +1,81 @@
 package tideline.sync.commit;
 
-import java.util.Optional;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tideline.base.bytes.ByteWriter;
+import tideline.record.Field;
 import tideline.record.Key;
-import tideline.record.entry.EntryScanner;
+import tideline.record.Write;
 import tideline.record.entry.EntrySlice;
-import tideline.record.entry.RecordVersion;
-import tideline.record.entry.Reduction;
 import tideline.record.entry.StoredRecord;
 import tideline.record.merge.RecordState;
+import tideline.record.subset.FieldOutline;
 import tideline.store.api.View;
 
 /**
- * Reads records for those who ask only which writes' fields stand in them. A large record's values are left out, so that it
- * can be merged on the heap like any other. Blocks.
+ * Reads records for those who ask only how some writes stand in them. A large record's values are left out, and if need be
+ * the fields that those writes do not name, so that it can be merged on the heap like any other. Blocks.
  */
 public final class RecordOutlines {
-    /** Tens of thousands of fields. Merging takes up to twenty times as much. */
-    private static final int MOST_BYTES = 2 << 20;
-
-    private static final int STEP_BYTES = 256 << 10;
-    private static final EntrySlice SOME_VALUE = EntrySlice.of("0");
+    /** @param state null if it was too large */
+    private record Outline(
+            Predicate<EntrySlice> has, @Nullable RecordState state) {}
 
     private final View view;
+    private final List<Write> expected;
 
-    /** A run of writes to one large record reads it once. */
+    /** A run of writes to one large record reads it once or twice. */
     private @Nullable Key lastKey;
 
-    private Optional<RecordState> last = Optional.empty();
+    private Outline last = new Outline(_ -> false, null);
 
-    public RecordOutlines(View view) {
+    /** @param expected the writes that will be asked about, as far as they are known */
+    public RecordOutlines(View view, List<Write> expected) {
         this.view = view;
+        this.expected = expected;
     }
 
-    /** Null if it is too large even so. */
-    public @Nullable RecordState of(Key key) {
+    /** The write's record. Null if the fields that it names are too many by themselves. */
+    public @Nullable RecordState of(Write write) {
+        return of(write.key(), List.of(write));
+    }
+
+    /** Likewise for several writes to one record. */
+    @Nullable
+    RecordState of(Key key, List<Write> writes) {
         if (!key.equals(lastKey)) {
             StoredRecord record = view.find(key);
             if (record instanceof RecordState state) {
                 return state;
             }
-            last = outline(record.reduceQuickly());
+            last = outline(record, _ -> true);
             lastKey = key;
-        }
-        return last.orElse(null);
-    }
-
-    private static Optional<RecordState> outline(Reduction entries) {
-        var out = new ByteWriter();
-        for (var some = new ByteWriter(); entries.appendSome(STEP_BYTES, some); some = new ByteWriter()) {
-            for (var entry = new EntryScanner(some.buffer(), 0, some.size()); entry.next(); ) {
-                if (entry.isTombstone()) {
-                    out.raw(entry.bytes, entry.from, entry.end - entry.from);
-                } else {
-                    withoutValues(entry.version()).writeTo(out);
-                }
-            }
-            if (out.size() > MOST_BYTES) {
-                return Optional.empty();
+            if (last.state() == null) {
+                last = outline(
+                        record,
+                        namesIn(expected.stream().filter(write -> write.key().equals(key)))::contains);
             }
         }
-        return Optional.of(new RecordState(out.toBytes()));
+        Set<EntrySlice> names = namesIn(writes.stream());
+        if (last.state() == null || !names.stream().allMatch(last.has())) {
+            last = outline(view.find(key), names::contains);
+        }
+        return last.state();
     }
 
-    private static RecordVersion withoutValues(RecordVersion version) {
-        var values = new ByteWriter();
-        version.values().parts().forEach(value -> (value.isNone() ? value : SOME_VALUE).writeTo(values));
-        return version.with(version.names(), new EntrySlice(values.buffer(), 0, values.size()));
+    private static Outline outline(StoredRecord record, Predicate<EntrySlice> isWanted) {
+        return new Outline(isWanted, FieldOutline.of(record.reduceQuickly(), isWanted));
+    }
+
+    private static Set<EntrySlice> namesIn(Stream<Write> writes) {
+        return writes.flatMap(write -> Stream.concat(
+                        write.fields().stream().map(Field::name),
+                        write.replaces().stream().flatMap(replaced -> replaced.fields().stream())))
+                .map(EntrySlice::of)
+                .collect(Collectors.toCollection(HashSet::new));
     }
 }

@@ -2,10 +2,13 @@ package tideline.sync.commit;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.ByteWriter;
@@ -144,7 +147,7 @@ final class SalvagedOwnWrites {
             // After the view, so that it covers every tombstone that is missing there.
             CausalContext reclaimed = env.causalContext(env.store().reclaimed());
             CausalContext mayHaveLeft = mayHaveLeft();
-            var store = new RecordOutlines(view);
+            var store = new RecordOutlines(view, List.of());
             List<Write> lacked = new ArrayList<>();
             long[] bytes = {0};
             Predicate<Write> fillsRound = write -> {
@@ -182,7 +185,10 @@ final class SalvagedOwnWrites {
             return List.of();
         }
         Map<Key, RecordState> records = new HashMap<>();
-        lacked.forEach(write -> records.computeIfAbsent(write.key(), key -> stateOf(key, store)));
+        lacked.stream()
+                .collect(Collectors.groupingBy(Write::key, LinkedHashMap::new, Collectors.toList()))
+                .forEach((key, writes) ->
+                        records.put(key, Objects.requireNonNullElse(store.of(key, writes), RecordState.EMPTY)));
         // A thief's value under the same tag would pass for this one.
         lacked.stream()
                 .filter(write -> versionOf(write.tag(), records.getOrDefault(write.key(), RecordState.EMPTY)) != null)
@@ -215,9 +221,9 @@ final class SalvagedOwnWrites {
                         env.name().equals(env.lineage().writerOf(write.tag().clock())) && !done.covers(write.tag()));
     }
 
-    /** A record that is too large even to outline is taken to have it. */
+    /** If it names too many fields to outline, its record is taken to have it. */
     private static boolean wouldChange(Write write, RecordOutlines store) {
-        if (!(store.of(write.key()) instanceof RecordState state)) {
+        if (!(store.of(write) instanceof RecordState state)) {
             return false;
         }
         if (versionOf(write.tag(), state) instanceof RecordVersion version) {
@@ -238,10 +244,6 @@ final class SalvagedOwnWrites {
                 .filter(version -> version.tag().equals(tag))
                 .findFirst()
                 .orElse(null);
-    }
-
-    private static RecordState stateOf(Key key, RecordOutlines store) {
-        return store.of(key) instanceof RecordState state ? state : RecordState.EMPTY;
     }
 
     /** Of what had left this disk when the log was set aside, unless any write may have. */

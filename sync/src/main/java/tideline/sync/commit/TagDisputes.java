@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
@@ -14,6 +15,7 @@ import tideline.store.api.StoreDamagedException;
 import tideline.sync.host.Environment;
 import tideline.sync.metadata.LastContact;
 import tideline.sync.model.ReplicaEvent;
+import tideline.sync.wire.Peer;
 
 /**
  * The clocks of this replica's whose tags name other writes at some peer: forged ones, or those that this machine made
@@ -54,15 +56,34 @@ public final class TagDisputes {
         this.handedOut = handedOut;
     }
 
-    /** A peer has shown that it holds other writes. It never saw these, so nothing that it has can have replaced them. */
-    public void onDifferent(TickSpan compared, List<Block> theirs) {
+    /**
+     * A peer has shown that it holds other writes. It never saw these, so nothing that it has can have replaced them.
+     *
+     * @param hasCopiedOwn whether they are known to have been written again already
+     * @return false if another peer's answer came first
+     */
+    public boolean onDifferent(TickSpan compared, List<Block> theirs, boolean hasCopiedOwn) {
         long clock = compared.clock();
-        boolean isNew = !settledThrough.containsKey(clock);
+        boolean isNew = !hasCopiedOwn && !settledThrough.containsKey(clock);
         // A second copy of the peer's writes would bring back what has replaced the first.
-        if (compared.afterTick() >= settledThrough.getOrDefault(clock, 0L)
-                && add(new Dispute(clock, compared.afterTick(), isNew, theirs, ClockMap.EMPTY, true))) {
+        boolean isTaken = compared.afterTick() >= settledThrough.getOrDefault(clock, 0L)
+                && add(new Dispute(clock, compared.afterTick(), isNew, theirs, ClockMap.EMPTY, true));
+        if (isTaken) {
             settledThrough.put(clock, compared.lastTick());
         }
+        return isTaken;
+    }
+
+    /** See {@link SoughtForgeries}. None is sought until this replica's own writes have their copies. */
+    public @Nullable TickSpan soughtAt(Peer peer, Supplier<CausalContext> held) {
+        return open.isEmpty() && !exposed.hasOvertaken()
+                ? exposed.sought()
+                        .nextAt(peer, this::unsettledPartOf, span -> held.get().covers(span.clock(), span.lastTick()))
+                : null;
+    }
+
+    public void noteStillSought(Peer peer, TickSpan left) {
+        exposed.sought().noteLeft(peer, left);
     }
 
     /** Without the ticks whose writes another peer has already been asked for. */

@@ -46,7 +46,7 @@ final class RecordProbe {
 
     /** @param view it must show the writes' tags */
     static WritesCompared answer(List<Write> writes, View view, CausalContext reclaimed) {
-        var records = new RecordOutlines(view);
+        var records = new RecordOutlines(view, writes);
         List<Finding> findings =
                 writes.stream().map(write -> find(write, records, reclaimed)).toList();
         int same = (int) findings.stream().takeWhile(Finding.HELD::equals).count();
@@ -54,7 +54,7 @@ final class RecordProbe {
     }
 
     private static Finding find(Write write, RecordOutlines records, CausalContext reclaimed) {
-        if (!(records.of(write.key()) instanceof RecordState state)) {
+        if (!(records.of(write) instanceof RecordState state)) {
             return Finding.UNKNOWN;
         }
         List<Version> before = versionsOf(state);

@@ -68,6 +68,9 @@ final class TagCheck {
     /** Those of the spans that need no dispute from here if the peer cannot show its writes. */
     private List<TickSpan> overtaken = List.of();
 
+    /** Whether this replica's writes in the span have their copies, and only the peer's are sought. */
+    private boolean isSearch;
+
     private @Nullable TickSpan left;
     private @Nullable Difference difference;
 
@@ -122,8 +125,14 @@ final class TagCheck {
     /** What has been proved stands, and the rest is asked again on the next link. */
     void close() {
         if (left != null && difference != null) {
-            // A caller's link may have ended because it was revoked.
-            disputes.onDifferent(compared(difference), peer.isCaller() ? List.of() : difference.theirs());
+            TickSpan compared = compared(difference);
+            if (!peer.isCaller()) {
+                disputes.onDifferent(compared, difference.theirs(), isSearch);
+            } else if (!isSearch) {
+                // A caller's link may have ended because it was revoked. If not, its writes are sought on the next.
+                long lastTick = isOvertaken(span()) ? compared.afterTick() : compared.lastTick();
+                disputes.onDifferent(new TickSpan(compared.clock(), compared.afterTick(), lastTick), List.of(), false);
+            }
         }
         phase = new Closed();
         confirmations.forgetUnchecked(peer);
@@ -144,6 +153,11 @@ final class TagCheck {
                     .forEach(spans::add);
         }
         left = spans.poll();
+        isSearch = left == null && checking.isEmpty() && peer.canTake(CompareWrites.class);
+        if (isSearch && disputes.soughtAt(peer, held) instanceof TickSpan sought) {
+            left = sought;
+            overtaken = List.of(sought);
+        }
         if (left != null) {
             ask(left);
         } else if (!checking.isEmpty()) {
@@ -204,6 +218,9 @@ final class TagCheck {
             difference = new Difference(span.afterTick() + answer.same(), new ArrayList<>());
         }
         left = span.after(span.afterTick() + answer.same() + answer.different());
+        if (difference == null && isOvertaken(span)) {
+            disputes.noteStillSought(peer, span());
+        }
         if (difference == null) {
             // Writes that were handed out can differ only from about the last that was confirmed.
             goOnUnless(isRoutine && !isOvertaken(span));
@@ -245,7 +262,8 @@ final class TagCheck {
     private void giveUp() {
         // After a revocation the likely cause is a forged snapshot, behind whose tags there are no writes.
         if (difference != null
-                || (disputes.onUnseen(span(), peersMap.get(), held.get())
+                || (!isSearch
+                        && disputes.onUnseen(span(), peersMap.get(), held.get())
                         && peer.canTake(CompareWrites.class)
                         && !confirmations.handedOut().isAnyRevokedSinceContact())) {
             noteTheirsMissing();
@@ -261,8 +279,10 @@ final class TagCheck {
     }
 
     private void endSpan() {
-        if (difference != null) {
-            disputes.onDifferent(compared(difference), difference.theirs());
+        boolean isAnswered =
+                difference == null || disputes.onDifferent(compared(difference), difference.theirs(), isSearch);
+        if (isAnswered && isOvertaken(span())) {
+            disputes.noteStillSought(peer, span().after(span().lastTick()));
         }
         difference = null;
         phase = new Ready();

@@ -111,12 +111,27 @@ public record ReplicaMetadata(
 
     /** For a log that starts again with other positions, and may lack what this one had. */
     public ReplicaMetadata forNewLog() {
-        return doubting(Doubt.UNKNOWN);
+        return doubting(Doubt.UNKNOWN, null);
     }
 
     /** Likewise, where the old log was set aside, and so can tell what this disk held. */
     public ReplicaMetadata afterDamage() {
-        return doubting(Doubt.DAMAGED);
+        return doubting(Doubt.DAMAGED, accountForNewLog());
+    }
+
+    /**
+     * What is still true of which writes have left the disk, whichever of them a new log takes back. An account that rests on
+     * the log having them all is not: one that had links, or was saved while restoring, or says where a clock ended.
+     */
+    public @Nullable LastContact accountForNewLog() {
+        return restoring || lastContact == null || lastContact.hadLinks()
+                ? null
+                : new LastContact(
+                        lastContact.handedOut(),
+                        lastContact.revocations(),
+                        List.of(),
+                        LastContact.Unfinished.NONE,
+                        false);
     }
 
     public void save(Disk disk) {
@@ -142,7 +157,7 @@ public record ReplicaMetadata(
         return ChecksummedFile.toBytes(out);
     }
 
-    private ReplicaMetadata doubting(Doubt least) {
+    private ReplicaMetadata doubting(Doubt least, @Nullable LastContact account) {
         return new ReplicaMetadata(
                 true,
                 membership,
@@ -153,6 +168,6 @@ public record ReplicaMetadata(
                 doubted,
                 confirmer,
                 gaps.doubting(least),
-                null);
+                account);
     }
 }

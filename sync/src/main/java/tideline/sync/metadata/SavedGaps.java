@@ -41,6 +41,11 @@ public record SavedGaps(
                 doubtedWallMillis);
     }
 
+    /** Whether the disk may lack more than damage has taken. */
+    public boolean mayBeOld() {
+        return doubt == Doubt.UNKNOWN || claims.stream().anyMatch(claim -> claim.kind() == Claim.Kind.OWN);
+    }
+
     /** All that peers' backlogs have, and it lacks. */
     public ClockMap backlogs() {
         return claims.stream()

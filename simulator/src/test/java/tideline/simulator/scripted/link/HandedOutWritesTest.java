@@ -17,6 +17,7 @@ import tideline.record.Op;
 import tideline.simulator.scripted.Yard;
 import tideline.simulator.world.Machine;
 import tideline.sync.host.Lane;
+import tideline.sync.metadata.ReplicaMetadata;
 import tideline.sync.model.ReplicaEvent;
 import tideline.sync.model.ReplicaState;
 
@@ -98,7 +99,31 @@ class HandedOutWritesTest extends Yard {
         returnsAfterADeleteAndARevocation(train);
     }
 
+    /** The new log then inherits the account, which names writes that it lacks. */
+    @RepeatedTest(SEEDS)
+    void norAGapThatComesOnceItsLastLinkHasEnded() {
+        returnsAfterADeleteAndARevocation(handOverAndLoseTheLastWrites(true));
+    }
+
+    @RepeatedTest(SEEDS)
+    void evenWithOneMoreRestart() {
+        returnsAfterADeleteAndARevocation(restartAlone(handOverAndLoseTheLastWrites(true)));
+    }
+
+    private Machine restartAlone(Machine train) {
+        Runnable exit = fleet.network().isolate(train);
+        train.start();
+        fleet.runFor(ofSeconds(10));
+        train.kill();
+        exit.run();
+        return train;
+    }
+
     private Machine handOverAndLoseTheLastWrites() {
+        return handOverAndLoseTheLastWrites(false);
+    }
+
+    private Machine handOverAndLoseTheLastWrites(boolean isUncoupled) {
         fleet.limitLogs(new LogLimits(Duration.ofHours(6).toMillis(), 1 << 30, 2_000));
         List<Machine> trains = addYard(2, "depot-1");
         Machine train = trains.getFirst();
@@ -112,6 +137,12 @@ class HandedOutWritesTest extends Yard {
             save(train, Op.PUT, Merge.KEEP, "later-" + i, Field.of("v", "1"));
         }
         fleet.runFor(ofSeconds(10));
+        if (isUncoupled) {
+            Runnable couple = fleet.network().isolate(train);
+            fleet.runFor(ofSeconds(90));
+            assertFalse(ReplicaMetadata.load(train.disk()).lastContact().hadLinks());
+            couple.run();
+        }
         train.cutPower();
         train.damageLog(disk -> disk.list().stream()
                 .filter(name -> !intact.contains(name) && name.endsWith(".log"))
