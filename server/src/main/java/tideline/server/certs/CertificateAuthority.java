@@ -1,5 +1,6 @@
 package tideline.server.certs;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.DSYNC;
@@ -20,6 +21,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.cert.X509CertificateHolder;
@@ -39,6 +41,14 @@ public final class CertificateAuthority {
     private static final String LEDGER = "issued.txt";
     private static final Duration VALIDITY = Duration.ofDays(20 * 365);
     private static final List<String> LOOPBACK = List.of("localhost", "127.0.0.1", "::1");
+
+    /**
+     * A full disk or a crash can leave the start of a line, for which no certificate was made, and the next line then follows
+     * on from it. So an entry is the end of a finished line.
+     */
+    private static final Pattern ENTRY = Pattern.compile("(\\p{XDigit}{1,32}) (\\S+)\\r?\\n");
+
+    private record Issued(BigInteger serial, String name) {}
 
     private final Path dir;
     private final Signer signer;
@@ -89,6 +99,7 @@ public final class CertificateAuthority {
         String entry = certificate.getSerialNumber().toString(16) + " " + name + "\n";
         Files.writeString(dir.resolve(LEDGER), entry, CREATE, APPEND, DSYNC);
         Path folder = Files.createDirectories(dir.resolve(name));
+        Pem.sync(dir);
         copyInto(folder, Pem.AUTHORITY);
         copyInto(folder, Pem.REVOKED);
         Pem.write(folder.resolve(Pem.KEY), privateKey(keys));
@@ -100,11 +111,10 @@ public final class CertificateAuthority {
     public void revoke(Collection<String> names) throws IOException, GeneralSecurityException {
         Set<BigInteger> revoked = revokedSoFar();
         Set<String> issuedTo = new TreeSet<>();
-        for (String line : Files.readAllLines(dir.resolve(LEDGER))) {
-            String[] entry = line.split(" ", 2);
-            issuedTo.add(entry[1]);
-            if (names.contains(entry[1])) {
-                revoked.add(new BigInteger(entry[0], 16));
+        for (Issued entry : ledger()) {
+            issuedTo.add(entry.name());
+            if (names.contains(entry.name())) {
+                revoked.add(entry.serial());
             }
         }
         for (String name : names) {
@@ -129,16 +139,23 @@ public final class CertificateAuthority {
     private SerialFamily familyOf(String name) throws IOException, GeneralSecurityException {
         Set<SerialFamily> revoked =
                 revokedSoFar().stream().map(SerialFamily::of).collect(toSet());
-        List<String> ledger = Files.exists(dir.resolve(LEDGER)) ? Files.readAllLines(dir.resolve(LEDGER)) : List.of();
-        Stream<SerialFamily> issued = ledger.reversed().stream()
-                .filter(line -> line.endsWith(" " + name))
-                .map(line -> SerialFamily.of(new BigInteger(line.split(" ", 2)[0], 16)));
+        Stream<SerialFamily> issued = ledger().reversed().stream()
+                .filter(entry -> entry.name().equals(name))
+                .map(entry -> SerialFamily.of(entry.serial()));
         Stream<SerialFamily> fresh = Stream.iterate(0, generation -> generation + 1)
                 .map(generation -> SerialFamily.of(signer.publicKey().getEncoded(), name, generation));
         return Stream.concat(issued, fresh)
                 .filter(family -> !revoked.contains(family))
                 .findFirst()
                 .orElseThrow();
+    }
+
+    private List<Issued> ledger() throws IOException {
+        Path file = dir.resolve(LEDGER);
+        return ENTRY.matcher(Files.exists(file) ? Files.readString(file, ISO_8859_1) : "")
+                .results()
+                .map(entry -> new Issued(new BigInteger(entry.group(1), 16), entry.group(2)))
+                .toList();
     }
 
     private Set<BigInteger> revokedSoFar() throws IOException, GeneralSecurityException {

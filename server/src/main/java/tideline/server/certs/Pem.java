@@ -6,10 +6,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
@@ -22,6 +20,7 @@ import java.security.spec.InvalidKeySpecException;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
 import java.util.List;
+import java.util.Objects;
 
 /** The PEM files of a certificate folder, and how each is read and written. */
 final class Pem {
@@ -71,27 +70,28 @@ final class Pem {
     }
 
     /**
-     * Replaces the file in one step, since a replica may be reading it. Only keys are secret. The rest can be read by
-     * all, so that a copy made by root still serves a replica that runs as another user.
+     * Replaces the file in one step, since a replica may be reading it, and for good. Only keys are secret. The rest
+     * can be read by all, so that a copy made by root still serves a replica that runs as another user.
      */
-    static void write(Path file, String text, OpenOption... options) throws IOException {
-        Path draft = Files.createTempFile(file.toAbsolutePath().getParent(), ".draft", "");
+    static void write(Path file, String text) throws IOException {
+        Path folder = Objects.requireNonNull(file.toAbsolutePath().getParent());
+        Path draft = Files.createTempFile(folder, ".draft", "");
         try {
-            Files.writeString(draft, text, US_ASCII, options);
+            Files.writeString(draft, text, US_ASCII);
             if (!file.endsWith(KEY) && !file.endsWith(AUTHORITY_KEY)) {
                 Files.setPosixFilePermissions(draft, PosixFilePermissions.fromString("rw-r--r--"));
             }
+            sync(draft);
             Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+            sync(folder);
         } finally {
             Files.deleteIfExists(draft);
         }
     }
 
-    /** As {@link #write}, and it survives a power cut. */
-    static void writeDurably(Path file, String text) throws IOException {
-        write(file, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
-        try (FileChannel folder = FileChannel.open(file.toAbsolutePath().getParent())) {
-            folder.force(true);
+    static void sync(Path fileOrFolder) throws IOException {
+        try (FileChannel channel = FileChannel.open(fileOrFolder)) {
+            channel.force(true);
         }
     }
 }

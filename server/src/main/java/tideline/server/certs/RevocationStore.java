@@ -103,7 +103,7 @@ public final class RevocationStore implements Revocations {
             if (known.lists().isEmpty()) {
                 Files.deleteIfExists(file);
             } else {
-                Pem.writeDurably(
+                Pem.write(
                         file,
                         known.encoded().stream()
                                 .map(list -> Pem.encode("X509 CRL", list))

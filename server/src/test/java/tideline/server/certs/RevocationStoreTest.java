@@ -1,5 +1,6 @@
 package tideline.server.certs;
 
+import static java.nio.file.StandardOpenOption.APPEND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -11,9 +12,14 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RevocationStoreTest {
     @TempDir
@@ -71,6 +77,45 @@ class RevocationStoreTest {
 
         assertFalse(store.isRevoked(RevocationStore.labelOf(first)));
         assertTrue(store.isOfRemovedAuthority(RevocationStore.labelOf(first)));
+    }
+
+    /** The line was cut in its number, after it, or where it names another replica. */
+    @ParameterizedTest
+    @ValueSource(ints = {13, 33, 38})
+    void aLineThatAFullDiskCutShortMisleadsNoRevocation(int length) throws Exception {
+        Path ledger = authorityFolder.resolve("issued.txt");
+        X509Certificate other = certificateOf(authority, "first-class");
+        Files.writeString(ledger, Files.readAllLines(ledger).getLast().substring(0, length), APPEND);
+        X509Certificate rotated = certificateOf(authority, "first");
+        X509Certificate third = certificateOf(authority, "third");
+        Files.writeString(ledger, Files.readAllLines(ledger).get(3).substring(0, length), APPEND);
+        X509Certificate fourth = certificateOf(authority, "fourth");
+
+        revoke(authority, authorityFolder, "fourth");
+        store.merge("peer", revoke(authority, authorityFolder, "first"));
+
+        assertEquals(
+                List.of(true, true, false, false),
+                Stream.of(rotated, fourth, other, third).map(store::isRevoked).toList());
+    }
+
+    @Test
+    void aRevocationIsOnDiskBeforeItIsReported() throws Exception {
+        try (var recording = new Recording()) {
+            recording.enable("jdk.FileForce").withoutThreshold();
+            recording.start();
+            authority.revoke(List.of("first"));
+            recording.dump(dir.resolve("forces.jfr"));
+        }
+
+        List<String> forced = RecordingFile.readAllEvents(dir.resolve("forces.jfr")).stream()
+                .map(force -> String.valueOf(force.getString("path")))
+                .toList();
+        for (Path folder : List.of(authorityFolder, authorityFolder.resolve("depot"))) {
+            assertTrue(forced.stream()
+                    .anyMatch(path -> path.startsWith(folder.resolve(".draft").toString())));
+            assertTrue(forced.contains(folder.toString()));
+        }
     }
 
     @Test
