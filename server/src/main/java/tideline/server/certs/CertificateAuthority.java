@@ -4,10 +4,12 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.DSYNC;
+import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.stream.Collectors.toSet;
 
 import java.io.IOException;
 import java.math.BigInteger;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -39,6 +41,10 @@ import tideline.server.text.PlainNames;
  */
 public final class CertificateAuthority {
     private static final String LEDGER = "issued.txt";
+
+    /** No replica can have this name. */
+    private static final String LOCK = ".lock~";
+
     private static final Duration VALIDITY = Duration.ofDays(20 * 365);
     private static final List<String> LOOPBACK = List.of("localhost", "127.0.0.1", "::1");
 
@@ -85,8 +91,38 @@ public final class CertificateAuthority {
         return new CertificateAuthority(dir, new Signer(name, certificate.getPublicKey(), key));
     }
 
-    /** Gives a replica a new key and certificate, and returns its folder. Threads may issue side by side. */
+    /** Gives a replica a new key and certificate, and returns its folder. */
     public Path issue(String name, List<String> hosts, Duration validity) throws IOException, GeneralSecurityException {
+        synchronized (CertificateAuthority.class) {
+            try (var _ = lock()) {
+                return issueAlone(name, hosts, validity);
+            }
+        }
+    }
+
+    /** Revokes every certificate issued to these names so far, and puts the new list in each replica's folder. */
+    public void revoke(Collection<String> names) throws IOException, GeneralSecurityException {
+        synchronized (CertificateAuthority.class) {
+            try (var _ = lock()) {
+                revokeAlone(names);
+            }
+        }
+    }
+
+    /** Waits for other processes, or the later list would lack what the earlier had added. Not for two threads at once. */
+    private FileChannel lock() throws IOException {
+        FileChannel file = FileChannel.open(dir.resolve(LOCK), CREATE, WRITE);
+        try {
+            file.lock();
+            return file;
+        } catch (IOException e) {
+            file.close();
+            throw e;
+        }
+    }
+
+    private Path issueAlone(String name, List<String> hosts, Duration validity)
+            throws IOException, GeneralSecurityException {
         PlainNames.require("replica", name);
         List<String> addresses = new ArrayList<>(hosts);
         addresses.add(name);
@@ -107,8 +143,7 @@ public final class CertificateAuthority {
         return folder;
     }
 
-    /** Revokes every certificate issued to these names so far, and puts the new list in each replica's folder. */
-    public void revoke(Collection<String> names) throws IOException, GeneralSecurityException {
+    private void revokeAlone(Collection<String> names) throws IOException, GeneralSecurityException {
         Set<BigInteger> revoked = revokedSoFar();
         Set<String> issuedTo = new TreeSet<>();
         for (Issued entry : ledger()) {

@@ -54,6 +54,7 @@ final class FrameWriter {
     private record Queued(Unsent frame, int length, int weight) {}
 
     private final Channel channel;
+    private final FrameEncoder encoder;
     private final LinkMemory memory;
     private final IntConsumer onSent;
     private final Queue<Queued> frames = new ArrayDeque<>(2);
@@ -64,8 +65,9 @@ final class FrameWriter {
     private volatile boolean isFast;
 
     /** @param onSent hears each frame's weight once the socket has taken all of it */
-    FrameWriter(Channel channel, LinkMemory memory, IntConsumer onSent) {
+    FrameWriter(Channel channel, FrameEncoder encoder, LinkMemory memory, IntConsumer onSent) {
         this.channel = channel;
+        this.encoder = encoder;
         this.memory = memory;
         this.onSent = onSent;
         channel.closeFuture().addListener(_ -> write());
@@ -74,7 +76,7 @@ final class FrameWriter {
     /** From the loop. */
     void send(byte[][] parts, int weight) {
         int length = LinkFrames.lengthOf(parts);
-        ByteBuf bytes = LinkFrames.encode(parts);
+        ByteBuf bytes = encoder.encode(parts);
         boolean isSmall = length <= LinkFrames.SMALL_BYTES;
         var held = new LinkMemory.Held(parts, isFast, this::giveWay);
         if (isSmall || memory.hold(held)) {

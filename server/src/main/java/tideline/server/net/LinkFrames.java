@@ -4,7 +4,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.ByteWriter;
 import tideline.base.bytes.MalformedException;
@@ -51,6 +53,12 @@ final class LinkFrames {
     private boolean inBody;
     private boolean closed;
 
+    /** Of all the frames so far. Null unless the peer has offered checksums: see {@link FrameEncoder}. */
+    private volatile @Nullable CRC32C checksum;
+
+    private boolean isChecked;
+    private int checksumBytesLeft;
+
     /** The pieces before this one, if the frame is large. */
     private @Nullable SpooledFrame spooled;
 
@@ -69,11 +77,25 @@ final class LinkFrames {
     /** Shares the parts' memory. */
     static ByteBuf encode(byte[]... parts) {
         ByteBuf prefix = Unpooled.buffer(4);
-        int length = lengthOf(parts);
-        for (; length >= 0x80; length >>>= 7) {
-            prefix.writeByte(length | 0x80);
+        writeLength(lengthOf(parts), false, prefix);
+        return Unpooled.wrappedBuffer(prefix, Unpooled.wrappedBuffer(parts));
+    }
+
+    static void writeLength(int length, boolean isPadded, ByteBuf out) {
+        int rest = length;
+        for (; rest >= 0x80; rest >>>= 7) {
+            out.writeByte(rest | 0x80);
         }
-        return Unpooled.wrappedBuffer(prefix.writeByte(length), Unpooled.wrappedBuffer(parts));
+        if (isPadded) {
+            out.writeByte(rest | 0x80).writeByte(0);
+        } else {
+            out.writeByte(rest);
+        }
+    }
+
+    /** From any thread. */
+    boolean peerChecks() {
+        return checksum != null;
     }
 
     /**
@@ -83,12 +105,14 @@ final class LinkFrames {
      */
     synchronized void decode(ByteBuf bytes, Consumer<Whole> onFrame) throws IOException {
         while (bytes.isReadable() && !closed) {
-            if (inBody) {
+            if (!inBody) {
+                readLength(bytes.readByte());
+            } else if (spooledBytes + filled < length) {
                 readBody(bytes);
             } else {
-                readLength(bytes.readByte());
+                readChecksum(bytes.readByte());
             }
-            if (inBody && spooledBytes + filled == length) {
+            if (inBody && spooledBytes + filled == length && checksumBytesLeft == 0) {
                 onFrame.accept(takeFrame());
             }
         }
@@ -100,6 +124,11 @@ final class LinkFrames {
 
     /** Takes what has come of the frame that is under way, as far as that is in memory, and decodes no more. */
     synchronized byte[] partial() {
+        if (inBody && spooledBytes + filled == length) {
+            // It lacks only its checksum, and would pass for a whole one.
+            close();
+            return NOTHING;
+        }
         byte[] start = spooled == null ? NOTHING : spooled.takeStart();
         byte[] partial = new ByteWriter(start.length + filled)
                 .raw(start)
@@ -120,8 +149,30 @@ final class LinkFrames {
         MalformedException.unless(lengthBits < MAX_LENGTH_BITS, "a frame's length never ends");
         length |= (next & 0x7f) << lengthBits;
         lengthBits += 7;
-        MalformedException.unless(length <= limit, "a frame is too long");
-        inBody = next >= 0;
+        int checksumBytes = isChecked ? Integer.BYTES : 0;
+        MalformedException.unless(length - checksumBytes <= limit, "a frame is too long");
+        boolean isPadded = next == 0 && lengthBits > 7;
+        if (isPadded && limit == MAX_FIRST_BYTES) {
+            checksum = new CRC32C();
+        } else if (isPadded && length == 0 && checksum != null && !isChecked) {
+            isChecked = true;
+            lengthBits = 0;
+            return;
+        }
+        if (next >= 0) {
+            MalformedException.unless(length >= checksumBytes, "a frame has no room for its checksum");
+            length -= checksumBytes;
+            checksumBytesLeft = checksumBytes;
+            inBody = true;
+        }
+    }
+
+    private void readChecksum(byte next) {
+        long expected = Objects.requireNonNull(checksum).getValue() >> (Byte.SIZE * --checksumBytesLeft);
+        if (next != (byte) expected) {
+            close();
+            throw new MalformedException("a frame was damaged on its way");
+        }
     }
 
     private void readBody(ByteBuf bytes) throws IOException {
@@ -130,6 +181,9 @@ final class LinkFrames {
         }
         int count = Math.min(bytes.readableBytes(), piece.length - filled);
         bytes.readBytes(piece, filled, count);
+        if (checksum instanceof CRC32C running) {
+            running.update(piece, filled, count);
+        }
         filled += count;
         if (filled == piece.length && length > SMALL_BYTES) {
             spooled = spooled == null ? memory.spool(length) : spooled;

@@ -149,7 +149,8 @@ final class SocketConnection implements Connection {
     void admitted(Channel channel, @Nullable String provenName, String certificate) {
         this.certificate = certificate;
         this.provenName = provenName;
-        var opened = new FrameWriter(channel, memory, this::sent);
+        var opened =
+                new FrameWriter(channel, new FrameEncoder(provenName == null, decoder::peerChecks), memory, this::sent);
         writer = opened;
         early.forEach(parts -> opened.send(parts, weight(parts)));
         early.clear();

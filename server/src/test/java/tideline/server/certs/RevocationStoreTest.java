@@ -10,8 +10,11 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
@@ -97,6 +100,26 @@ class RevocationStoreTest {
         assertEquals(
                 List.of(true, true, false, false),
                 Stream.of(rotated, fourth, other, third).map(store::isRevoked).toList());
+    }
+
+    @Test
+    void revocationsThatOverlapAllCount() throws Exception {
+        List<X509Certificate> stolen = new ArrayList<>();
+        List<Callable<Void>> commands = new ArrayList<>();
+        for (String name : List.of("a", "b", "c", "d", "e", "f")) {
+            stolen.add(certificateOf(authority, name));
+            commands.add(() -> {
+                CertificateAuthority.open(authorityFolder).revoke(List.of(name));
+                return null;
+            });
+        }
+
+        try (var operators = Executors.newFixedThreadPool(commands.size())) {
+            operators.invokeAll(commands);
+        }
+
+        store.merge("peer", revoke(authority, authorityFolder, "first"));
+        assertTrue(stolen.stream().allMatch(store::isRevoked));
     }
 
     @Test

@@ -1,11 +1,14 @@
 package tideline.server.net;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -47,6 +50,40 @@ class LinkFramesTest {
                 LinkFrames.encode(new byte[LinkFrames.MAX_FIRST_BYTES + 1]).slice(0, 2);
         assertThrows(
                 MalformedException.class, () -> new LinkFrames(LinkMemory.withoutDisk()).decode(lengthAlone, _ -> {}));
+    }
+
+    /** A greeting has no effect until a later frame has come, whose checksum covers it too. */
+    @Test
+    void withoutTlsNoFrameIsTakenAfterAFlippedBit() throws IOException {
+        var encoder = new FrameEncoder(true, () -> true);
+        List<byte[]> sent = List.of("Hello".getBytes(UTF_8), "Map".getBytes(UTF_8), new byte[200], new byte[] {'A', 2});
+        ByteBuf stream = Unpooled.buffer();
+        sent.forEach(frame -> stream.writeBytes(encoder.encode(frame)));
+        byte[] bytes = ByteBufUtil.getBytes(stream);
+        List<String> sound = sent.stream().map(Arrays::toString).toList();
+        assertEquals(sound, decode(bytes, 1));
+
+        // Those of the greeting's length and of the mark after it put all that follows out of step.
+        for (int bit = 0; bit < bytes.length * Byte.SIZE; bit++) {
+            byte[] damaged = bytes.clone();
+            damaged[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
+            List<String> frames = decode(damaged, damaged.length).stream()
+                    .filter(seen -> seen.startsWith("["))
+                    .toList();
+            if (bit / Byte.SIZE >= 9) {
+                assertEquals(sound.subList(0, frames.size()), frames, "bit " + bit);
+            } else {
+                assertFalse(frames.contains(sound.get(1)), "bit " + bit);
+            }
+        }
+    }
+
+    @Test
+    void aPeerThatOffersNoChecksumsIsSentNone() {
+        var encoder = new FrameEncoder(true, () -> false);
+
+        assertArrayEquals(new byte[] {-127, 0, 7}, ByteBufUtil.getBytes(encoder.encode(new byte[] {7})));
+        assertArrayEquals(new byte[] {1, 8}, ByteBufUtil.getBytes(encoder.encode(new byte[] {8})));
     }
 
     static Stream<byte[]> seeds() {
