@@ -44,6 +44,9 @@ public final class SimulateCommand implements Callable<Integer> {
     @Option(names = "--store", description = "Run the shipped store too, on RocksDB, in place of a quicker stand-in.")
     boolean runsStore;
 
+    @Option(names = "--revocations", description = "Also revoke certificates, and neither restore nor clone any disk.")
+    boolean revokes;
+
     @Option(names = "--messages", description = "In a single seed's story, show every message too.")
     boolean showsMessages;
 
@@ -102,7 +105,7 @@ public final class SimulateCommand implements Callable<Integer> {
     }
 
     private Simulation simulation() {
-        return runsStore ? Simulation.STORE : Simulation.PROTOCOL;
+        return runsStore ? Simulation.STORE : revokes ? Simulation.REVOCATIONS : Simulation.PROTOCOL;
     }
 
     private void replay() {

@@ -120,6 +120,15 @@ final class Nemesis {
         });
     }
 
+    /** Also revokes scrapped trains. No replica has cause to write anything again, and the ledger knows of no such copy. */
+    void keepRevoking(int longestGapMillis) {
+        later(random.nextInt(longestGapMillis), () -> {
+            fleet.tell(() -> "a certificate is revoked");
+            fleet.revokeWithNewDigest("scrapped at " + fleet.nowMillis());
+            keepRevoking(longestGapMillis);
+        });
+    }
+
     boolean mayDestroyData() {
         return faults.stream().anyMatch(Fault::destroysData);
     }

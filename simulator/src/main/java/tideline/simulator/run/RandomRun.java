@@ -59,11 +59,16 @@ final class RandomRun {
 
     /** @throws Violation if a check fails */
     static Fleet run(Fleet fleet) {
-        new RandomRun(fleet).run();
+        new RandomRun(fleet).run(false);
         return fleet;
     }
 
-    private void run() {
+    static Fleet runWithRevocations(Fleet fleet) {
+        new RandomRun(fleet).run(true);
+        return fleet;
+    }
+
+    private void run(boolean revokes) {
         buildFleet();
         fleet.foundAt(fleet.at("depot-1"));
         fleet.auditFreshness();
@@ -75,8 +80,13 @@ final class RandomRun {
         List<Fault> faults = Arrays.stream(Fault.values())
                 .filter(fault -> !fault.needsShippedStore())
                 .filter(fault -> fault == Fault.TUNNEL || fault == Fault.RESET_CONNECTION || random.nextInt(5) < 2)
+                // Across a revocation, an old copy of a disk may rightly take its own writes for a thief's claim.
+                .filter(fault -> !revokes || (fault != Fault.RESTORE_DISK && fault != Fault.CLONE_DISK))
                 .toList();
         Nemesis nemesis = new Nemesis(fleet, faults);
+        if (revokes) {
+            nemesis.keepRevoking(oneOf(5_000, 20_000, 40_000));
+        }
         nemesis.strikeAtRandom(oneOf(500, 2_000, 6_000));
         if (random.nextBoolean()) {
             nemesis.lieInWait();

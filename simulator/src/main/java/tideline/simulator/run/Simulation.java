@@ -8,10 +8,12 @@ import tideline.simulator.model.Milestone;
 import tideline.simulator.model.MilestoneCounts;
 import tideline.simulator.world.Fleet;
 
-/** The two kinds of random run. */
+/** The kinds of random run. */
 public enum Simulation {
     /** Many shapes of fleet, quickly, with a stand-in for the store. */
     PROTOCOL(200),
+    /** The same fleets, in which somebody else's certificate is revoked now and then. */
+    REVOCATIONS(200),
     /** The shipped store as well. It needs a process to itself, in which the store's thresholds are shrunken. */
     STORE(1_000);
 
@@ -36,7 +38,11 @@ public enum Simulation {
 
     /** @throws Violation if a check fails */
     public Fleet run(Fleet fleet) {
-        return this == STORE ? StoreRun.run(fleet) : RandomRun.run(fleet);
+        return switch (this) {
+            case PROTOCOL -> RandomRun.run(fleet);
+            case REVOCATIONS -> RandomRun.runWithRevocations(fleet);
+            case STORE -> StoreRun.run(fleet);
+        };
     }
 
     /** The milestones that this kind of run should reach, and that these runs did not. */
@@ -54,6 +60,10 @@ public enum Simulation {
     }
 
     String command() {
-        return this == STORE ? "bin/tideline simulate --store" : "bin/tideline simulate";
+        return switch (this) {
+            case PROTOCOL -> "bin/tideline simulate";
+            case REVOCATIONS -> "bin/tideline simulate --revocations";
+            case STORE -> "bin/tideline simulate --store";
+        };
     }
 }
