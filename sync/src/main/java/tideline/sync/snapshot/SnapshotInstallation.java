@@ -46,6 +46,9 @@ public final class SnapshotInstallation {
 
     /** The links, which must know when the log stops telling the whole story, and when it does again. */
     public interface Barrier {
+        /** Whether nothing but its own word speaks for this source, which has called on a train. */
+        boolean isStranger(String caller);
+
         void beforeInstall();
 
         void afterInstall(boolean installed);
@@ -134,7 +137,7 @@ public final class SnapshotInstallation {
             visible.withhold();
         }
         phase = switch (phase) {
-            case IDLE -> isDue() ? drain() : phase;
+            case IDLE -> isUnsafe(barrier) ? discard() : isDue() ? drain() : phase;
             case DRAINING ->
                 !committer.isLoggingDeliveries() && applier.hasApplied(Long.MAX_VALUE) ? merge(barrier) : phase;
             case MERGING -> staged.isEmpty() ? finish(barrier, false) : phase;
@@ -255,6 +258,19 @@ public final class SnapshotInstallation {
         return env.settings().hasNeighbours() ? env.newest() : confirmations.written();
     }
 
+    /** A whole snapshot erases what it does not have, and any takes the tags that it names. A thief's need have no writes. */
+    private boolean isUnsafe(Barrier barrier) {
+        return staged.isComplete()
+                && caller.name() instanceof String name
+                && barrier.isStranger(name)
+                && (staged.isJoined() || confirmations.hasUnconfirmedIn(staged.map()));
+    }
+
+    private Phase discard() {
+        staged.discard();
+        return Phase.IDLE;
+    }
+
     private boolean isDue() {
         if (!staged.isComplete() || caller.isAnyRevokedSince()) {
             return false;
@@ -266,14 +282,12 @@ public final class SnapshotInstallation {
 
     private Phase drain() {
         if (staged.isOvertaken()) {
-            staged.discard();
-            return Phase.IDLE;
+            return discard();
         }
         if (caller.name() instanceof String name
                 && !env.mapGrowth().allows(name, env.newest(), env.newest().join(staged.map(), env.lineage()))) {
             env.report(new ReplicaEvent.Refused(name, MapGrowth.REFUSAL));
-            staged.discard();
-            return Phase.IDLE;
+            return discard();
         }
         committer.holdDeliveries(true);
         env.changed();

@@ -308,6 +308,11 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
     }
 
     @Override
+    public boolean isStranger(String caller) {
+        return snapshotAcceptance.isStranger(caller);
+    }
+
+    @Override
     public void beforeInstall() {
         table.sessions().forEach(session -> session.outbound().suspend(true));
     }

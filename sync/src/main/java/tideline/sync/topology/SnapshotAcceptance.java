@@ -79,7 +79,7 @@ final class SnapshotAcceptance {
         if (!env.isDepot()) {
             return !offering.link().isNeighbour()
                     || env.settings().peers().isEmpty()
-                    || isOnlyWayOutFor(offering, offeredMillis);
+                    || isOnlyWayOutFor(offering, offeredMillis, sessions);
         }
         if (turn.isOn()) {
             return turn.isOf(offering);
@@ -182,15 +182,24 @@ final class SnapshotAcceptance {
                 && accepts(session, offeredMillis, sessions, restoring);
     }
 
+    /** On a train that lists a depot, any neighbour that its settings do not name. */
+    boolean isStranger(String caller) {
+        return !env.isDepot()
+                && !env.settings().peers().isEmpty()
+                && !neighbourDialler.hasReachedAt(caller, env.settings().neighbours());
+    }
+
     /**
-     * A child that has a depot of its own goes there once deltas will not do, so one that stays has none. A snapshot can do
-     * more harm than a delta, so it must be a neighbour that the settings name.
+     * A child that has a depot of its own goes there once deltas will not do, so one that stays has none. A stranger's
+     * snapshot is installed only if a depot has all that it could erase, so without one there is no point in fetching it.
      */
-    private boolean isOnlyWayOutFor(Session neighbour, long offeredMillis) {
+    private boolean isOnlyWayOutFor(Session neighbour, long offeredMillis, List<Session> sessions) {
         return NeighbourTree.isChild(neighbour, env.name())
-                && neighbourDialler.hasReachedAt(
-                        neighbour.link().name(), env.settings().neighbours())
-                && env.nowMillis() - offeredMillis >= CHILD_LEAVES_MILLIS;
+                && env.nowMillis() - offeredMillis >= CHILD_LEAVES_MILLIS
+                && (!isStranger(neighbour.link().name())
+                        || sessions.stream()
+                                .anyMatch(
+                                        other -> other.isDepot() && other.link().isAnswering()));
     }
 
     private long turnedDownMillis(Session train, long offeredMillis) {

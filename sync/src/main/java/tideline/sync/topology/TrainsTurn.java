@@ -2,8 +2,8 @@ package tideline.sync.topology;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tideline.sync.catchup.Inbound;
 import tideline.sync.host.Environment;
 import tideline.sync.link.Session;
 import tideline.sync.snapshot.SnapshotInstallation;
@@ -14,12 +14,16 @@ import tideline.sync.snapshot.SnapshotInstallation;
  *
  * <p>A turn lasts no longer than the fellow still needed, and the fellow then has at least as long to itself. So however
  * many trains come and go, its snapshot gets half of the time.
+ *
+ * <p>After a long outage every train has nearly the same snapshot to send as a fellow on a fast link, which is then
+ * usually the quickest way in. So only one such train is tried, and it goes on only if it would be done sooner.
  */
 final class TrainsTurn {
     /** A large store may take this long to give its first chunk. */
     private static final long IDLE_MILLIS = 30_000;
 
     private static final long SHORT_SECONDS = 15;
+    private static final long TRIAL_MILLIS = 10_000;
     private static final long UNKNOWN_ETA_SECONDS = 300;
     private static final long PAUSE_AFTER_FAILURE_MILLIS = 60_000;
 
@@ -31,6 +35,8 @@ final class TrainsTurn {
     private long movedMillis;
     private long entries;
     private boolean isInstalled;
+    private boolean isOnTrial;
+    private boolean hasTrialFailed;
     private long nextMillis = Long.MIN_VALUE;
 
     TrainsTurn(Environment env, SnapshotInstallation installation) {
@@ -51,8 +57,15 @@ final class TrainsTurn {
     void consider(Session waiting, Session fellow) {
         long nowMillis = env.nowMillis();
         Long etaSeconds = fellow.inbound().etaSeconds();
-        if (train == null && nowMillis >= nextMillis && isWorthIt(waiting, fellow) && installation.park()) {
+        boolean needsTrial = !fellow.inbound().isSlow()
+                && waiting.inbound().offeredWrites() >= fellow.inbound().offeredWrites() / 2;
+        if (train == null
+                && nowMillis >= nextMillis
+                && isLong(fellow)
+                && !(needsTrial && hasTrialFailed)
+                && installation.park()) {
             fellow.inbound().cancel();
+            isOnTrial = needsTrial;
             train = waiting.link().name();
             isInstalled = false;
             begunMillis = nowMillis;
@@ -74,7 +87,8 @@ final class TrainsTurn {
                 sessions.stream().anyMatch(each -> isOf(each) && each.inbound().isTakingDelta());
         if (isInstalled || needsNone) {
             end(0, sessions);
-        } else if (nowMillis >= Math.min(endMillis, movedMillis + IDLE_MILLIS)
+        } else if (failsTrial(sessions)
+                || nowMillis >= Math.min(endMillis, movedMillis + IDLE_MILLIS)
                 || !installation.staged().hasParked()) {
             end(PAUSE_AFTER_FAILURE_MILLIS, sessions);
         }
@@ -82,15 +96,28 @@ final class TrainsTurn {
 
     void onInstalled() {
         isInstalled = true;
+        hasTrialFailed = false;
     }
 
-    /** After a long outage a train has nearly the same snapshot to send, and the fellow's is then the quickest way in. */
-    private static boolean isWorthIt(Session train, Session fellow) {
-        Inbound snapshot = fellow.inbound();
-        boolean isLong = snapshot.etaSeconds() instanceof Long seconds
+    private static boolean isLong(Session fellow) {
+        return fellow.inbound().etaSeconds() instanceof Long seconds
                 ? seconds > SHORT_SECONDS
                 : fellow.link().isInLongFrame();
-        return isLong && (snapshot.isSlow() || train.inbound().offeredWrites() < snapshot.offeredWrites() / 2);
+    }
+
+    private boolean failsTrial(List<Session> sessions) {
+        long lastedMillis = env.nowMillis() - begunMillis;
+        if (!isOnTrial || lastedMillis < TRIAL_MILLIS) {
+            return false;
+        }
+        List<Long> etaSeconds = sessions.stream()
+                .filter(this::isOf)
+                .flatMap(each -> Stream.ofNullable(each.inbound().etaSeconds()))
+                .toList();
+        isOnTrial = etaSeconds.stream().noneMatch(seconds -> seconds <= (endMillis - env.nowMillis()) / 1000);
+        boolean fails = isOnTrial && (!etaSeconds.isEmpty() || lastedMillis >= IDLE_MILLIS);
+        hasTrialFailed |= fails;
+        return fails;
     }
 
     private void end(long leastPauseMillis, List<Session> sessions) {

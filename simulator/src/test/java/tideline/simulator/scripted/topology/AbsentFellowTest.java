@@ -136,6 +136,39 @@ class AbsentFellowTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
+    void orAsMuchOverAFasterOne() {
+        Machine train = strandWithNearlyAsMuchAsTheFellow();
+
+        fleet.runFor(ofSeconds(40));
+
+        assertTrue(fleet.at("depot-2").held().containsAll(train.held()), fleet::toString);
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void butOverASlowerOneItIsTriedOnlyOnceAndBriefly() {
+        Machine train = strandWithNearlyAsMuchAsTheFellow();
+        Machine depot = fleet.at("depot-2");
+        fleet.network().setRoute(depot, train, new NetworkRoute(1_000, 1, 256));
+        int parkedSeconds = 0;
+
+        for (WriteSet backlog = fleet.at("depot-3").held(); !depot.held().containsAll(backlog); ) {
+            fleet.runFor(ofSeconds(1));
+            parkedSeconds += depot.disk().list().contains("incoming-parked") ? 1 : 0;
+        }
+
+        assertTrue(parkedSeconds > 0 && parkedSeconds <= 20, parkedSeconds + " s");
+        finish();
+    }
+
+    private Machine strandWithNearlyAsMuchAsTheFellow() {
+        return strandOnlyCopies(() -> {
+            startSlowSnapshot();
+            IntStream.range(0, 30).forEach(_ -> save(fleet.at("train-1"), 100));
+        });
+    }
+
+    @RepeatedTest(SEEDS)
     void thatSnapshotEndsThoughTheTrainKeepsLeavingInTheMiddleOfItsOwn() {
         Machine train = strandBehindASlowSnapshot();
         Machine depot = fleet.at("depot-2");

@@ -251,6 +251,71 @@ class NeighboursTest extends Yard {
     }
 
     @RepeatedTest(SEEDS)
+    void evenToAParentThatDoesNotNameThem() {
+        loseUnsentWriteOfUnnamedCoach().run();
+
+        fleet.runFor(ofSeconds(60));
+
+        assertNotNull(read(depot, "crack"));
+    }
+
+    /** Such a caller may be a thief, whose snapshot could erase what only the parent has. */
+    @RepeatedTest(SEEDS)
+    void butOnlyOnceThatParentIsWithItsDepot() {
+        Runnable couple = loseUnsentWriteOfUnnamedCoach();
+        Runnable exit = fleet.network().separate(fleet.at("engine"), depot);
+        couple.run();
+        fleet.runFor(ofSeconds(60));
+        assertNull(read(fleet.at("engine"), "crack"));
+
+        exit.run();
+        fleet.runFor(ofSeconds(60));
+
+        assertNotNull(read(depot, "crack"));
+    }
+
+    /** The coach has had that write, but a thief's map would look the same. */
+    @RepeatedTest(SEEDS)
+    void andNotIfItNamesAWriteOfTheParentsThatNoDepotHas() {
+        Runnable couple = loseUnsentWriteOfUnnamedCoach();
+        Machine engine = fleet.at("engine");
+        couple.run();
+        fleet.runFor(ofSeconds(5));
+        fleet.network().setRoute(engine, depot, new NetworkRoute(4_000, 10_000, 65_536));
+        List<Long> unsentAtInstalls = new ArrayList<>();
+        fleet.listen((machine, event) -> {
+            if (machine == engine && event instanceof ReplicaEvent.InstallBegun) {
+                unsentAtInstalls.add(engine.status().unsentWrites());
+            }
+        });
+        fleet.runFor(ofSeconds(3));
+        save(engine, 1);
+
+        fleet.runFor(ofSeconds(90));
+
+        assertEquals(List.of(0L), unsentAtInstalls);
+        assertNotNull(read(depot, "crack"));
+    }
+
+    /** Returns the way to couple it again. */
+    private Runnable loseUnsentWriteOfUnnamedCoach() {
+        depot = addDepotWithWitness();
+        fleet.neighbours(List.of("witness"));
+        fleet.addTrain("engine", "depot-1");
+        fleet.neighbours(List.of("engine"));
+        Machine coach = fleet.addTrain("coach", "depot-1");
+        fleet.converge();
+        takeDepotsOffItsList(coach);
+        Runnable couple = fleet.network().isolate(coach);
+        long offset = coach.process().log().extent().sizeBytes();
+        save(coach, Op.PUT, Merge.KEEP, "crack", Field.of("v", "1"));
+        coach.process().store().flush();
+        coach.damageLog(log -> log.open("000000000001.log").write(offset, new byte[16]));
+        coach.start();
+        return couple;
+    }
+
+    @RepeatedTest(SEEDS)
     void aDepotThatIsReachedAsANeighbourIsRefused() {
         depot = fleet.addDepot("depot-1");
         fleet.addDepot("depot-2", "depot-1");
