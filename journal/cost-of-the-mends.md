@@ -38,7 +38,7 @@ The storm's host was busy during its first pair of runs, and no link was capped.
 | While a depot's disk is full and its memory for frames is too, trains on weak links are cut in mid-message, and dial again. | C37 |
 | A clean stop takes up to 15 s. `--until-synced` never passes on a lone depot with no train. | L1, L16 |
 | A train that brings skipped writes across a partition of over 25 s, or can reach only a depot that is behind its log for that long, costs every replica on that side a snapshot. | L12 |
-| A fellow's snapshot over a thin link can take twice as long, while trains with only copies take turns. | L12 |
+| A fellow's snapshot over a thin link can take twice as long, while trains with only copies take turns. One over a fast link loses up to 30 s to a train's trial. | L12 |
 | After a link that ended with writes unacknowledged, confirmations wait for one more round trip. | S1, L17 |
 | A replica whose tags a peer holds and cannot show confirms nothing until it has that peer's backlog. After a log is set aside, restoring also waits for one read of each unsent write. | S1 |
 | A depot fetches the reports of the depots that it has no link to afresh at each revocation, and at each start after one. | S24 |
@@ -77,5 +77,7 @@ The storm's host was busy during its first pair of runs, and no link was capped.
 | Heartbeats give new meanings to a lag with no hops left, and to the radius between neighbours. `log/memo` has one more byte. | W22, C31, W28 |
 | New files, which earlier releases ignore: `checked` in a set-aside log, `log/incoming-caller` and `log/incoming-parked`. | S1, S24, L12 |
 | A name's certificates share the upper half of their serial numbers. Earlier releases refuse only the very numbers in a list. | S25 |
+| An authority's folder has a file `.lock~`. | S28 |
+| Without TLS, each frame between two replicas of this release has four bytes of checksum. | W38 |
 | The log's times of arrival count running time. | C34 |
 | The API has `allow_partial`, `Idempotency-Key`, `POST /v1/accept-loss` and more fields in the status. The clients believe no answer without `Tideline-State`. | L6, W11, W18 |

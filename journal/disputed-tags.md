@@ -31,9 +31,9 @@ Writes in a log that was set aside cannot be shown to a peer, since the new log 
 **What is left.** Take a peer that holds the tags, has reclaimed beyond them, and has none of the records. It says just the same whether it never had those writes, or had them from a later state or a copy of this disk and has seen them deleted.
 No rule can be right in both cases, and the one above errs so:
 
-- It *loses* writes that a forged snapshot claims, if the writer crashed while any link was up, or had already handed them to a neighbour or a dying link. So it does if it has started since while restoring, or with a damaged log that it took them back from. And so it does if it links before anybody is revoked, and has crashed or made more writes than were claimed.
+- It *loses* writes that a forged snapshot claims, if the writer crashed while any link was up, or had already handed them to a neighbour or a dying link. So it does if it has started since on a disk that may be old, or if damage to its log took that write or a later one. And so it does if it links before anybody is revoked, and has crashed or made more writes than were claimed.
 - It *loses* writes of a reverted machine that made more of them before it linked than it lost, if that was longer ago than `--reclaim-after`, or its depot is of an older release.
 - It *brings back* replaced values, on an image that was taken while it was cut off with unsent writes, and is rolled back across a revocation and by more than `--reclaim-after`.
 
 Two peers that have each acknowledged a different write under one tag, on two sides of a partition, are never compared with each other. The honest writes are saved only as above: the writer must have been out of touch, the claim must pass its last tick, and it must not restart
-between hearing of the revocation and of the claim. It also fetches the forged writes, if the peer that first shows it the claim has them in its log, and that link lasts. Otherwise those stay on their own side, and only [the scrub](../docs/protocol.md#comparing-records) finds that they differ.
+between hearing of the revocation and of the claim. It also fetches the forged writes, if the peer that first shows it the claim, or any depot that it links with before it restarts, has them in its log. Otherwise those stay on their own side, and only [the scrub](../docs/protocol.md#comparing-records) finds that they differ.

@@ -18,6 +18,9 @@ tapped, so maps, verdicts, deltas and states are all held against those sets. Tw
 Each seed also draws its topology, its limits and which kinds of fault occur at all. The limits are tiny (segments of 500 bytes,
 10 s of retention, one slot), so a few hundred writes reach truncation, queues and snapshots.
 
+`simulate --revocations` runs the same fleets, and revokes some scrapped train every few seconds. It is a kind of run of its own, so the seeds of the others are unchanged.
+With no thief, no replica has cause to [write anything again](disputed-tags.md), and the ledger refuses any such copy. Disks are neither restored nor cloned there, since an old copy of one may rightly do so.
+
 ## Results
 
 All on a shared and often overloaded machine. A seed is about 19,000 steps, 70 simulated seconds and 0.2 s of a core.

@@ -2,7 +2,7 @@
 
 Status: partly mended
 
-Scripts: `only-copies-wait-behind-a-fellows-snapshot fast`
+Scripts: `only-copies-wait-behind-a-fellows-snapshot second`
 
 Found by: the owner's list of bugs, and then the helpers who attacked its mends.
 
@@ -26,15 +26,18 @@ While the fellow is sending a long *snapshot*, the train gets a turn (`TrainsTur
 A turn ends with the train's install, after 30 s in which nothing arrives, or when it has lasted as long as the fellow still needed. The fellow then has at least as long to itself, and a minute if the turn came to nothing. So however many trains come and go, its snapshot gets half of the time.
 An earlier attempt let the train simply take the permit. It was not kept, since each change of source could throw away the other's progress.
 
-**What is left.** A train gets no turn if the fellow's snapshot arrives at over 1 MB a second, and the train has at least half as many writes to send (`only-copies-wait-behind-a-fellows-snapshot`).
-That is on purpose, though it breaks the 30 s: a depot that is back after half a day would otherwise take that half day from a train's radio, in place of its fellow's fast link, and have the only copies later and not sooner.
-Nor is there a turn before the fellow's first bytes, in its last 15 s, or during another train's turn and the pause after it. Such a train is invited elsewhere, and nothing is lost unless it is.
+At first a train got no turn if the fellow's snapshot arrived at over 1 MB a second, and the train had at least half as many writes to send: a depot that is back after half a day should not take that half day from a train's radio, in place of its fellow's fast link.
+Such a train is now tried. After 10 s its turn goes on only if it would be done before the fellow would have been. If not, the fellow's snapshot is the quicker way to the train's copies too, and no other such train is tried until it is installed.
+
+**What is left.** Only one transfer is staged at a time, so a second train waits for the first one's turn and the pause after it (`only-copies-wait-behind-a-fellows-snapshot second`). Letting it take the permit at once is the attempt that failed above.
+Nor is there a turn before the fellow's first bytes, in its last 15 s, or after a trial has failed. Such a train is invited elsewhere, and nothing is lost unless it is.
 
 ## Test
 
 `AbsentFellowTest.aTrainsOnlyCopies…` and `evenIfNoLink…`, and `CompactionTest.aTrainThatMovesBetweenPartitionedDepots…`, failed on the code before the mend. `depot-refuses-a-trains-only-copies` passes in its modes `lost`, `typo` and `compacted`.
 `evenWhileALinkedFellowSendsALongBacklog` and `aTrainThatIsAheadOfADepotWithALongBacklog…` failed on all their seeds before the second mend, and `only-copies-wait-behind-a-slow-fellow` passes.
 `orASnapshotWhichThenGoesOnFromWhereItWas`, `thatSnapshotEndsThoughTheTrainKeepsLeaving…` and `andOutlivesARestartInTheTrainsTurn` fail without the turn. So does `orALongSnapshotOverAFastLink…`. The script of the helper who attacked the second mend passes in its first form, which is now its mode `slow`. In a variant with real processes the copies were taken after 26 s, the fellow's snapshot went on, and all converged.
+`orAsMuchOverAFasterOne` and `butOverASlowerOneItIsTriedOnlyOnceAndBriefly` failed before the trial, and the script's mode for a fast link passed after it.
 
 ## Attack
 
@@ -54,4 +57,4 @@ Another tester tried two revocations and a kill of the depot in one turn, and re
 ## Cost
 
 A train that brings skipped writes across a partition of over 25 s, or that can reach only a depot which is behind its log for that long, costs every replica on that side a snapshot. Trains at a depot that is cut off with new writes catch up write by write.
-A turn can double the time that a fellow's slow snapshot takes, needs room for both, and has the parked one read again. If the train's snapshot is a whole one, the parked one may be stale and begin again. Earlier releases ignore `log/incoming-parked`, and leave it on the disk.
+A trial that fails costs a fast snapshot 10 to 30 s. A turn can double the time that a fellow's slow snapshot takes, needs room for both, and has the parked one read again. If the train's snapshot is a whole one, the parked one may be stale and begin again. Earlier releases ignore `log/incoming-parked`, and leave it on the disk.

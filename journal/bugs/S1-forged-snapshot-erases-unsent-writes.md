@@ -2,7 +2,7 @@
 
 Status: partly mended
 
-Scripts: `forged-snapshot-erases-unsent-writes --early`, `forged-tags-meet-confirmed-writes train-writes`, `forged-tags-are-not-fetched-after-a-reset-in-the-comparison`, `forged-snapshot-erases-writes-to-a-wide-record`, `forged-snapshot-erases-writes-after-log-damage plain`, `rolled-back-train-brings-back-a-deleted-record`
+Scripts: `forged-snapshot-erases-unsent-writes --early`, `forged-tags-meet-confirmed-writes train-writes`, `forged-snapshot-erases-writes-after-log-damage unsent`, `rolled-back-train-brings-back-a-deleted-record`
 
 Found by: the owner's list of bugs, and then the helpers who attacked its mends.
 
@@ -29,12 +29,14 @@ Until the copies are made no confirmation counts, so the originals stay in the l
 Each unconfirmed write there is now held against the store, once that has its tag. If applying it would change its record, the store never had it, and it is written again (`SalvagedOwnWrites`). That needs nothing of the peer.
 The replica stays `restoring` meanwhile.
 A new log was at first also given the account of what never left the disk, to defend the writes that it takes back against a forged snapshot. That attempt failed, and was undone: the new log may have only the writes before a bad sector, so honest peers seem to hold ticks that never left it,
-and 20 to 159 of 200 deleted records came back with no thief (`bad-sector-brings-back-deleted-records`, by the tester who attacked this mend). A second restart could do the same before that attempt, so no account is now believed that was saved while restoring, or beside a set-aside log.
+and 20 to 159 of 200 deleted records came back with no thief (`bad-sector-brings-back-deleted-records`, by the tester who attacked this mend). A second restart could do the same before that attempt, so no account was then believed that was saved while restoring, or beside a set-aside log.
+What had gone wrong was that the account was cut down to the new log. One that was saved with no link up says exactly what left the disk, whatever the new log has. So that one is now inherited, whole, and is believed until a peer shows the disk to be old (`HandedOutWrites.beforeDamage`).
+What it says of where clocks ended is dropped, so it takes a revocation to dispute anything.
 
 **With a record of over 512 KB,** a peer could not tell whether it had had a write, and a copy had all of its original. A rollback across a revocation then brought back a removed field, with no thief (`large-record-gets-back-a-removed-field`, by the same tester).
 Such a record is now read without its values (`RecordOutlines`). If even that is over 2 MB, or the record is damaged, a write is copied whole only where a comparison has shown that the writes differ, and otherwise not at all.
-That has a cost, which the next tester found: a forged snapshot now erases a tunnel's patch to a record of 75,000 fields, though not of 20,000, even if the thief is revoked in time (`forged-snapshot-erases-writes-to-a-wide-record`). It was kept before.
-The change stays, since the loss takes a thief and the wrong answer took none. Reading only the fields that a patch names should mend both, and has yet to be tried: a copy also depends on whether anything else is left in its record.
+That had a cost, which the next tester found: a forged snapshot erased a tunnel's patch to a record of 75,000 fields, though not of 20,000, even if the thief was revoked in time (`forged-snapshot-erases-writes-to-a-wide-record`).
+Of such a record, only the fields that the writes name are now read, with a cell for each clock that stands in for the rest, since a copy also depends on whether anything else is left (`FieldOutline`). By reading, one write that itself names tens of thousands of fields can still be too much.
 
 **This mend had a wrong answer of its own,** with no thief, at a depot of an older release, which cannot compare. A train that was rolled back across a revocation copied its old writes before its snapshot had shown them deleted,
 if it was stopped or crashed during that snapshot (`rolled-back-train-brings-back-a-deleted-record older-restart`, by the same helper), or lost its link for 30 s. No such copy is now made while the replica knows of a backlog that it lacks, which outlives a link and a restart.
@@ -44,10 +46,14 @@ Disputing there only before a whole snapshot would have mended that too, but wou
 So it does if the train links before anybody is revoked, and has crashed or made more writes than were claimed, which the script shows.
 Writes that a peer confirmed across a partition from the forgery are [saved in most cases](../disputed-tags.md), and the writer now also asks the peer that shows it the forgery for the forged writes.
 So both sides end up alike if the writer itself links with a replica that holds those: a depot whose fellow was misled (`forged-tags-meet-confirmed-writes depot-writes`, which now passes), or a train that crosses the partition.
-That link must last until the comparison is over, since it is made only once (`forged-tags-are-not-fetched-after-a-reset-in-the-comparison`, by the last tester). Keeping the span for the next link has yet to be tried, and must not put off the copies of the honest writes.
-A train that hears of the forgery only through its own depot is shown its own writes there, and the forged ones stay on their own side (`train-writes`). The honest writes are everywhere, and the runbook says how to find the others.
-Mending that would take depots that compare every writer's writes with each other after a partition, and write a third's writes again. That was not tried: only the writer knows that nobody has deleted them meanwhile, and 60 depots would each make a copy.
-By reading, writes in `salvage/` are still lost under forged tags if the set-aside `memo` is unreadable too, if only the set-aside store has them, or if their record is too large even without its values. A forged snapshot erases those that a new log has taken back, and those of a train that restarts while it is restoring.
+At first the comparison was made only once, so a reset of that link ended it (`forged-tags-are-not-fetched-after-a-reset-in-the-comparison`, by the last tester).
+The writer now keeps the span in mind. Once its own copies are made it asks that peer again on each link, from where it had got to, and asks every other depot that it links with, once (`SoughtForgeries`). A restart ends that.
+That was also the attempt on the last case, and it mends only half of it. A train that hears of the forgery through its own depot is shown its own writes there. It now fetches the forged ones if it later links with a depot on their side.
+If it never does, they stay on that side (`train-writes`, which still fails). The honest writes are everywhere, and the runbook says how to find the others.
+No replica but the writer can mend that: only it knows that nobody has deleted its writes meanwhile, and 60 depots would each make a copy.
+By reading, writes in `salvage/` are still lost under forged tags if the set-aside `memo` is unreadable too, or if only the set-aside store has them. A forged snapshot erases those of a train that restarts while it is restoring for any reason but damage.
+If damage takes one of the unsent writes themselves, the new log starts after it, and only the later ones are copied: 7 of 20 in `forged-snapshot-erases-writes-after-log-damage unsent`.
+After damage to both the log and the store, a copy is made before the writes beyond a gap are back, so by reading it can outlive a delete among those.
 A thief can also erase records that the fleet already had, even at some replicas and not at others, hide a tunnel's writes in the records that it names, as a wrong wall clock can, and give two depots different writes under one tag.
 
 By reading too, a train that is rolled back across a revocation, at a depot of an older release, can still undo a delete that has yet to reach that depot. So it can if its disk is full, since the copies then cannot wait.
@@ -58,6 +64,8 @@ By reading too, a train that is rolled back across a revocation, at a depot of a
 `ForgedConfirmationTest` and two cases of `DisputedTagsTest` cover the cut of the log, a clean stop and `wait_for=peer`. The nine cases of forgery failed at 85565ec. Those four failed with their guards taken out.
 So did `aDisputeIsSavedWhileItWaits`, `aDisputeThatACrashCutShort…`, `afterACleanStopAClaim…`, and `copiesAreRefused…`, which has a case for each of the two bounds on a peer's copies.
 `RollbackAcrossARevocationTest` (a crash, a stop and a tunnel) and the three cases of `DisputedTagsTest.writesInALogThatWasSetAside…` and `andAForgedSnapshot…` failed before their mends, and those two scripts pass since. So did `aWriterThatCrossesThePartition…`, the two cases with a large record, and `HandedOutWritesTest.norDoesAGapInItsLog`. `evenIfItRestartsOnceMore…` failed on one seed of its three.
+`aPatchToARecordOfVeryManyFields…`, both cases of `writesThatANewLogHasTakenBack…` and `andSoDoesOneThatReachesThatSideOnlyOnALaterLink` failed before their mends, and the three scripts passed after. `WriteRemainsTest` holds a copy from a few fields against one from the whole record.
+`HandedOutWritesTest.norAGapThatComesOnceItsLastLinkHasEnded` has the honest case of an inherited account. The earlier testers' scripts of deleted records that came back were run again after these three mends, and none brought anything back.
 `forged-snapshot-erases-unsent-writes` passes, also with `--restart`. So do `no-room-for-the-copies`, also with no room at all, `claim-stops-short-of-the-last-tick` and `thiefs-delete-kills-later-writes`.
 
 ## Attack
@@ -82,3 +90,4 @@ After a link that ended with writes unacknowledged, confirmations wait for one m
 Each revocation adds a clock to the lineage for each writer. Clients wait while copies are written. A copy has a new tag, and appears in the change feed.
 An image that is rolled back across a revocation, and by more than `--reclaim-after`, can bring back values that were replaced meanwhile.
 While a dispute waits for a backlog, none of that replica's writes counts as confirmed, and a clean stop leaves the copies for the next start. A set-aside log has one more file, `checked`, and restoring ends up to a second later, or after one read for each unsent write there.
+A writer whose tags were forged across a partition compares that span once with each depot that it meets. A dispute reads a record of very many fields twice.

@@ -31,7 +31,12 @@ Each replica keeps a definition of its own, and all that is asked of it is that 
 | One definition wins everywhere | A thief could then redefine any honest clock, and every saved map that has it. |
 
 **Still open.** The writer's name in such a clock's tags can differ between replicas, and so then do their exports and digests, until those records are overwritten (`one-clock-has-two-names`).
-Any rule that made the names agree would let a thief rename every honest clock. Leaving names out of the digest would hide it, but the digest is promised to be that of the export.
+Two fixes were built, and each made that script pass. Neither was kept.
+
+- **The least name wins.** Peers told each other their heads' names, and each showed the least that it had heard. A thief who gave one depot an honest clock under the name `a` then changed that clock's tags at its own writer, from `depot-1:…` to `a:…`, for writes before and after.
+  Any other order of names has the same fault, and earlier releases would keep the old name, so a mixed fleet's digests would differ for honest records. `DefinedTwiceTest.anHonestClockKeepsItsName…` is the case that broke it.
+- **The digest leaves names out.** `OldFoldersTest` then failed, since every digest changes, and the owner has promised that digests do not change between versions. The exports would differ in any case.
+
 The two depots hold the same evidence, each a definition from a member, so no rule can prefer an honest writer's name to a thief's. That takes definitions that their writers sign. Two ways round it were weighed, and neither was built:
 a neutral name for such a clock needs every replica to learn and keep which they are, and lets a thief change the tags of any honest clock; and a depot that writes that clock's writes again under its own would, for an honest clock, undo deletes that it has yet to see.
 Both cost more than the bug, in which every value is the same everywhere, and writing the thief's records again or deleting them ends it.

@@ -60,6 +60,24 @@ class DefinedTwiceTest {
         requireConvergence(bySnapshot);
     }
 
+    /** Any rule that chose between two names would choose the thief's for some honest clocks, and change their tags for all. */
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "z"})
+    void anHonestClockKeepsItsNameWhereItWasKnownFirst(String forgedName) throws Exception {
+        String honest = one.put(note("honest"), "{}").tag();
+        give(two, new Clock(Lineage.parse(honest).clock(), forgedName, List.of()));
+        String later = one.put(note("later"), "{}").tag();
+
+        tunnel.leave();
+
+        eventually("they link", () -> two.get(note("later")).status() == 200 && isCurrent(one) && isCurrent(two));
+        one.get("/v1/status?timeout=60s&wait_for=" + two.put(note("last"), "{}").tag())
+                .expect(200);
+        assertEquals(
+                List.of(honest, later),
+                List.of(one.get(note("honest")).tag(), one.get(note("later")).tag()));
+    }
+
     /** No later write needs the ones that the second seems to hold, so nothing but the fingerprints shows it. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

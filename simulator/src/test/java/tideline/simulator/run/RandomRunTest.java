@@ -18,6 +18,14 @@ class RandomRunTest {
     }
 
     @Test
+    void andWhileCertificatesAreRevoked() {
+        SeedBatch seeds = SeedBatch.run(
+                Simulation.REVOCATIONS, 1, 100, Runtime.getRuntime().availableProcessors(), 1, _ -> {});
+
+        assertEquals(List.of(), seeds.failures());
+    }
+
+    @Test
     void aSeedReplaysExactly() {
         for (long seed = 1; seed <= 15; seed++) {
             assertEquals(fingerprint(seed), fingerprint(seed), "seed " + seed);
