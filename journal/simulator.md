@@ -20,6 +20,7 @@ Each seed also draws its topology, its limits and which kinds of fault occur at 
 
 `simulate --revocations` runs the same fleets, and revokes some scrapped train every few seconds. It is a kind of run of its own, so the seeds of the others are unchanged.
 With no thief, no replica has cause to [write anything again](disputed-tags.md), and the ledger refuses any such copy. Disks are neither restored nor cloned there, since an old copy of one may rightly do so.
+Revocations alone did not find [W28](bugs/W28-crash-and-revocation-bring-back-a-deleted-record.md), planted again, in 1,000 seeds. So one train there also keeps crashing where only its neighbours hear it. Four of the first 200 seeds then found it, and 1,000 were clean without it.
 
 ## Results
 

@@ -129,6 +129,29 @@ final class Nemesis {
         });
     }
 
+    /** Also has a train write where only its neighbours hear it, crash, and stay off until the logs have moved on. */
+    void keepCrashingAwayFromDepots(Machine train) {
+        later(random.nextInt(15_000), () -> {
+            Runnable back = fleet.cutOffFromDepots(List.of(train));
+            train.sockets().stream()
+                    .filter(socket -> socket.remote().settings().role() == Role.DEPOT)
+                    .toList()
+                    .forEach(Socket::reset);
+            int upMillis = random.nextInt(500, 8_000);
+            for (int write = 0; write < 4; write++) {
+                later(random.nextInt(upMillis), () -> fleet.clients().write(train, 1));
+            }
+            later(upMillis, () -> {
+                train.cutPower();
+                back.run();
+                later(random.nextInt(60_000), () -> {
+                    train.start();
+                    keepCrashingAwayFromDepots(train);
+                });
+            });
+        });
+    }
+
     boolean mayDestroyData() {
         return faults.stream().anyMatch(Fault::destroysData);
     }

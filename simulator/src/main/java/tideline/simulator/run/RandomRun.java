@@ -86,6 +86,7 @@ final class RandomRun {
         Nemesis nemesis = new Nemesis(fleet, faults);
         if (revokes) {
             nemesis.keepRevoking(oneOf(5_000, 20_000, 40_000));
+            nemesis.keepCrashingAwayFromDepots(fleet.at("train-1"));
         }
         nemesis.strikeAtRandom(oneOf(500, 2_000, 6_000));
         if (random.nextBoolean()) {
