@@ -14,7 +14,7 @@ A verdict rests on reading, unless it says that something was run.
 
 ### Narrower, or looser
 
-- **`StoreFaultTest.aConnectionOutlivesTheReplacementOfTheStore`** gives each client a record of its own. It is as strict about connections. The old form was not wrong: it had a second write to one record during a refill, which promise 5 wants taken. It gave way to W34's cost.
+- **`StoreFaultTest.aConnectionOutlivesTheReplacementOfTheStore`** gives each client a record of its own. It is as strict about connections. The old form was not wrong: it had a second write to one record during a refill, which promise 5 wants taken. It gave way to W34's cost, and is back now that W34's mend refuses nothing.
 - **`StateAudit` and `PeerClaims`** let a train that lists no depot be restored by a neighbour, as C31 requires. They ask only for what that neighbour held, and not for the 6 s a link, and they take its word that it keeps up. `RelayedWordTest` has the scripted cases. Nothing changed for other replicas.
 - **Two tests of this session now demand a wait, and then `accept-loss`,** where they demanded `current`: `RestoringTest.aHubWaitsForAnAddress…` and `WaysOutTest.aWaitForAFellowBehind…`. Each rule that they held gave a wrong answer, and was undone.
   The new forms are as exact, but hold a wait that D23 forbids. The README lists those waits, as C39 and W24.

@@ -2,50 +2,65 @@
 
 Status: partly mended
 
-Found by: the tester who records histories.
+Found by: the tester who records histories. The `latest` writes by the tester of the core.
 
-Scripts: `delete-of-a-destroyed-write-is-undone`, `record-that-is-back-from-a-damaged-log-stays-refused`, `delete-of-a-row-in-a-lost-block-is-undone`
+Scripts: `depot-shows-a-deleted-record-until-the-refill-ends`, `slow-clocks-write-loses-to-a-destroyed-one`
 
 ## How it showed
 
-The tester who records histories found it under load, and then with one bad block. A train gave up its damaged store, to be refilled from its depot. A client that had just read two sound records there deleted one and replaced the other, and got 200 for both.
-After the refill the deleted record was back, and the other had its old fields, and its old value as a conflict, on every replica.
+A train gave up its damaged store, to be refilled from its depot. A client that had just read two sound records there deleted one and replaced the other, and got 200 for both.
+After the refill the deleted record was back, and the other had its old fields, and its old value as a conflict, on every replica. So it was after damage to the log.
+On a train whose wall clock was two minutes slow, `latest` writes were undone too.
 
 ## Cause
 
-A `keep` write lists the values that it replaces, as the store shows them. The new store was empty, so the write replaced nothing.
+A `keep` write lists the values that it replaces, as the store shows them, and any write takes a stamp above those in the store. The new store was empty.
 
 ## Mend
 
-While the replica is restoring, such a write gets 503 if the store that was set aside shows its record, or cannot say (`SetAsideRecords`). So it does if a log that was set aside has an intact write to that record which no store has, or has over a million such writes.
-That ends once those writes are back, or with `accept-loss`. New records, `merge=latest` and `allow_partial` are saved as before, and the crews' page uses the last.
-If the old store is deleted to make room for its successor, every `keep` write is refused until then, also after a restart (`salvage/store-deleted`).
+No write is refused. The logs that were set aside name all that the replica held before the damage: its *former* writes. While it is restoring and lacks some of those, it saves a `keep` write as ever, but first syncs an outline of the edit
+to a file beside the log (`BlindEditFile`). As former writes come back, it goes through that file, and logs ordinary *follow-up* writes that remove the former values which each edit would have replaced (`FollowUps`, `OwedRemovals`).
+Restoring ends only after the last of those, also across a crash or a second fault. Nothing has to be read from what was damaged, so this holds for a destroyed write, a bad block, and a store that was deleted for room.
 
-Saving the write with the old store's list would have refused nothing, but was not tried. Its tombstones would name writes that this replica does not hold, and could reach a peer, and be reclaimed there, before the values that they remove.
+- A follow-up names only former writes, so it never removes a value that the replica had not held when the client wrote.
+- Where the edit set a field, it would have replaced the value that was shown, and left any conflict. That is worked out once, when all is back. If it cannot be told, the old value stays as a conflict:
+  so it is if somebody else has set that field since without replacing it, or the record was over 512 KB in the store when the edit was made.
+- A train may stop restoring while a depot that is away has some former write. It keeps the file, and follows up when that write comes.
 
-A store that cannot be opened, as when its MANIFEST has rotted, has its tables read for their keys at the start. If they have over a million rows, or 128 MB, every `keep` write is refused.
+For stamps, a start reads the labels of the set-aside tables and the end of the set-aside log (`SetAsideStamps`). New writes outrank the highest. If that is over a minute ahead, each outranks only what can be read of its own record.
 
-Where nothing can be looked up, the replica behaves as one whose disk was wiped, on which plain writes go on and replace only what has arrived. That is so for the unreadable tables of a store that cannot be opened, and for a write that the damage itself destroyed and that a peer brings back.
+### What was tried before
 
-**What is left.** The first script shows that last case. The record's key was destroyed with the write, so the only mend is to refuse every `keep` write after any damage to the log, which would stop a train's writes for a whole tunnel. That was not done.
-The second shows a needless refusal: the log's keys are listed once, at the start, so a record that has since come back from a peer is refused until all the log's writes have, or a restart, or `accept-loss`. Keeping each key's last tags would mend that, and has not been tried.
-The third shows a store that cannot be opened and has a bad block too. Refusing the range of keys that the block may have held would mend that, and has not been tried either.
+1. **Refusing the write,** with 503, if a set-aside store or log had its record. That broke promise 5 in nine of ten runs of the history check, and could not know of a record whose write was destroyed.
+2. **Listing in the write itself what the old store showed,** as well as following it up, so that peers would see its whole effect at once. That was built, and passed its tests. But such a tombstone can reach a replica before its value does, and an index forgets a tombstone once it has applied it.
+   In the history check (seed 7507) a train's index kept such a value for good, and gave wrong answers to queries. Listing the value again in the follow-up did not cure that. `SubsetStateTest` shows what an index does with writes out of order. Reclaiming relies on the same order, and so do older peers.
+3. **Following the highest former stamp in every write,** however far ahead. One clock that had been a day ahead then spoilt records that it had never written to (the same seed, D46).
 
 ## Test
 
-`StoreFaultTest.untilAStoreIsRefilledNoWriteIsTaken…` failed with the check taken out, and `RecoveryFromDamageTest.aRecordWhoseWritesWait…` and `StoreFaultTest.norIfTheStoreCannotEvenBeOpened` on the mend's first form. The tester's script and the attacker's pass.
+`FollowUpTest`, in the simulator, cuts the power at points of the refill, fills the disk, and damages the replica twice. `OwedRemovalsTest` holds 3,000 random histories to what the same edits do with nothing missing.
+With no outlines taken, the three cases of `FollowUpTest` that were tried failed, as did `StoreFaultTest.whileAStoreIsRefilled…` and the two after it, `OnlyCopyTest.onceAStoreIsDeletedForRoom…` and `RecoveryFromDamageTest.aRecordWhoseWritesAreInAGap…`.
+`aFollowUpKeepsNoRecordAlive…`, `aWriteThatAFullDiskRefused…` and `StoreFaultTest.aLatestWriteOutranks…` each failed with its own part taken out.
+The nine scripts that had shown this bug or broken the refusals pass, and so does that for the slow clock.
 
 ## Attack
 
-With a table that had rotted, was cut, missing or unreadable, and across a kill, none of 917 acknowledged deletes was undone, nor any of some 26,000 writes made through the swap.
-But all 917 were if the MANIFEST had rotted. And the first form consulted the log only if a store had been set aside too. With one bad sector in the log alone, a delete in a tunnel was undone when the writes behind the gap were placed. The last history check (seed 7410) then killed a depot whose old store had been deleted for room, and its next run took the writes that it had been refusing.
-All three are mended, and nobody else has rechecked that. `OnlyCopyTest.onceAStoreIsDeletedForRoom…` failed without the last mend.
-
-A last attack found that hashes of 23 bits refused nearly every large batch of new records; they now have 64 (`RecoveryFromDamageTest.aRecordWhoseWritesWait…` failed without). It also found that a store whose labels were all unreadable was not consulted. Such a store now goes by the logs, and the attacker's script passes.
-That change hid the end of the log, whose writes then counted as the store's. Only what its labels name counts now. `StoreFaultTest.norIfNoLabelSays…` failed before that, and the attacker's second script passes.
+The refusals were attacked four times, and those scripts are the nine. The follow-ups have yet to be attacked by anybody else.
 
 ## Cost
 
-A new record is refused too if its id lies within the range of a table that cannot be read, or if the old store is too large to list or has been deleted.
-Those writes are refused for as long as the refill takes, which includes any tunnel that interrupts it, and after a gap that is never filled, until `accept-loss`. That is an exception to promise 5, and to the rule that plain writes go on while a replica is restoring.
-The history check counts such a refusal as a break of its promise B14.
+While former writes are missing, a commit with a `keep` write reads its records twice and takes a second fsync, and the files `log/blind-*` grow by twice the size of its keys and field names. Such a write gets 507 if they have no room.
+Each record that had old values gets one more write, which a change feed shows as a delete, or as a patch of no fields. A pass that writes opens two clocks. Restoring lasts until those writes are logged, so on a full disk until there is room.
+An older release ignores the files, and makes no follow-ups.
+
+## What is left
+
+**Until the follow-up, other replicas show the old values,** as does a read here with `allow_partial` for the second or so after they are back. The first script shows it. If this disk is lost before then, they stay, as they do after any write on a wiped disk.
+The write cannot say more (attempt 2), and must not be refused (attempt 1). It could be kept from peers until its follow-up, but would then have its only copy on a disk that has just failed, for as long as any former write is away, which promise 4 forbids.
+
+**A write whose stamp was destroyed cannot be outranked.** If that was a `latest` write, from a clock that is ahead of this one's by more than the time since, it hides the newer `latest` write. The second script shows it.
+The only stamp that is sure to be high enough is one from far ahead, and attempt 3 shows what that does.
+
+**Nothing names the former writes** of a disk that was wiped, copied or rolled back, nor those of others in a gap at the end of a log whose `open-spans` is lost too. Plain writes there replace only what has arrived, as the owner's rule has it.
+
+A `keep` write to a row that is itself damaged still gets 503 while the store is kept. It could be followed up too, but a store may be kept for days beside linked peers, which would show the old values for all that time, and a refused read may pass at any moment.

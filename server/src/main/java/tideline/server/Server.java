@@ -33,7 +33,6 @@ import tideline.server.api.feeds.FeedEpochs;
 import tideline.server.api.records.PutsWhileRestoring;
 import tideline.server.disk.CopyDetector;
 import tideline.server.disk.Quarantine;
-import tideline.server.disk.SetAsideRecords;
 import tideline.server.http.BodyBudget;
 import tideline.server.http.HttpService;
 import tideline.server.http.SpoolSpace;
@@ -79,8 +78,8 @@ public final class Server implements AutoCloseable {
     private final DataFolder folder;
     private final AccessGuard guard;
     private final SocketNetwork network;
+    private final StoredReplica stored;
     private final Replica replica;
-    private final SetAsideRecords setAside;
     private final Lineage lineage;
     private final DiskBudget disk;
     private final BlockingReplica blockingReplica;
@@ -135,10 +134,9 @@ public final class Server implements AutoCloseable {
                 loop, guard.credentials(), config.security().confinesLinks(), new LinkMemory(config.data(), disk)));
         boolean isolated = config.security().isolated();
         Network links = isolated ? new IsolatedNetwork(loop) : network;
-        StoredReplica stored = resources.add(StoredReplica.open(
+        stored = resources.add(StoredReplica.open(
                 config, folder, new Host(loop, new ProcessorUse(), links, guard.revocations(), random, this::onEvent)));
         replica = stored.replica();
-        setAside = resources.add(new SetAsideRecords(folder.quarantine(), stored.storage()));
         lineage = stored.storage().lineage();
         blockingReplica = new BlockingReplica(replica, loop, stored.storage(), disk);
         if (config.replica().role() == Role.TRAIN) {
@@ -165,7 +163,6 @@ public final class Server implements AutoCloseable {
                 queries,
                 feedEpochs,
                 new PutsWhileRestoring(folder.putsWhileRestoring(), replica::restoringSpell),
-                setAside,
                 guard::tokens,
                 new Metrics(this::vitals),
                 answers);
@@ -332,9 +329,9 @@ public final class Server implements AutoCloseable {
         } else if (onlyInQuarantine == null && folder.quarantine().crowdsTheDisk()) {
             onlyInQuarantine = folder.quarantine().onlyInStores(lineage);
         }
-        setAside.review();
+        boolean isRestoring = stored.reviewSetAside();
         boolean reserved = folder.reserve().refill();
-        return replica.state() != ReplicaState.RESTORING && folder.quarantine().clearIfSpent() && reserved;
+        return !isRestoring && folder.quarantine().clearIfSpent() && reserved;
     }
 
     private Metrics.Vitals vitals() {

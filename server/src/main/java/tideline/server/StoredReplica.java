@@ -21,6 +21,7 @@ import tideline.log.LogInspection;
 import tideline.log.LogLimits;
 import tideline.server.disk.CopyDetector;
 import tideline.server.disk.Quarantine;
+import tideline.server.disk.SetAsideStamps;
 import tideline.store.RocksStore;
 import tideline.store.StoreInspection;
 import tideline.store.api.StoreDamagedException;
@@ -31,10 +32,12 @@ import tideline.sync.host.Host;
 import tideline.sync.host.Storage;
 import tideline.sync.metadata.ReplicaMetadata;
 import tideline.sync.model.ReplicaSettings;
+import tideline.sync.model.ReplicaState;
 import tideline.sync.model.Role;
 
 /** A replica, recovered from the log and the store in its data folder, and not yet started. */
-record StoredReplica(Replica replica, Storage storage, RocksStore store, LineageCopy lineageCopy)
+record StoredReplica(
+        Replica replica, Storage storage, RocksStore store, LineageCopy lineageCopy, SetAsideStamps setAside)
         implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(StoredReplica.class);
 
@@ -78,10 +81,18 @@ record StoredReplica(Replica replica, Storage storage, RocksStore store, Lineage
         return openAsItIs(config, folder, host);
     }
 
+    /** Now and then, from any thread. Returns whether the replica is restoring. */
+    boolean reviewSetAside() {
+        boolean isRestoring = replica.state() == ReplicaState.RESTORING;
+        setAside.review(new CausalContext(storage.lineage(), store.applied()), isRestoring);
+        return isRestoring;
+    }
+
     /** Nothing may be using the store: its native memory goes with it. */
     @Override
     public void close() {
         try (var closing = new ResourceStack()) {
+            closing.add(setAside);
             closing.add(storage.log());
             closing.add(lineageCopy);
             closing.add(storage.store());
@@ -129,11 +140,15 @@ record StoredReplica(Replica replica, Storage storage, RocksStore store, Lineage
             if (config.replica().role() == Role.DEPOT) {
                 store.prepareSnapshots(PreparationPolicy.ofDepot(config.logRetention()));
             }
+            var setAside = opened.add(new SetAsideStamps(
+                    quarantine, lineage, store.applied(), host.loop().wallMillis()));
+            store.outrank(setAside);
             var storage = new Storage(disk, lineage, log, store, quarantine.logs());
             var stored = new StoredReplica(
-                    Replica.open(settingsFor(config, folder), host, storage), storage, store, lineageCopy);
+                    Replica.open(settingsFor(config, folder), host, storage), storage, store, lineageCopy, setAside);
             damage.forEach(stored.replica()::noteDamage);
             store.onDetour(stored.replica()::noteDamage);
+            stored.reviewSetAside();
             opened.keepOpen();
             return stored;
         }

@@ -34,6 +34,7 @@ import tideline.store.api.Store;
 import tideline.store.api.StoreDamagedException;
 import tideline.store.api.View;
 import tideline.store.memtable.AppliedMaps;
+import tideline.store.memtable.FormerStamps;
 import tideline.store.memtable.HotRecordCache;
 import tideline.store.memtable.LiveValueCache;
 import tideline.store.memtable.MemtableBudget;
@@ -127,6 +128,11 @@ public final class RocksStore implements Store {
         });
     }
 
+    /** From now on, local writes also outrank these. */
+    public void outrank(FormerStamps former) {
+        liveValueCache.outrank(former);
+    }
+
     @Override
     public ClockMap applied() {
         return memtables.contents().applied().map();
@@ -152,6 +158,14 @@ public final class RocksStore implements Store {
         makeRoomForLocalWrites();
         try (StoreView view = openView()) {
             return liveValueCache.prepare(view, choose.apply(view), writer, first, now);
+        }
+    }
+
+    @Override
+    public List<Write> prepareAsGiven(Function<View, List<Write>> make, String writer) {
+        makeRoomForLocalWrites();
+        try (StoreView view = openView()) {
+            return make.apply(view);
         }
     }
 

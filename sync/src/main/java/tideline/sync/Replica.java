@@ -18,6 +18,7 @@ import tideline.sync.catchup.Outbound;
 import tideline.sync.catchup.SenderFactory;
 import tideline.sync.commit.Applier;
 import tideline.sync.commit.Confirmations;
+import tideline.sync.commit.FollowUps;
 import tideline.sync.commit.GroupCommitter;
 import tideline.sync.commit.InvariantChecker;
 import tideline.sync.commit.Salvager;
@@ -130,7 +131,8 @@ public final class Replica {
                 saved == null ? SavedGaps.NONE : saved.gaps(),
                 saved != null && saved.restoring());
         applier = new Applier(env);
-        committer = new GroupCommitter(env, applier, confirmations);
+        var followUps = new FollowUps(env);
+        committer = new GroupCommitter(env, applier, confirmations, followUps);
         visible = new VisibleMap(env, confirmations);
         readable = new TrackedMap(storage.lineage(), visible::map);
         invariants = new InvariantChecker(env, visible);
@@ -146,7 +148,7 @@ public final class Replica {
         fleet = new FleetMembership(env, saved);
         salvager = new Salvager(env, committer, applier, confirmations);
         gaps = new KnownGaps(env, readable, saved == null ? SavedGaps.NONE.doubting(Doubt.UNKNOWN) : saved.gaps());
-        stateTracker = new ReplicaStateTracker(env, gaps, fleet, depots, salvager, saved);
+        stateTracker = new ReplicaStateTracker(env, gaps, fleet, depots, salvager, followUps, saved);
         metadataSaver = new MetadataSaver(env, saved, this::metadata, gaps::revision);
         reclaimer = new Reclaimer(env);
         scrubber = new Scrubber(env, logMaintenance);

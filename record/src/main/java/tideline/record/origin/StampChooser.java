@@ -71,7 +71,7 @@ public final class StampChooser {
     }
 
     /** FNV-1a. Short ids often share a {@code hashCode}, and one would then follow the other's stamp. */
-    private static long hashOf(Key key) {
+    public static long hashOf(Key key) {
         return (key.collection() + "/" + key.id())
                 .chars()
                 .asLongStream()

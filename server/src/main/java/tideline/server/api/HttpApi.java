@@ -41,7 +41,6 @@ import tideline.server.api.records.PutsWhileRestoring;
 import tideline.server.api.records.RecordReads;
 import tideline.server.api.records.RecordWrites;
 import tideline.server.api.records.RepeatedWrites;
-import tideline.server.disk.SetAsideRecords;
 import tideline.server.http.Handler;
 import tideline.server.http.Problem;
 import tideline.server.http.Quota;
@@ -74,7 +73,6 @@ public final class HttpApi implements Handler {
             QueryEngine engine,
             FeedEpochs feedEpochs,
             PutsWhileRestoring ownPuts,
-            SetAsideRecords setAside,
             Supplier<Tokens> tokens,
             Metrics metrics,
             SpoolSpace spools) {
@@ -86,8 +84,7 @@ public final class HttpApi implements Handler {
         this.reads = new RecordReads(replica, scheduler, ownPuts);
         var queries = new QueryCalls(replica, reads, engine, scheduler);
         this.repeats = new RepeatedWrites(replica);
-        var writes =
-                new RecordWrites(replica, repeats, new PreconditionCost(store, scheduler), ownPuts, setAside, metrics);
+        var writes = new RecordWrites(replica, repeats, new PreconditionCost(store, scheduler), ownPuts, metrics);
         var indexes = new IndexCalls(engine, writes);
         var changeFeeds = new ChangeFeeds(replica, name, feedEpochs, spools);
         var backups = new BackupCall(replica);

@@ -16,7 +16,6 @@ import tideline.clock.Tag;
 import tideline.log.Log;
 import tideline.log.SalvagedLog;
 import tideline.sync.commit.ReceiptFile;
-import tideline.sync.host.DiskRoom;
 import tideline.sync.metadata.ReplicaMetadata;
 
 /**
@@ -25,7 +24,6 @@ import tideline.sync.metadata.ReplicaMetadata;
  */
 public final class Quarantine {
     private static final String CONDEMNED = "DAMAGED";
-    private static final String STORE_DELETED = "store-deleted";
 
     private final Path folder;
 
@@ -104,20 +102,7 @@ public final class Quarantine {
 
     /** Deletes such stores. Even a damaged one may be the last copy of its writes, so the caller must know of another. */
     public void makeRoom() {
-        for (Path store : stores()) {
-            if (isInTheWay(store)) {
-                boolean isNoted = DiskRoom.suffices(this::noteDeletedStore);
-                FileTrees.delete(store);
-                if (!isNoted) {
-                    DiskRoom.suffices(this::noteDeletedStore);
-                }
-            }
-        }
-    }
-
-    /** Whether that has happened, in this run or an earlier one. */
-    public boolean hasDeletedAStore() {
-        return Files.exists(folder.resolve(STORE_DELETED));
+        setAside("store").stream().filter(this::isInTheWay).forEach(FileTrees::delete);
     }
 
     /** Oldest first. */
@@ -155,12 +140,6 @@ public final class Quarantine {
         }
         FileTrees.delete(folder);
         return true;
-    }
-
-    private void noteDeletedStore() {
-        Disk disk = new FileDisk(folder);
-        disk.open(STORE_DELETED).close();
-        disk.syncFolder();
     }
 
     private boolean isInTheWay(Path store) {

@@ -113,6 +113,14 @@ public final class MemoryStore implements AuditedStore {
     }
 
     @Override
+    public List<Write> prepareAsGiven(Function<View, List<Write>> make, String writer) {
+        flushIfCrowded();
+        List<Write> writes = make.apply(shown);
+        ledger.propose(writes, writer, shown.writes());
+        return writes;
+    }
+
+    @Override
     public Draft draft(Function<View, List<Edit>> choose, String writer, long clock) {
         return new MemoryDraft(this, standings, ledger, lineage, choose.apply(shown), writer);
     }

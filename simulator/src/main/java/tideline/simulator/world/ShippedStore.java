@@ -193,6 +193,14 @@ final class ShippedStore implements AuditedStore {
     }
 
     @Override
+    public List<Write> prepareAsGiven(Function<View, List<Write>> make, String writer) {
+        StoreContents shown = shown();
+        List<Write> writes = store.prepareAsGiven(make, writer);
+        fleet.ledger().propose(writes, writer, shown.writes());
+        return writes;
+    }
+
+    @Override
     public Draft draft(Function<View, List<Edit>> choose, String writer, long clock) {
         return new CheckedDraft(store, this::shown, fleet, stampAudit, lineage, choose, writer, clock);
     }

@@ -54,6 +54,9 @@ public interface Store extends AutoCloseable {
         return prepare(_ -> edits, writer, first, new WallTime(wallMillis));
     }
 
+    /** For writes that the caller makes itself, under a clock that takes no edits. On the local thread. */
+    List<Write> prepareAsGiven(Function<View, List<Write>> make, String writer);
+
     /**
      * Does the reading for edits that are too heavy to {@link #prepare}. From any thread, while other writes go on. There is one at a time. Until
      * the draft is shown or closed, no other local write may be made to the same records.

@@ -85,6 +85,7 @@ public final class LiveValueCache {
     private @Nullable Tag next;
     private StampChooser stamps = new StampChooser();
     private long stampedClock;
+    private volatile FormerStamps former = FormerStamps.NONE;
 
     /** @param maxWorkBytes the most that one commit may read, or list as replaced */
     public LiveValueCache(Lineage lineage, long maxBytes, long maxWorkBytes) {
@@ -125,6 +126,10 @@ public final class LiveValueCache {
         return (first.clock() == stampedClock && stamps.isSpent()) || tombstones.reaches(first);
     }
 
+    public void outrank(FormerStamps stamps) {
+        former = stamps;
+    }
+
     /** To be shown all that comes from peers, on any thread. */
     public TombstoneWatch tombstones() {
         return tombstones;
@@ -148,14 +153,15 @@ public final class LiveValueCache {
         stamps = clock == stampedClock ? stamps : new StampChooser();
         stampedClock = clock;
         tombstones.watch(clock);
-        if (!now.isFarBehind(view.highestStamp())) {
-            return stamps.outrankingAll(edits.size(), view.highestStamp(), now.millis());
+        long highestStamp = Math.max(view.highestStamp(), former.highest());
+        if (!now.isFarBehind(highestStamp)) {
+            return stamps.outrankingAll(edits.size(), highestStamp, now.millis());
         }
         // No stamp is right for a record that cannot be read: a low one may be lost, and a high one hides later writes.
         Map<Key, Long> highest = new ConcurrentHashMap<>();
         forEach(
                 edits.stream().map(Edit::key).distinct().toList(),
-                key -> highest.put(key, view.find(key).highestStamp()));
+                key -> highest.put(key, Math.max(view.find(key).highestStamp(), former.highestIn(key))));
         return stamps.outrankingEach(edits, key -> Objects.requireNonNull(highest.get(key)), now);
     }
 

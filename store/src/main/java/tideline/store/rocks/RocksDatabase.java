@@ -23,7 +23,6 @@ import tideline.store.work.StoreHost;
 /** Rows on disk, and a label that says which writes they add up to. The two change together or not at all. */
 public final class RocksDatabase implements AutoCloseable {
     static final byte[] LABEL_KEY = {0};
-    static final int FEW_OPEN_TABLES = 32;
     private static final String CACHE_FOLDER = "incoming";
 
     private final StoreHost host;
@@ -78,21 +77,6 @@ public final class RocksDatabase implements AutoCloseable {
         RocksDatabase database = new RocksDatabase(folder, host);
         try {
             database.openReadOnly().verifyChecksum();
-            return database;
-        } catch (RocksDBException e) {
-            database.close();
-            throw RocksFailures.of(e);
-        }
-    }
-
-    /** For reading only, around any damaged table, and with few files open. Writes nothing to the folder. */
-    public static RocksDatabase openToLookUp(Path folder, StoreHost host) {
-        RocksDB.loadLibrary();
-        ManifestCheck.check(folder);
-        RocksDatabase database = new RocksDatabase(folder, host);
-        try {
-            database.rocksOptions.options().setParanoidChecks(false).setMaxOpenFiles(FEW_OPEN_TABLES);
-            database.openReadOnly();
             return database;
         } catch (RocksDBException e) {
             database.close();

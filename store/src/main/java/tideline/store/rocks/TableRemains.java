@@ -13,6 +13,7 @@ import org.rocksdb.SstFileReader;
 import org.rocksdb.SstFileReaderIterator;
 import tideline.base.bytes.ByteWriter;
 import tideline.base.disk.FileTrees;
+import tideline.record.Key;
 import tideline.record.entry.EntrySource;
 import tideline.record.entry.StoredRecord;
 import tideline.store.api.StoreDamagedException;
@@ -66,6 +67,20 @@ public final class TableRemains implements AutoCloseable {
         return labels;
     }
 
+    /** Among the rows of this record that can be read. */
+    public long highestStampOf(Key record) {
+        byte[] key = RowKeys.of(record);
+        long highest = 0;
+        for (SstFileReader table : tables) {
+            if (valueIn(table, key) instanceof byte[] row) {
+                highest = Math.max(
+                        highest,
+                        recordOf(key, StoredRow.parse(ByteBuffer.wrap(row))).highestStamp());
+            }
+        }
+        return highest;
+    }
+
     public RowCursor rows() {
         return new MergedCursor(tables.stream().<RowCursor>map(TableCursor::new).toList());
     }
@@ -96,14 +111,35 @@ public final class TableRemains implements AutoCloseable {
 
     private byte @Nullable [] chunk(byte[] key) {
         for (SstFileReader table : tables) {
-            try (SstFileReaderIterator iterator = table.newIterator(reads)) {
-                iterator.seek(key);
-                if (iterator.isValid() && Arrays.equals(iterator.key(), key)) {
-                    return iterator.value();
-                }
+            if (valueIn(table, key) instanceof byte[] value) {
+                return value;
             }
         }
         return null;
+    }
+
+    private byte @Nullable [] valueIn(SstFileReader table, byte[] key) {
+        try (SstFileReaderIterator iterator = table.newIterator(reads)) {
+            iterator.seek(key);
+            return iterator.isValid() && Arrays.equals(iterator.key(), key) ? iterator.value() : null;
+        }
+    }
+
+    private StoredRecord recordOf(byte[] rowKey, StoredRow stored) {
+        OperandList operands = new OperandList();
+        operands.add(EntrySource.of(stored.entries()));
+        for (BlobRef ref : stored.blobs()) {
+            Blob blob = new Blob(this::chunk, rowKey, ref);
+            try {
+                for (long position = 0; position < blob.sizeBytes(); ) {
+                    position += blob.from(position).remaining();
+                }
+                operands.add(blob);
+            } catch (StoreDamagedException _) {
+                gaps++;
+            }
+        }
+        return operands.toRecord();
     }
 
     private final class TableCursor extends RowCursor {
@@ -130,23 +166,6 @@ public final class TableRemains implements AutoCloseable {
             key = iterator.key();
             show(key, recordOf(key, StoredRow.parse(ByteBuffer.wrap(iterator.value()))), row);
             return true;
-        }
-
-        private StoredRecord recordOf(byte[] rowKey, StoredRow stored) {
-            OperandList operands = new OperandList();
-            operands.add(EntrySource.of(stored.entries()));
-            for (BlobRef ref : stored.blobs()) {
-                Blob blob = new Blob(TableRemains.this::chunk, rowKey, ref);
-                try {
-                    for (long position = 0; position < blob.sizeBytes(); ) {
-                        position += blob.from(position).remaining();
-                    }
-                    operands.add(blob);
-                } catch (StoreDamagedException _) {
-                    gaps++;
-                }
-            }
-            return operands.toRecord();
         }
 
         /** Nothing tells at which key a bad block ends. So it tries ever further keys, and walks back from the first that answers. */

@@ -17,6 +17,7 @@ import tideline.store.api.StoreDamagedException;
  * @param listWasCut whether the list ended with a record that was torn, or has rotted
  */
 public record UnlistedTables(List<Path> files, byte[] label, boolean listWasCut) {
+    private static final int FEW_OPEN_TABLES = 32;
     private static final byte[] NO_LABEL = {};
 
     /** Cuts such a record off, and changes nothing else. */
@@ -31,7 +32,7 @@ public record UnlistedTables(List<Path> files, byte[] label, boolean listWasCut)
         }
         try (RocksOptions options = new RocksOptions();
                 RocksDB db = RocksDB.openReadOnly(
-                        options.options().setParanoidChecks(false).setMaxOpenFiles(RocksDatabase.FEW_OPEN_TABLES),
+                        options.options().setParanoidChecks(false).setMaxOpenFiles(FEW_OPEN_TABLES),
                         folder.toString())) {
             Set<Path> listed = db.getLiveFilesMetaData().stream()
                     .map(file -> folder.resolve(file.fileName().replace("/", "")))

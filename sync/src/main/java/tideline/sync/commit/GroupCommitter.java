@@ -51,6 +51,8 @@ public final class GroupCommitter {
 
     private record AllCopied() implements Attempt {}
 
+    private record FollowedUp(LogWriter.FollowUp step) implements Attempt {}
+
     private record Faulted(RuntimeException cause) implements Attempt {}
 
     private final Environment env;
@@ -58,6 +60,7 @@ public final class GroupCommitter {
     private final Applier applier;
     private final Confirmations confirmations;
     private final HeavyRequests heavy;
+    private final FollowUps followUps;
     private final Deque<ClientRequest> requests = new ArrayDeque<>();
     private final Deque<RemoteBatch> deliveries = new ArrayDeque<>();
     private final Map<TagDisputes.Dispute, DisputedWrites> disputed = new HashMap<>();
@@ -68,6 +71,7 @@ public final class GroupCommitter {
 
     private boolean committing;
     private boolean tookBacklog;
+    private boolean tookFollowUp;
     private boolean deliveriesHeld;
     private boolean diskFull;
     private boolean measuringRoom;
@@ -75,11 +79,13 @@ public final class GroupCommitter {
     private long gatherUntilMillis;
     private long roomWhenFullBytes;
     private long retryDeliveriesMillis;
+    private long retryFollowUpMillis = Long.MIN_VALUE;
 
-    public GroupCommitter(Environment env, Applier applier, Confirmations confirmations) {
+    public GroupCommitter(Environment env, Applier applier, Confirmations confirmations, FollowUps followUps) {
+        this.followUps = followUps;
         this.env = env;
-        this.logWriter = new LogWriter(env);
-        this.heavy = new HeavyRequests(env);
+        this.logWriter = new LogWriter(env, followUps);
+        this.heavy = new HeavyRequests(env, followUps);
         this.applier = applier;
         this.gatherUntilMillis = env.nowMillis();
         this.confirmations = confirmations;
@@ -151,6 +157,10 @@ public final class GroupCommitter {
             return;
         }
         heavy.startNext(!requests.isEmpty());
+        if (!tookFollowUp && followUp()) {
+            return;
+        }
+        tookFollowUp = false;
         List<ClientRequest> group = takeRequests();
         // On a full disk a client's write may fit where a peer's blocks do not, so each is tried alone.
         // And one that has just waited for a slice of a backlog does not wait for another.
@@ -158,13 +168,15 @@ public final class GroupCommitter {
         List<RemoteBatch> slice = alone || (group.isEmpty() && isGathering()) ? List.of() : takeDeliveries();
         tookBacklog = slice.stream().anyMatch(RemoteBatch::backlog);
         if (group.isEmpty() && slice.isEmpty()) {
+            followUp();
             return;
         }
         committing = true;
         logging = slice;
         gatherUntilMillis = slice.isEmpty() ? gatherUntilMillis : env.nowMillis() + GATHER_MILLIS;
         LogWriter.Moment now = now();
-        env.loop().offload(Lane.COMMIT, () -> tryCommit(group, slice, now), attempt -> {
+        BlindEdits blind = followUps.watch(!group.isEmpty());
+        env.loop().offload(Lane.COMMIT, () -> tryCommit(group, slice, blind, now), attempt -> {
             committing = false;
             logging = List.of();
             switch (attempt) {
@@ -173,7 +185,8 @@ public final class GroupCommitter {
                 case Faulted(TooHeavyException found) -> putBack(heavy.takeHeaviest(group, found), slice);
                 case Faulted(var cause) -> isolate(group, slice, cause);
                 case StaleDraft _, UnshownDraft _ -> throw new IllegalStateException("there was no draft");
-                case AllCopied _ -> throw new IllegalStateException("nothing was being copied");
+                case AllCopied _, FollowedUp _ ->
+                    throw new IllegalStateException("nothing was being copied or followed up");
             }
             env.changed();
             commitNext();
@@ -192,6 +205,9 @@ public final class GroupCommitter {
                 return;
             }
             committing = false;
+            if (result instanceof Drafted drafted && !drafted.blind().all().isEmpty()) {
+                followUps.noteLateEdits();
+            }
             putBack(heavy.release(), List.of());
             List<ClientRequest> group = result.group();
             switch (attempt) {
@@ -200,7 +216,8 @@ public final class GroupCommitter {
                 case Faulted(var cause) when group.size() == 1 -> isolate(group, List.of(), cause);
                 case Faulted _ -> group.reversed().forEach(request -> heavy.retry(List.of(request)));
                 case StaleDraft _, UnshownDraft _ -> heavy.retry(group);
-                case AllCopied _ -> throw new IllegalStateException("nothing was being copied");
+                case AllCopied _, FollowedUp _ ->
+                    throw new IllegalStateException("nothing was being copied or followed up");
             }
             env.changed();
             commitNext();
@@ -309,6 +326,42 @@ public final class GroupCommitter {
         return commit == null ? new AllCopied() : show(commit);
     }
 
+    /** Returns whether that has taken the lane. Steps of a pass and other commits take turns. */
+    private boolean followUp() {
+        if (env.nowMillis() < retryFollowUpMillis || !(followUps.due() instanceof FollowUps.Stage stage)) {
+            return false;
+        }
+        committing = true;
+        tookFollowUp = true;
+        LogWriter.Moment now = now();
+        env.loop().offload(Lane.COMMIT, () -> tryToFollowUp(stage, now), attempt -> {
+            committing = false;
+            if (attempt instanceof FollowedUp(var step)) {
+                if (step.isPassOver()) {
+                    followUps.notePassOver(step.hasFiles());
+                }
+                announce(List.of(), List.of(), step.commit());
+            } else if (attempt instanceof NoRoom(long roomBytes)) {
+                retryFollowUpMillis = env.nowMillis() + RETRY_MILLIS;
+                refuse(List.of(), List.of(), roomBytes);
+                commitNext();
+            }
+            env.changed();
+        });
+        return true;
+    }
+
+    private Attempt tryToFollowUp(FollowUps.Stage stage, LogWriter.Moment now) {
+        LogWriter.FollowUp step;
+        try {
+            step = logWriter.followUp(stage, now);
+        } catch (DiskFullException _) {
+            return new NoRoom(env.storage().disk().usableBytes());
+        }
+        show(step.commit());
+        return new FollowedUp(step);
+    }
+
     /** Whether live blocks should wait for others to share their fsync. If so, this comes back for them. */
     private boolean isGathering() {
         long leftMillis = gatherUntilMillis - env.nowMillis();
@@ -328,10 +381,11 @@ public final class GroupCommitter {
         return true;
     }
 
-    private Attempt tryCommit(List<ClientRequest> group, List<RemoteBatch> slice, LogWriter.Moment now) {
+    private Attempt tryCommit(
+            List<ClientRequest> group, List<RemoteBatch> slice, BlindEdits blind, LogWriter.Moment now) {
         LogWriter.Commit commit;
         try {
-            commit = logWriter.commit(group, slice, now);
+            commit = logWriter.commit(group, slice, blind, now);
         } catch (DiskFullException _) {
             return new NoRoom(env.storage().disk().usableBytes());
         } catch (LogWriter.RequestFault fault) {

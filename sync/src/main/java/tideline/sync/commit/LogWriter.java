@@ -53,6 +53,9 @@ final class LogWriter {
         }
     }
 
+    /** @param isPassOver and then, whether any files of edits are left */
+    record FollowUp(Commit commit, boolean isPassOver, boolean hasFiles) {}
+
     /** One of the requests could not be made into writes. */
     static final class RequestFault extends Exception {
         final RuntimeException reason;
@@ -72,12 +75,14 @@ final class LogWriter {
     private final RunningClock running;
 
     private final ReceiptFile receipts;
+    private final FollowUps followUps;
 
     private long lastStampMillis;
     private long lastTick;
     private CausalContext logged;
 
-    LogWriter(Environment env) {
+    LogWriter(Environment env, FollowUps followUps) {
+        this.followUps = followUps;
         this.env = env;
         this.running = env.runningClock();
         this.receipts = new ReceiptFile(env.storage().disk());
@@ -88,14 +93,15 @@ final class LogWriter {
      * @throws DiskFullException if nothing was logged
      * @throws RequestFault likewise
      */
-    Commit commit(List<ClientRequest> requests, List<RemoteBatch> deliveries, Moment now) throws RequestFault {
+    Commit commit(List<ClientRequest> requests, List<RemoteBatch> deliveries, BlindEdits blind, Moment now)
+            throws RequestFault {
         reviewClock(now);
         var preconditions =
                 new Preconditions(requests.stream().map(ClientRequest::edits).toList());
         FittedWrites fitted;
         List<Block> blocks;
         try {
-            fitted = FittedWrites.of(requests.isEmpty() ? List.of() : prepare(preconditions, now.stampTime()));
+            fitted = FittedWrites.of(requests.isEmpty() ? List.of() : prepare(preconditions, blind, now.stampTime()));
             blocks = new ArrayList<>(Blocks.encode(fitted.writes(), env.lineage()));
         } catch (DiskFullException | StoreFailedException notTheRequests) {
             throw notTheRequests;
@@ -106,6 +112,7 @@ final class LogWriter {
         List<WriteOutcome> answers = preconditions.outcomes(fitted.tags());
         if (!writes.isEmpty()) {
             receipts.write(receiptsOf(requests, answers));
+            noteBlindEdits(blind, blocks, now);
         }
         List<TickRanges> spans = blocks.stream().map(Block::ranges).toList();
         spans.forEach(logged::add);
@@ -168,6 +175,7 @@ final class LogWriter {
                 throw new DiskFullException("no room both to log a draft and to show it");
             }
             receipts.write(receiptsOf(drafted.group(), answers));
+            noteBlindEdits(drafted.blind(), finished.blocks(), now);
             append(finished.blocks(), Blocks.writeCount(finished.blocks()));
             forgetAllBut(List.of());
         }
@@ -199,6 +207,34 @@ final class LogWriter {
         return new Commit(batch.writes(), blocks.stream().map(Block::ranges).toList(), List.of(), List.of());
     }
 
+    /**
+     * Takes the next step of a pass, and logs its writes, if it has any.
+     *
+     * @throws DiskFullException if nothing was logged
+     */
+    FollowUp followUp(FollowUps.Stage stage, Moment now) {
+        FollowUpPass pass = followUps.passFor(stage, ~now.newClock());
+        List<Write> writes = pass.readOn()
+                ? env.store()
+                        .prepareAsGiven(
+                                view -> pass.nextWrites(view, now.stampTime().millis()), env.name())
+                : List.of();
+        List<Block> blocks = List.of();
+        if (!writes.isEmpty()) {
+            open(pass.clock());
+            blocks = Blocks.encode(writes, env.lineage());
+            env.log().append(blocks, env.steadyWallMillis());
+            forgetAllBut(List.of());
+        }
+        pass.noteLogged(writes);
+        if (pass.isOver() && pass.hasWritten()) {
+            // The next clock follows that of the pass, so that the writer's line does not stay forked.
+            leaveClock(now);
+        }
+        var commit = new Commit(writes, blocks.stream().map(Block::ranges).toList(), List.of(), List.of());
+        return new FollowUp(commit, pass.isOver(), !pass.isOver() || followUps.endPass(stage));
+    }
+
     void raise(ClockMap installed) {
         env.log().raise(installed);
         forgetAllBut(List.of());
@@ -224,7 +260,13 @@ final class LogWriter {
         lastTick += localWrites;
         if (localWrites > 0) {
             receipts.keep();
+            followUps.keep();
         }
+    }
+
+    private void noteBlindEdits(BlindEdits blind, List<Block> local, Moment now) {
+        Block last = local.getLast();
+        followUps.write(blind, last.ranges().lastTags().getLast(), last.highestStamp(), now.newClock());
     }
 
     /** A clock's stamps must rise in each record, so only a new one is free of a time that was wrong. */
@@ -260,8 +302,8 @@ final class LogWriter {
         }
     }
 
-    private List<Write> prepare(Preconditions preconditions, WallTime now) {
-        return env.store().prepare(preconditions::admit, env.name(), nextTag(), now);
+    private List<Write> prepare(Preconditions preconditions, BlindEdits blind, WallTime now) {
+        return env.store().prepare(view -> blind.look(preconditions.admit(view), view), env.name(), nextTag(), now);
     }
 
     private Tag nextTag() {

@@ -5,6 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
 import tideline.clock.Tag;
+import tideline.sync.commit.FollowUps;
 import tideline.sync.commit.Salvager;
 import tideline.sync.host.Environment;
 import tideline.sync.metadata.Claim;
@@ -46,6 +47,7 @@ public final class ReplicaStateTracker {
     private final KnownGaps gaps;
     private final KnownDepots depots;
     private final Salvager salvager;
+    private final FollowUps followUps;
     private final Restoration restoration;
     private final GapWitnesses witnesses;
     private final Waits waits;
@@ -63,11 +65,13 @@ public final class ReplicaStateTracker {
             FleetMembership fleet,
             KnownDepots depots,
             Salvager salvager,
+            FollowUps followUps,
             @Nullable ReplicaMetadata saved) {
         this.env = env;
         this.gaps = gaps;
         this.depots = depots;
         this.salvager = salvager;
+        this.followUps = followUps;
         restoration = new Restoration(env, gaps, fleet, depots, salvager);
         witnesses = new GapWitnesses(env);
         sleep = new SleepDetector(env.loop());
@@ -251,8 +255,9 @@ public final class ReplicaStateTracker {
         }
         gaps.crossOff();
         restoration.review(around, isRestoring());
-        boolean restoring = gaps.needsRestoring()
-                || salvager.isPending()
+        boolean lacksWrites = gaps.needsRestoring() || salvager.isPending();
+        boolean restoring = followUps.review(lacksWrites || isRestoring(), !lacksWrites)
+                || lacksWrites
                 || (isRestoring() && (savedAsRestoring || salvager.isCheckingOwnWrites()));
         deadlines = new Deadlines(restoring, offlineMillis, gaps.open().isEmpty() ? behindMillis : Long.MIN_VALUE);
         return metMillis;

@@ -21,7 +21,6 @@ import tideline.server.api.call.PartialAnswers;
 import tideline.server.api.json.InputChecks;
 import tideline.server.api.json.JsonInput;
 import tideline.server.api.json.JsonOutput;
-import tideline.server.disk.SetAsideRecords;
 import tideline.server.http.Problem;
 import tideline.server.http.Response;
 import tideline.store.api.StoreDamagedException;
@@ -34,7 +33,6 @@ public final class RecordWrites {
     private final Lineage lineage;
     private final PreconditionCost preconditions;
     private final PutsWhileRestoring ownPuts;
-    private final SetAsideRecords setAside;
     private final Metrics metrics;
     private final RepeatedWrites repeats;
 
@@ -43,10 +41,8 @@ public final class RecordWrites {
             RepeatedWrites repeats,
             PreconditionCost preconditions,
             PutsWhileRestoring ownPuts,
-            SetAsideRecords setAside,
             Metrics metrics) {
         this.ownPuts = ownPuts;
-        this.setAside = setAside;
         this.replica = replica;
         this.repeats = repeats;
         this.lineage = replica.storage().lineage();
@@ -122,7 +118,7 @@ public final class RecordWrites {
         preconditions.admit(edits, call.request());
         call.authorisation().require();
         ReplicaState state = replica.state();
-        if (PartialAnswers.areWithheld(state, call) && dependsOnWhatMayBeMissing(edits)) {
+        if (PartialAnswers.areWithheld(state, call) && edits.stream().anyMatch(RecordWrites::isConditional)) {
             throw PartialAnswers.refusal(replica);
         }
         long spell = ownPuts.spell();
@@ -149,13 +145,6 @@ public final class RecordWrites {
                         + " unless some wall clock has been far ahead.");
             case WriteOutcome.Failed(var cause) -> throw new IllegalStateException("nothing was saved", cause);
         };
-    }
-
-    private boolean dependsOnWhatMayBeMissing(List<Edit> edits) {
-        return edits.stream().anyMatch(RecordWrites::isConditional)
-                || setAside.mayInclude(edits.stream()
-                        .filter(edit -> edit.merge() == Merge.KEEP)
-                        .map(Edit::key));
     }
 
     private static boolean isConditional(Edit edit) {

@@ -1,0 +1,37 @@
+package tideline.record.origin;
+
+import tideline.clock.CausalContext;
+import tideline.clock.ClockMap;
+import tideline.clock.Lineage;
+import tideline.clock.Tag;
+
+/** The writes that a replica held before its log or store was damaged. For one thread at a time. */
+public final class FormerWrites {
+    private final Lineage lineage;
+    private final String writer;
+    private final CausalContext held;
+
+    /** @param writer that replica */
+    public FormerWrites(Lineage lineage, String writer, ClockMap map) {
+        this.lineage = lineage;
+        this.writer = writer;
+        this.held = new CausalContext(lineage, map);
+    }
+
+    boolean include(Tag tag) {
+        return held.covers(tag);
+    }
+
+    boolean includeSomeOf(long clock) {
+        return held.covers(clock, 1);
+    }
+
+    boolean isOwn(Tag tag) {
+        return writer.equals(lineage.writerOf(tag.clock()));
+    }
+
+    /** Whether the replica has made that write since. */
+    boolean isOwnAndLater(Tag tag) {
+        return isOwn(tag) && !include(tag);
+    }
+}

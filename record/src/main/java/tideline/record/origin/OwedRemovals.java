@@ -1,0 +1,219 @@
+package tideline.record.origin;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import tideline.base.bytes.ByteWriter;
+import tideline.clock.Tag;
+import tideline.record.Op;
+import tideline.record.Replaced;
+import tideline.record.entry.EntryScanner;
+import tideline.record.entry.EntrySlice;
+import tideline.record.entry.RecordVersion;
+import tideline.record.entry.Reduction;
+import tideline.record.entry.StoredRecord;
+import tideline.record.entry.Tombstone;
+
+/**
+ * What the {@link BlindEdit}s of one record would have replaced, had the {@link FormerWrites} been there. The edits may be
+ * added in any order, and more than once. No value of any other write is ever named.
+ *
+ * <p>Where an edit removed a field, all the former values go. Where it set one, the writer's own go, and those that it
+ * resolves, and the one that would have been shown. If that cannot be told it stays, as a conflict under the edit's value.
+ */
+public final class OwedRemovals {
+    private static final int STEP_BYTES = 256 << 10;
+
+    /** More values than this are named by their clocks where that can be done, and only in the last pass. */
+    private static final int MOST_LISTED = 256;
+
+    /** @param isGone whether the record has no value left after it */
+    public record Removal(List<Replaced> replaces, boolean isGone) {}
+
+    /** A field that some edits set, and that none removed. */
+    private static final class Setting {
+        long replacedStamp;
+        final Set<Tag> resolves = new HashSet<>(0);
+    }
+
+    private final Map<EntrySlice, Setting> set = new HashMap<>();
+    private final Set<EntrySlice> removed = new HashSet<>(0);
+    private final Map<Long, Long> lastTicks = new HashMap<>(2);
+    private boolean removesOthers;
+    private boolean isDeleted;
+    private long lowestStamp = Long.MAX_VALUE;
+
+    /** @param last the last write of the edit's commit, whose stamp is given too */
+    public void add(BlindEdit edit, Tag last, long stamp) {
+        lastTicks.merge(last.clock(), last.tick(), Math::max);
+        lowestStamp = Math.min(lowestStamp, stamp);
+        Set<EntrySlice> named = new HashSet<>();
+        for (BlindEdit.Touch field : edit.fields()) {
+            EntrySlice name = EntrySlice.of(field.name());
+            named.add(name);
+            if (!field.isSet()) {
+                set.remove(name);
+                removed.add(name);
+            } else if (!isRemoved(name)) {
+                Setting setting = set.computeIfAbsent(name, _ -> new Setting());
+                setting.replacedStamp = Math.max(setting.replacedStamp, field.replacedStamp());
+                setting.resolves.addAll(edit.resolves());
+            }
+        }
+        if (edit.op() != Op.PATCH) {
+            set.keySet().retainAll(named);
+            removesOthers = true;
+        }
+        isDeleted |= edit.op() == Op.DELETE;
+    }
+
+    /**
+     * @param isAllBack whether no more former writes are to be expected. Until then the fields that were set are left alone,
+     *     since nothing says which value was shown there
+     * @param choosesShown false once that has been done, or the next value would go in its turn
+     */
+    public Removal in(StoredRecord record, FormerWrites former, boolean isAllBack, boolean choosesShown) {
+        var scan = new Scan(record, former, isAllBack);
+        if (isAllBack && choosesShown && !set.isEmpty()) {
+            scan.chooseShown();
+        }
+        return scan.removal();
+    }
+
+    static List<EntrySlice> namesWithValues(RecordVersion version) {
+        List<EntrySlice> names = version.names().parts();
+        List<EntrySlice> values = version.values().parts();
+        return IntStream.range(0, names.size())
+                .filter(i -> !values.get(i).isNone())
+                .mapToObj(names::get)
+                .toList();
+    }
+
+    private boolean isRemoved(EntrySlice name) {
+        return name.isNone() ? isDeleted : removed.contains(name) || (removesOthers && !set.containsKey(name));
+    }
+
+    /** A record may be of any size, so it is read a piece at a time, and more than once. */
+    private final class Scan {
+        private record Rank(long stamp, Tag tag) {
+            boolean isAbove(Rank other) {
+                return stamp != other.stamp ? stamp > other.stamp : tag.compareTo(other.tag) > 0;
+            }
+        }
+
+        private final StoredRecord record;
+        private final FormerWrites former;
+        private final boolean isAllBack;
+        private final Map<EntrySlice, Rank> shown = new HashMap<>();
+        private final Map<Long, Long> firstKeptTicks = new HashMap<>();
+        private long owedValues;
+        private boolean keepsAny;
+
+        Scan(StoredRecord record, FormerWrites former, boolean isAllBack) {
+            this.record = record;
+            this.former = former;
+            this.isAllBack = isAllBack;
+        }
+
+        /** What the record would show, were it not for the edits. A peer's later value may have replaced the one that it did. */
+        void chooseShown() {
+            forEachValue((version, name) -> {
+                if (set.get(name) instanceof Setting setting
+                        && version.stamp() > setting.replacedStamp
+                        && !former.isOwnAndLater(version.tag())) {
+                    shown.merge(
+                            name.copy(),
+                            new Rank(version.stamp(), version.tag()),
+                            (one, other) -> one.isAbove(other) ? one : other);
+                }
+            });
+            forEachEntry(entry -> {
+                if (entry.isTombstone() && mayHaveTakenTheShown(entry.tombstone())) {
+                    EntrySlice field = entry.tombstone().field();
+                    shown.keySet().removeAll(field.isNone() ? set.keySet() : Set.of(field));
+                }
+            });
+        }
+
+        Removal removal() {
+            forEachValue((version, name) -> {
+                if (isOwed(version, name)) {
+                    owedValues++;
+                } else {
+                    keepsAny = true;
+                    firstKeptTicks.merge(version.clock(), version.tick(), Math::min);
+                }
+            });
+            boolean isShortened = isDeleted || owedValues > MOST_LISTED;
+            if (owedValues == 0 || (isShortened && !isDeleted && !isAllBack)) {
+                return new Removal(List.of(), !keepsAny);
+            }
+            Map<Long, Long> wholeTicks = new TreeMap<>();
+            Map<Tag, List<String>> listed = new TreeMap<>();
+            forEachValue((version, name) -> {
+                if (!isOwed(version, name)) {
+                    return;
+                }
+                if (isShortened && version.tick() < firstKeptTicks.getOrDefault(version.clock(), Long.MAX_VALUE)) {
+                    wholeTicks.merge(version.clock(), version.tick(), Math::max);
+                } else if (!name.isNone()) {
+                    listed.computeIfAbsent(version.tag(), _ -> new ArrayList<>())
+                            .add(name.text());
+                }
+            });
+            List<Replaced> replaces = new ArrayList<>();
+            wholeTicks.forEach((clock, tick) -> replaces.add(new Replaced(new Tag(clock, tick), List.of(), true)));
+            listed.forEach((tag, names) ->
+                    replaces.add(new Replaced(tag, names.stream().sorted().toList(), false)));
+            return new Removal(replaces, !keepsAny);
+        }
+
+        private boolean isOwed(RecordVersion version, EntrySlice name) {
+            Tag tag = version.tag();
+            // A latest write from a clock that was ahead may hide the edits' values, and would go on doing so.
+            boolean mayHideThem = version.kind() != RecordVersion.KEEP && version.stamp() >= lowestStamp;
+            if (!former.include(tag) || (mayHideThem && !isDeleted)) {
+                return false;
+            }
+            return isRemoved(name)
+                    || (isAllBack
+                            && set.get(name) instanceof Setting setting
+                            && (former.isOwn(tag)
+                                    || setting.resolves.contains(tag)
+                                    || (shown.get(name) instanceof Rank rank
+                                            && rank.tag().equals(tag))));
+        }
+
+        /** What the edits' own writes took is known by its stamps. Any other may be that of a pass which a crash cut short. */
+        private boolean mayHaveTakenTheShown(Tombstone tombstone) {
+            return former.includeSomeOf(tombstone.clock())
+                    && former.isOwnAndLater(new Tag(tombstone.removerClock(), tombstone.removerTick()))
+                    && tombstone.removerTick() > lastTicks.getOrDefault(tombstone.removerClock(), 0L);
+        }
+
+        private void forEachValue(BiConsumer<RecordVersion, EntrySlice> action) {
+            forEachEntry(entry -> {
+                if (!entry.isTombstone()) {
+                    RecordVersion version = entry.version();
+                    namesWithValues(version).forEach(name -> action.accept(version, name));
+                }
+            });
+        }
+
+        private void forEachEntry(Consumer<EntryScanner> action) {
+            Reduction entries = record.reduceQuickly();
+            for (var some = new ByteWriter(); entries.appendSome(STEP_BYTES, some); some.clear()) {
+                for (var entry = new EntryScanner(some.buffer(), 0, some.size()); entry.next(); ) {
+                    action.accept(entry);
+                }
+            }
+        }
+    }
+}

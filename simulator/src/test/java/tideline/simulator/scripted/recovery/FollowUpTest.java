@@ -1,0 +1,182 @@
+package tideline.simulator.scripted.recovery;
+
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertNull;
+
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.RepeatedTest;
+import tideline.record.Field;
+import tideline.record.Merge;
+import tideline.record.Merged;
+import tideline.record.Op;
+import tideline.simulator.scripted.Script;
+import tideline.simulator.world.Machine;
+import tideline.sync.model.ReplicaState;
+
+/** A train loses its store in a tunnel, and its clients go on writing to the records that it had shown. */
+class FollowUpTest extends Script {
+    private static final Field NEW = Field.of("limit", "80");
+
+    private Machine depot;
+    private Machine train;
+    private Runnable leaveTunnel;
+
+    @BeforeEach
+    void loseStoreInTunnel() {
+        depot = addDepotWithWitness();
+        train = fleet.addTrain("train-1", "depot-1");
+        fleet.converge();
+        for (String id : List.of("deleted", "put", "patched")) {
+            save(depot, Op.PUT, Merge.KEEP, id, Field.of("limit", "20"), Field.of("closed", "true"));
+        }
+        keepWriting(depot);
+        fleet.runFor(BEYOND_RETENTION);
+        finish();
+        leaveTunnel = fleet.network().isolate(train);
+        train.loseStore();
+        train.start();
+    }
+
+    @RepeatedTest(SEEDS)
+    void noOldValueIsBackOnceItHasStoppedRestoring() {
+        writeBlind();
+        leaveTunnelAndCheck();
+        assertEquals(List.of(), blindFiles());
+    }
+
+    @RepeatedTest(SEEDS)
+    void norAfterAPowerCutAtAnyPointOfTheRefill() {
+        for (int operations = 0; operations < 48; operations += 4) {
+            startAfresh();
+            loseStoreInTunnel();
+            writeBlind();
+            train.cutPowerAfter(operations);
+            leaveTunnelAndCheck();
+        }
+    }
+
+    @RepeatedTest(SEEDS)
+    void norIfAPowerCutSpoilsTheSectorThatHasTheOutlines() {
+        for (int operations = 0; operations < 4; operations++) {
+            startAfresh();
+            loseStoreInTunnel();
+            writeBlind();
+            train.cutPowerAfter(operations);
+            fleet.clients().write(train, 20);
+            fleet.runFor(ofSeconds(5));
+            leaveTunnelAndCheck();
+        }
+    }
+
+    @RepeatedTest(SEEDS)
+    void norAfterASecondFault() {
+        writeBlind();
+        train.loseStore();
+        train.start();
+        leaveTunnelAndCheck();
+    }
+
+    @RepeatedTest(SEEDS)
+    void norIfTheDiskIsFullWhenTheValuesAreBack() {
+        writeBlind();
+        leaveTunnel.run();
+        fleet.runUntil(() -> read(train, "deleted") != null);
+        train.leaveRoomFor(0);
+        fleet.runFor(ofSeconds(10));
+        assertEquals(read(train, "deleted") == null, train.state() != ReplicaState.RESTORING);
+        train.freeDisk();
+        check();
+    }
+
+    @RepeatedTest(SEEDS)
+    void whatWasWrittenElsewhereMeanwhileStays() {
+        var kept = Field.of("crew", "7");
+        save(depot, Op.PATCH, Merge.KEEP, "deleted", kept);
+        save(depot, Op.PATCH, Merge.KEEP, "put", Field.of("limit", "40"));
+        writeBlind();
+        leaveTunnel.run();
+        finish();
+
+        assertEquals(List.of(kept), read(depot, "deleted").body());
+        assertEquals(
+                List.of(Field.of("limit", "40")),
+                read(depot, "put").conflicts().stream()
+                        .map(Merged.Conflict::field)
+                        .toList());
+    }
+
+    @RepeatedTest(SEEDS)
+    void aFollowUpKeepsNoRecordAliveThatIsDeletedElsewhereAtTheSameTime() {
+        writeBlind();
+        leaveTunnel.run();
+        fleet.runUntil(() -> read(depot, "put").body().contains(NEW) && read(train, "deleted") != null);
+        Runnable leaveAgain = fleet.network().isolate(train);
+        save(depot, Op.DELETE, Merge.KEEP, "put");
+        fleet.runFor(ofSeconds(5));
+        leaveAgain.run();
+        finish();
+
+        assertNull(read(depot, "put"));
+    }
+
+    @RepeatedTest(SEEDS)
+    void aWriteThatAFullDiskRefusedRemovesNothing() {
+        for (int roomBytes = 0; roomBytes < 300; roomBytes += 60) {
+            startAfresh();
+            loseStoreInTunnel();
+            writeBlind();
+            long saved = fleet.clients().saved().size();
+            train.leaveRoomFor(roomBytes);
+            save(train, Op.DELETE, Merge.KEEP, "patched");
+            boolean wasRefused = fleet.clients().saved().size() == saved;
+            train.freeDisk();
+            save(train, Op.PUT, Merge.LATEST, "other", NEW);
+            leaveTunnel.run();
+            finish();
+
+            assertEquals(wasRefused, read(depot, "patched") != null);
+            if (wasRefused) {
+                check();
+            }
+        }
+    }
+
+    private void writeBlind() {
+        save(train, Op.DELETE, Merge.KEEP, "deleted");
+        save(train, Op.PUT, Merge.KEEP, "put", NEW);
+        save(train, Op.PATCH, Merge.KEEP, "patched", NEW);
+        assertEquals(ReplicaState.RESTORING, train.state());
+    }
+
+    private void leaveTunnelAndCheck() {
+        leaveTunnel.run();
+        check();
+    }
+
+    private void check() {
+        fleet.runUntil(() -> train.isUp() && train.state() != ReplicaState.RESTORING);
+        assertOnlyNewValuesAt(train);
+        finish();
+        assertOnlyNewValuesAt(depot);
+    }
+
+    private void assertOnlyNewValuesAt(Machine machine) {
+        assertNull(read(machine, "deleted"));
+        assertNotNull(read(machine, "put"));
+        assertEquals(List.of(NEW), read(machine, "put").body());
+        assertEquals(
+                List.of(Field.of("closed", "true"), NEW),
+                read(machine, "patched").body());
+        assertEquals(List.of(), read(machine, "put").conflicts());
+        assertEquals(List.of(), read(machine, "patched").conflicts());
+    }
+
+    private List<String> blindFiles() {
+        return train.disk().list().stream()
+                .filter(name -> name.startsWith("blind-"))
+                .toList();
+    }
+}

@@ -1,0 +1,39 @@
+package tideline.sync.commit;
+
+import java.util.List;
+import tideline.clock.ClockMap;
+import tideline.record.Edit;
+import tideline.record.Merge;
+import tideline.record.origin.BlindEdit;
+import tideline.record.origin.FormerWrites;
+import tideline.store.api.View;
+import tideline.sync.host.Environment;
+
+/** Makes the {@link BlindEdit}s of one commit, on whichever lane reads its records. Nearly always there are none. */
+final class BlindEdits {
+    private final Environment env;
+    private final ClockMap former;
+    private List<BlindEdit> blind = List.of();
+
+    /** @param former see {@link FollowUps}; empty if they are not waited for */
+    BlindEdits(Environment env, ClockMap former) {
+        this.env = env;
+        this.former = former;
+    }
+
+    /** Returns the same edits. */
+    List<Edit> look(List<Edit> edits, View view) {
+        if (!former.isEmpty() && !env.causalContext(view.applied()).covers(former)) {
+            var writes = new FormerWrites(env.lineage(), env.name(), former);
+            blind = edits.stream()
+                    .filter(edit -> edit.merge() == Merge.KEEP)
+                    .map(edit -> BlindEdit.of(edit, view.find(edit.key()), writes))
+                    .toList();
+        }
+        return edits;
+    }
+
+    List<BlindEdit> all() {
+        return blind;
+    }
+}
