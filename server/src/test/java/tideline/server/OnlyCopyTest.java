@@ -73,7 +73,7 @@ class OnlyCopyTest {
     }
 
     @Test
-    void onceAStoreIsDeletedForRoomEvenALaterRunTakesNoWriteThatMayNeedIt() throws Exception {
+    void onceAStoreIsDeletedForRoomADeleteInALaterRunStillHolds() throws Exception {
         damageStore();
         try (var hollow = new RandomAccessFile(file("store/hollow").toFile(), "rw")) {
             hollow.setLength(Files.getFileStore(dir).getTotalSpace());
@@ -85,11 +85,10 @@ class OnlyCopyTest {
         assertFalse(Files.exists(file(STORE_ASIDE)));
 
         try (var depot = depot()) {
-            depot.call("DELETE", RECORD, "").expect(503);
+            depot.call("DELETE", RECORD, "").expect(200);
             depot.put("/v1/records/notes/2?merge=latest", "{}").expect(200);
             try (var _ = new TestServer(trainConfig(depot))) {
-                depot.get(RECORD + "?wait_for=current&timeout=60s").expect(200);
-                depot.call("DELETE", RECORD, "").expect(200);
+                depot.get(RECORD + "?wait_for=current&timeout=60s").expect(404);
             }
         }
     }

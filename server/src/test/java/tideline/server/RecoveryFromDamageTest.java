@@ -274,20 +274,24 @@ class RecoveryFromDamageTest {
     }
 
     @Test
-    void aRecordWhoseWritesWaitBehindAGapIsNotDeletedInVain() throws Exception {
-        try (var train = train(NOBODY)) {
-            write(train, 11, "");
-            train.put("/v1/records/notes/Aa", "{}").expect(200);
-        }
-        loseFlushes();
-        spoil(file(FIRST_SEGMENT), 50);
+    void aRecordWhoseWritesAreInAGapOrWaitBehindItIsNotDeletedInVain() throws Exception {
+        try (var depot = TestServer.depot(dir, "depot")) {
+            sendSomeAndKeepSome(depot, 10, 1L << 30);
+            loseFlushes();
+            spoil(file(FIRST_SEGMENT), 50);
 
-        try (var train = train(NOBODY)) {
-            train.call("DELETE", "/v1/records/notes/" + (written - 1), "").expect(503);
-            train.call("DELETE", "/v1/records/notes/0", "").expect(200);
-            train.put("/v1/records/notes/new", "{}").expect(200);
-            // Java gives it the same hash code.
-            train.put("/v1/records/notes/BB", "{}").expect(200);
+            try (var train = train(NOBODY)) {
+                String deletes = IntStream.range(0, written)
+                        .mapToObj("{\"op\":\"delete\",\"collection\":\"notes\",\"id\":\"%d\"}\n"::formatted)
+                        .collect(joining());
+                train.call("POST", "/v1/batch", deletes).expect(200);
+                train.put("/v1/records/notes/new", "{}").expect(200);
+            }
+            try (var train = train(depot.listenAddress())) {
+                train.get("/v1/status?wait_for=current&timeout=60s").expect(200);
+                assertEquals(1, export(train).lines().count());
+                eventually("the depot agrees", () -> export(depot).equals(export(train)));
+            }
         }
     }
 

@@ -23,6 +23,8 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tideline.base.disk.FileTrees;
 import tideline.clock.Clock;
 import tideline.clock.Stamps;
@@ -34,6 +36,7 @@ import tideline.record.Write;
 import tideline.record.block.Blocks;
 import tideline.server.disk.Quarantine;
 import tideline.server.offline.UnplacedWrites;
+import tideline.store.api.View;
 import tideline.store.rocks.TableRemains;
 import tideline.sync.model.ReplicaSettings;
 import tideline.sync.model.Role;
@@ -199,7 +202,7 @@ class StoreFaultTest {
     }
 
     @Test
-    void untilAStoreIsRefilledNoWriteIsTakenThatWouldLeaveItsRecordsOldValuesStanding() throws Exception {
+    void whileAStoreIsRefilledEveryWriteIsTakenAndNoneLeavesItsRecordsOldValuesStanding() throws Exception {
         try (var depot = TestServer.depot(dir, "depot")) {
             fill(depot);
             try (var train = train(NOBODY)) {
@@ -207,7 +210,7 @@ class StoreFaultTest {
             }
             FileTrees.copy(file("store"), dir.resolve("flushed"));
             try (var train = train(NOBODY)) {
-                train.put("/v1/records/work/only-logged", "{}").expect(200);
+                train.put("/v1/records/work/only-logged", "{\"old\":1}").expect(200);
             }
             FileTrees.delete(file("store"));
             Files.move(dir.resolve("flushed"), file("store"));
@@ -215,32 +218,31 @@ class StoreFaultTest {
 
             for (int start = 0; start < 2; start++) {
                 try (var train = train(NOBODY)) {
-                    train.call("DELETE", "/v1/records/notes/1", "").expect(503);
-                    train.put("/v1/records/work/only-logged", "{}").expect(503);
-
-                    train.put("/v1/records/work/new", "{}").expect(200);
-                    train.put("/v1/records/notes/2", "{}").expect(200);
-                    train.put("/v1/records/notes/3?merge=latest", "{}").expect(200);
-                    train.put("/v1/records/notes/4?allow_partial=true", "{}").expect(200);
+                    train.call("DELETE", "/v1/records/notes/1" + start, "").expect(200);
+                    for (String record : List.of("work/only-logged", "work/new", "notes/2", "notes/4")) {
+                        train.put("/v1/records/" + record, "{\"n\":" + start + "}")
+                                .expect(200);
+                    }
+                    train.put("/v1/records/notes/3?merge=latest", "{\"n\":1}").expect(200);
                 }
             }
             try (var train = train(depot.listenAddress())) {
                 train.get("/v1/status?wait_for=current&timeout=60s").expect(200);
-                train.call("DELETE", "/v1/records/notes/1", "").expect(200);
-                train.get("/v1/records/notes/1").expect(404);
+                train.get("/v1/records/notes/10").expect(404);
+                train.get("/v1/records/notes/11").expect(404);
+                for (String record : List.of("work/only-logged", "work/new", "notes/2", "notes/3", "notes/4")) {
+                    assertOnly("{\"n\":1}", train, record);
+                }
             }
         }
     }
 
     @Test
-    void norIfTheStoreCannotEvenBeOpened() throws Exception {
+    void norDoesAnyIfTheStoreCannotEvenBeOpened() throws Exception {
         try (var depot = TestServer.depot(dir, "depot")) {
             fill(depot);
-        }
-        Files.writeString(file("store/CURRENT"), "MANIFEST-999999\n");
-        try (var train = train(NOBODY)) {
-            train.call("DELETE", "/v1/records/notes/1", "").expect(503);
-            train.put("/v1/records/work/new", "{}").expect(200);
+            Files.writeString(file("store/CURRENT"), "MANIFEST-999999\n");
+            assertDeleteHolds("/v1/records/notes/1", depot);
         }
     }
 
@@ -248,17 +250,46 @@ class StoreFaultTest {
     void norIfNoLabelSaysHowMuchOfTheLogItHad() throws Exception {
         try (var depot = TestServer.depot(dir, "depot")) {
             fill(depot);
+            try (var train = train(NOBODY)) {
+                train.put("/v1/records/work/only-logged", "{}").expect(200);
+            }
+            for (Path table : TableRemains.tablesIn(file("store"))) {
+                Files.write(table, new byte[(int) Files.size(table)]);
+            }
+            Files.writeString(file("store/CURRENT"), "MANIFEST-999999\n");
+            assertDeleteHolds("/v1/records/work/only-logged", depot);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"20, true", "3600, true", "3600, false"})
+    void aLatestWriteOutranksWhatTheOldStoreHadFromAClockThatIsAhead(int seconds, boolean canBeOpened)
+            throws Exception {
+        try (var depot = TestServer.depot(dir, "depot")) {
+            fill(depot);
+        }
+        long ahead = Stamps.next(0, System.currentTimeMillis() + seconds * 1_000L);
+        try (var train = train(NOBODY)) {
+            var write =
+                    new Write(new Tag(7, 1), ahead, Op.PUT, Merge.LATEST, new Key("work", "1"), List.of(), List.of());
+            train.storage().lineage().add(new Clock(7, "wrong", List.of()));
+            train.storage()
+                    .store()
+                    .apply(Blocks.encode(List.of(write), train.storage().lineage()));
+        }
+        Quarantine.condemn(file("store"));
+        if (!canBeOpened) {
+            Files.writeString(file("store/CURRENT"), "MANIFEST-999999\n");
         }
         try (var train = train(NOBODY)) {
-            train.put("/v1/records/work/only-logged", "{}").expect(200);
-        }
-        for (Path table : TableRemains.tablesIn(file("store"))) {
-            Files.write(table, new byte[(int) Files.size(table)]);
-        }
-        Files.writeString(file("store/CURRENT"), "MANIFEST-999999\n");
-        try (var train = train(NOBODY)) {
-            train.call("DELETE", "/v1/records/work/only-logged", "").expect(503);
-            train.put("/v1/records/work/new", "{}").expect(200);
+            train.put("/v1/records/work/2?merge=latest", "{}").expect(200);
+            train.put("/v1/records/work/1?merge=latest", "{}").expect(200);
+            try (View view = train.storage().store().view()) {
+                assertTrue(view.find(new Key("work", "1")).highestStamp() > ahead);
+                if (seconds > 60) {
+                    assertTrue(view.find(new Key("work", "2")).highestStamp() < ahead, "it spoils no other record");
+                }
+            }
         }
     }
 
@@ -329,7 +360,7 @@ class StoreFaultTest {
                 String bad = firstUnreadable(train);
                 eventually("the store is given up", () -> Quarantine.isCondemned(file("store")));
                 Thread.sleep(4_000);
-                idle.getOutputStream().write((head.replace("work/1", "work/2") + "{}").getBytes(UTF_8));
+                idle.getOutputStream().write((head + "{}").getBytes(UTF_8));
                 slow.getOutputStream().write('}');
 
                 for (Socket client : List.of(slow, idle)) {
@@ -426,6 +457,23 @@ class StoreFaultTest {
             assertEquals(List.of(patched, patched, "{\"a\":1,\"b\":2,\"d\":2}", "{\"b\":2,\"d\":2}"), bodies);
             depot.get("/v1/records/c/gone").expect(404);
         }
+    }
+
+    private void assertDeleteHolds(String record, TestServer depot) throws Exception {
+        try (var train = train(NOBODY)) {
+            train.call("DELETE", record, "").expect(200);
+            train.put("/v1/records/work/new", "{}").expect(200);
+        }
+        try (var train = train(depot.listenAddress())) {
+            train.get(record + "?wait_for=current&timeout=60s").expect(404);
+            train.get("/v1/records/work/new").expect(200);
+            train.get("/v1/records/notes/0").expect(200);
+        }
+    }
+
+    private static void assertOnly(String body, TestServer replica, String record) throws Exception {
+        var json = replica.get("/v1/records/" + record).expect(200).json();
+        assertEquals(body + "{}", json.get("body").toString() + json.get("conflicts"), record);
     }
 
     private interface Damage {
