@@ -438,7 +438,10 @@ public final class Replica {
             snapshots.tick(needsRoom);
             installation.tick(permit.isTaken());
             salvager.tick(stateTracker.hasCaughtUp(), wantsRoom() ? links::heldByPeers : List::of);
-            depots.takeRevoked().forEach(reclaimer::forgetDepot);
+            for (String revoked : depots.takeRevoked()) {
+                reclaimer.forgetDepot(revoked);
+                links.fleetTracker().ifPresent(tracker -> tracker.depots().noteRevoked(revoked));
+            }
             reclaimer.tick(installation.hasNothingStaged() && !permit.isTaken(), snapshots.isInUse());
             if (state() == ReplicaState.CURRENT && confirmations.unsentWrites() == 0) {
                 confirmations.disputes().reviewStore(logMaintenance::cutAllSoFar);

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tideline.sync.model.Role;
 import tideline.sync.wire.ReportChanges;
 import tideline.sync.wire.ReportChanges.Edition;
 import tideline.sync.wire.Sighting;
@@ -23,6 +24,7 @@ final class DepotReport {
     private final long instance;
     private final Map<String, Numbered<Sighting>> sightings = new LinkedHashMap<>();
     private final SequencedMap<Long, Numbered<Edition>> inherited = new LinkedHashMap<>();
+    private @Nullable List<Sighting> depots;
     private long sequence;
     private long confirmedMillis = Long.MIN_VALUE;
 
@@ -58,6 +60,16 @@ final class DepotReport {
 
     Stream<Sighting> sightings() {
         return sightings.values().stream().map(Numbered::value);
+    }
+
+    /** Those that are of depots, which a depot that is restoring asks for at every step. */
+    Stream<Sighting> depots() {
+        if (depots == null) {
+            depots = sightings()
+                    .filter(each -> each.build().role() == Role.DEPOT)
+                    .toList();
+        }
+        return depots.stream();
     }
 
     Stream<Edition> inherited() {
@@ -133,8 +145,9 @@ final class DepotReport {
         }
     }
 
-    /** Those gone longest are forgotten first, a tenth at a time. Every copy does so by itself. */
+    /** After every change. Those gone longest are forgotten first, a tenth at a time. Every copy does so by itself. */
     private void trim() {
+        depots = null;
         if (size() > ReportChanges.MOST_SIGHTINGS) {
             List<Sighting> forgotten = sightings()
                     .sorted(comparing(Sighting::isLinked).thenComparingLong(Sighting::heardMillis))

@@ -38,6 +38,7 @@ public final class FleetTracker {
     private final DepotReport own;
     private final ReportFile file;
     private final Roster roster;
+    private final DepotsInView depots;
     private final CallersRetirements callersRetirements;
     private final Map<Session, ReportExchange> exchanges = new LinkedHashMap<>();
     private final Map<Long, Long> askedMillis = new HashMap<>();
@@ -51,6 +52,7 @@ public final class FleetTracker {
         callersRetirements = new CallersRetirements(env);
         file = new ReportFile(env, table, callersRetirements);
         roster = new Roster(env, table);
+        depots = new DepotsInView(table, roster);
         file.load();
         review();
         callersRetirements.takeRevoked().forEach(this::unretire);
@@ -119,39 +121,20 @@ public final class FleetTracker {
         return roster.isRetired(name);
     }
 
-    /** All that any report has seen, and that are not retired. */
-    public List<String> depots() {
-        return roster.depots();
+    public DepotsInView depots() {
+        return depots;
     }
 
-    /** This depot, and those that a chain of reported links leads to. */
-    public List<String> depotsInReach() {
-        return table.all().stream()
-                .filter(table::isLive)
-                .map(DepotReport::depot)
-                .toList();
-    }
-
-    /** Whether that run is linked here and sends reports, but has told of no link to a third depot that is not restoring. */
+    /** Whether that run is linked here and sends reports, but has told of no sound fellow. */
     public boolean lacksSoundFellow(long instance) {
         return exchanges.keySet().stream().anyMatch(session -> session.link().instance() == instance)
-                && Stream.ofNullable(table.get(instance))
-                        .flatMap(report ->
-                                report.sightings().filter(peer -> !peer.name().equals(report.depot())))
-                        .filter(peer -> peer.isLinked() && peer.build().role() == Role.DEPOT)
-                        .filter(peer -> !peer.name().equals(env.name()))
-                        .flatMap(peer -> Stream.ofNullable(roster.latestOf(peer.name())))
-                        .allMatch(entry -> entry.sighting().progress().state() == ReplicaState.RESTORING);
+                && !depots.hasSoundFellow(instance);
     }
 
-    /** Whether any depot in reach is linked to a depot by a version that has no reports. */
-    public boolean reachesUnreportingDepot() {
-        return table.all().stream()
-                .filter(table::isLive)
-                .flatMap(DepotReport::sightings)
-                .anyMatch(peer -> peer.isLinked()
-                        && peer.build().role() == Role.DEPOT
-                        && peer.build().linkVersion() == ProtocolVersions.OLDEST);
+    /** Whether a peer has offered a report of which nothing has come yet. */
+    public boolean awaitsReports() {
+        return askedMillis.keySet().stream().anyMatch(instance -> table.get(instance) == null)
+                || exchanges.values().stream().anyMatch(ReportExchange::offersUnseenReport);
     }
 
     /** Whether a depot of this name is in reach, and is not this run of it. */
@@ -255,6 +238,7 @@ public final class FleetTracker {
         exchanges.keySet().stream()
                 .filter(LinkObserver::isHeard)
                 .forEach(session -> heardMillis.put(session.link().instance(), session.heardMillis()));
+        depots.noteEarlierRuns();
         table.review(heardMillis.keySet());
         table.noteRevocations(env.host().revocations().digest(), env.nowMillis());
         for (DepotReport report : table.all()) {

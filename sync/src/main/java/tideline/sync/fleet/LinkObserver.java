@@ -10,13 +10,10 @@ import tideline.sync.wire.Sighting;
 
 /** Turns what a depot hears on one link into sightings. */
 final class LinkObserver {
-    /** Half of what ends a link, which leaves time for the news to go round the fleet before that. */
-    private static final long SILENT_MILLIS = Heartbeat.SILENCE_MILLIS / 2;
-
     private LinkObserver() {}
 
     static boolean isHeard(Session session) {
-        return session.link().silentMillis() < SILENT_MILLIS;
+        return session.link().silentMillis() < Heartbeat.REPORTED_SILENCE_MILLIS;
     }
 
     static Sighting sight(Session session, Sighting.Presence presence, long missingWrites) {

@@ -99,6 +99,12 @@ final class ReportExchange {
         answer();
     }
 
+    boolean offersUnseenReport() {
+        return offeredByPeer.entrySet().stream()
+                .anyMatch(offer -> table.get(offer.getKey()) == null
+                        && !table.holds(new Edition(offer.getKey(), offer.getValue())));
+    }
+
     private void take(ReportChanges changes) {
         long instance = changes.edition().instance();
         boolean isAuthor = instance == peerInstance && instance != table.own().instance();

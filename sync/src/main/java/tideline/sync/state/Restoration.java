@@ -19,7 +19,7 @@ import tideline.sync.wire.Message.PeerStatus;
  * Decides when restoring ends. The replica must hold all that it knows itself to lack, be level with its links, and have
  * somebody's <em>word</em> that there is no more. That is a sound depot's. A depot with none in reach may take a sound
  * train's, or an operator's that the fleet is new, or that of its own salvaged log. A train that lists no depot has it
- * {@linkplain RelayedWord from its neighbours}.
+ * {@linkplain RelayedWord from its neighbours}. A depot that has run before also {@linkplain #awaitedDepots waits for all the others}.
  */
 final class Restoration {
     /** No chain of depots is longer, so by this radius every reachable depot has been counted. */
@@ -30,6 +30,7 @@ final class Restoration {
     private final FleetMembership fleet;
     private final KnownDepots depots;
     private final Salvager salvager;
+    private final long startedMillis;
     private final RelayedWord relayed = new RelayedWord();
 
     /** When each of the {@link #awaitedTrains} was last linked. */
@@ -41,6 +42,9 @@ final class Restoration {
     /** Whether this run founded the fleet, and has met no sound peer since. Nobody else could then end its restoring. */
     private boolean isOnlyFounder;
 
+    /** Whether this run has been linked to other depots at a time when all of them were restoring. */
+    private boolean hasSeenNewFleet;
+
     private long firstWordMillis = CatchUpDeadlines.NEVER;
 
     Restoration(Environment env, KnownGaps gaps, FleetMembership fleet, KnownDepots depots, Salvager salvager) {
@@ -49,6 +53,7 @@ final class Restoration {
         this.fleet = fleet;
         this.depots = depots;
         this.salvager = salvager;
+        startedMillis = env.nowMillis();
     }
 
     /** See {@link PeerStatus#newFleetRadius}. */
@@ -80,6 +85,14 @@ final class Restoration {
             // No depot's word may be had for days, and the replica answered without one before it gave up its store.
             gaps.endRestoring();
         }
+        hasSeenNewFleet |= radius > 0 && linked.stream().anyMatch(LinkedPeer::isDepot);
+        boolean isFounding = radius == WHOLE_FLEET_RADIUS && mayFound();
+        boolean isAnyAwaited =
+                !isFounding && (around.awaitsReports() || !awaitedDepots(around).isEmpty());
+        if (isAnyAwaited) {
+            // What the last of them brings needs as long to show as what a peer that dials late does.
+            firstWordMillis = CatchUpDeadlines.NEVER;
+        }
         if (!gaps.needsRestoring() || !linked.stream().allMatch(this::isLevel)) {
             return;
         }
@@ -91,7 +104,7 @@ final class Restoration {
         // A relayed lag holds restoring up only while it is for a linked depot, and then it is not level.
         boolean holdsAll = gaps.open().stream().allMatch(claim -> claim.kind() == Claim.Kind.RELAYED);
         boolean hasWord = hasDepotsWord || (radius == WHOLE_FLEET_RADIUS && mayDoWithoutDepot(around));
-        if (holdsAll && hasWord && haveOthersHadTimeToLink() && awaitedMillis.isEmpty()) {
+        if (holdsAll && hasWord && !isAnyAwaited && haveOthersHadTimeToLink() && awaitedMillis.isEmpty()) {
             if (!hasDepotsWord) {
                 fleet.found();
                 isOnlyFounder |= gaps.mayFound();
@@ -119,7 +132,29 @@ final class Restoration {
         return depots.names().stream().filter(name -> !inReach.contains(name)).toList();
     }
 
-    /** Those, and any others in its view of the fleet. Where the oldest version may hide who is in reach, only those. */
+    /**
+     * The depots that are out of reach, if this one may have lost writes. It may have handed those to any of them, unseen by
+     * all the rest. A depot that is new has lost none, and is not held up by one that is dead.
+     */
+    List<String> awaitedDepots(Surroundings around) {
+        if (!around.hasRunBefore() || !(gaps.mayBeOld() || knowsOfLoss())) {
+            return List.of();
+        }
+        // A depot of the oldest version hides those behind it, of which only trains can then have told.
+        boolean isBlind = around.isReachUnknown();
+        List<String> known = depots.names().stream()
+                .filter(name -> !(isBlind && depots.isHearsay(name)))
+                .toList();
+        List<String> inReach = around.depotsInReach();
+        // A link that died just before this run began is still being reported.
+        boolean trustsReports = env.nowMillis() - startedMillis >= Heartbeat.REPORTED_SILENCE_MILLIS;
+        return around.expectedDepots(known).stream()
+                .filter(name -> !name.equals(env.name()))
+                .filter(name -> !(trustsReports ? inReach.contains(name) : around.isLinked(name)))
+                .toList();
+    }
+
+    /** {@link #depotsOutOfReach}, and any others in its view, unless the oldest version may hide who is in reach. */
     private List<String> allDepotsOutOfReach(Surroundings around) {
         List<String> inReach = around.depotsInReach();
         List<String> inView = around.isReachUnknown() ? List.of() : around.depotsInView();
@@ -175,8 +210,12 @@ final class Restoration {
                 && (!around.lacksSoundFellow(peer) || missingDepots(around).isEmpty());
     }
 
+    private boolean mayFound() {
+        return gaps.mayFound() || isOnlyFounder;
+    }
+
     private boolean mayDoWithoutDepot(Surroundings around) {
-        if (gaps.mayFound() || isOnlyFounder) {
+        if (mayFound()) {
             return true;
         }
         // A depot of the oldest version hides those behind it. Its own release would not wait for them either.
@@ -192,13 +231,14 @@ final class Restoration {
 
     /**
      * A depot that has just started, or whose links have just healed, can have somebody's word before its trains have dialled
-     * again, and a train before its neighbours have made it their parent. A new fleet is spared the wait.
+     * again or its fellows have offered their reports, and a train before its neighbours have made it their parent. A new fleet is spared the wait.
      */
     private boolean haveOthersHadTimeToLink() {
         firstWordMillis = Math.min(firstWordMillis, env.nowMillis());
+        boolean isFleetNew = (gaps.mayFound() || env.newest().isEmpty())
+                && (!env.isDepot() || hasSeenNewFleet || radius == WHOLE_FLEET_RADIUS);
         return !(env.isDepot() || env.settings().hasNeighbours())
-                || gaps.mayFound()
-                || env.newest().isEmpty()
+                || isFleetNew
                 || env.nowMillis() - firstWordMillis >= Heartbeat.REDIAL_MILLIS;
     }
 

@@ -56,6 +56,15 @@ public interface Surroundings {
     /** Those in a depot's view of the fleet, linked or not. */
     List<String> depotsInView();
 
+    /** These, and all that any depot in reach has met, unless they are retired or revoked. */
+    List<String> expectedDepots(List<String> known);
+
+    /** Whether this is a depot, and its view has an earlier run of it. */
+    boolean hasRunBefore();
+
+    /** Whether its view is about to gain a report, which may name more depots, or be of such a run. */
+    boolean awaitsReports();
+
     /** This depot, and those that it is linked to directly or through others. */
     List<String> depotsInReach();
 

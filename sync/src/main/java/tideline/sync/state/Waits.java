@@ -51,6 +51,7 @@ record Waits(Environment env, KnownGaps gaps, KnownDepots depots, Restoration re
             missing.addAll(restoration.depotsOutOfReach(around));
             missing.forEach(name -> waits.add(Wait.forDepot(name)));
         }
+        restoration.awaitedDepots(around).forEach(name -> waits.add(Wait.forDepot(name)));
         if (env.isDepot() && depots.isAnyLinked()) {
             boolean isWordWithheld = gaps.needsRestoring()
                     && around.linked().stream()

@@ -78,12 +78,28 @@ record LinkedSurroundings(
 
     @Override
     public List<String> depotsInView() {
-        return fleetTracker == null ? List.of() : fleetTracker.depots();
+        return fleetTracker == null ? List.of() : fleetTracker.depots().all();
+    }
+
+    @Override
+    public List<String> expectedDepots(List<String> known) {
+        return fleetTracker == null ? List.of() : fleetTracker.depots().expected(known);
+    }
+
+    @Override
+    public boolean hasRunBefore() {
+        return fleetTracker != null && fleetTracker.depots().hasRunBefore();
+    }
+
+    @Override
+    public boolean awaitsReports() {
+        return fleetTracker != null && fleetTracker.awaitsReports();
     }
 
     @Override
     public List<String> depotsInReach() {
-        Set<String> names = new TreeSet<>(fleetTracker == null ? List.of() : fleetTracker.depotsInReach());
+        Set<String> names = new TreeSet<>(
+                fleetTracker == null ? List.of() : fleetTracker.depots().inReach());
         linked().stream()
                 .filter(Session::isDepot)
                 .forEach(depot -> names.add(depot.link().name()));
@@ -92,7 +108,7 @@ record LinkedSurroundings(
 
     @Override
     public boolean isReachUnknown() {
-        return fleetTracker != null && fleetTracker.reachesUnreportingDepot();
+        return fleetTracker != null && fleetTracker.depots().reachesUnreporting();
     }
 
     @Override

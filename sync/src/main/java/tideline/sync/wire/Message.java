@@ -78,6 +78,9 @@ public sealed interface Message {
         /** A link that brings nothing for this long is down. */
         public static final long SILENCE_MILLIS = 10_000;
 
+        /** Half of what ends a link, which leaves time for the news to go round the fleet before that. */
+        public static final long REPORTED_SILENCE_MILLIS = SILENCE_MILLIS / 2;
+
         /** A peer that is in reach, and has lost its link or been dialling in vain, has linked within this time. */
         public static final long REDIAL_MILLIS = 2_500;
     }

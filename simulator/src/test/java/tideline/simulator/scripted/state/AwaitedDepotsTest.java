@@ -1,0 +1,209 @@
+package tideline.simulator.scripted.state;
+
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static tideline.sync.model.ReplicaState.CURRENT;
+import static tideline.sync.model.ReplicaState.RESTORING;
+
+import java.util.List;
+import org.junit.jupiter.api.RepeatedTest;
+import tideline.simulator.world.DiskImage;
+import tideline.simulator.world.Machine;
+import tideline.sync.metadata.ReplicaMetadata;
+import tideline.sync.model.ReplicaSettings;
+import tideline.sync.model.Wait;
+
+/** A depot that may have lost writes waits for every other, since it may have handed them to any. A new one does not. */
+class AwaitedDepotsTest extends StateScript {
+    @RepeatedTest(SEEDS)
+    void aDepotOnANewDiskDoesNotTakeTheWordOfTwoStaleOnesWhileAThirdIsAway() {
+        List<Machine> depots = addDepots(4);
+        foundWithWrites();
+        handWritesOnlyToTheSecond(depots);
+
+        wipe(depots.getFirst());
+
+        waitsForTheSecond(depots.getFirst());
+    }
+
+    @RepeatedTest(SEEDS)
+    void evenIfThoseTwoHoldNothingAtAll() {
+        List<Machine> depots = addForkedChain();
+        handWritesOnlyToTheSecond(depots);
+
+        wipe(depots.getFirst());
+
+        waitsForTheSecond(depots.getFirst());
+    }
+
+    @RepeatedTest(SEEDS)
+    void orKnowOfItOnlyFromTheLostDisksReportAndThatDisksCertificateIsRevoked() {
+        List<Machine> depots = addForkedChain();
+        Machine lost = depots.getFirst();
+        foundWithWrites();
+        handWritesOnlyToTheSecond(depots);
+        lost.kill();
+        fleet.revokeWithNewDigest(lost.certificate());
+
+        wipe(lost);
+
+        waitsForTheSecond(lost);
+    }
+
+    @RepeatedTest(SEEDS)
+    void norOneOnABackup() {
+        List<Machine> depots = addDepots(4);
+        Machine lost = depots.getFirst();
+        foundWithWrites();
+        DiskImage backup = lost.backUp();
+        handWritesOnlyToTheSecond(depots);
+
+        lost.restore(backup);
+        ReplicaMetadata.load(lost.disk()).forNewLog().save(lost.disk());
+        lost.start();
+
+        waitsForTheSecond(lost);
+    }
+
+    @RepeatedTest(SEEDS)
+    void norAfterARestartWithTheFlagForANewFleet() {
+        List<Machine> depots = addDepots(4);
+        Machine lost = depots.getFirst();
+        foundWithWrites();
+        handWritesOnlyToTheSecond(depots);
+        lost.restore(DiskImage.blank());
+        lost.restartWith(lost.settings().withNewFleet(true));
+        stay(RESTORING, ofSeconds(10), lost);
+
+        lost.cutPower();
+        lost.start();
+
+        waitsForTheSecond(lost);
+    }
+
+    /** The stale depot has never heard of the one that has the writes, and the address is all that is left of that. */
+    @RepeatedTest(SEEDS)
+    void aNewcomerThatHasOnlyCopiedAStaleDepotIsNotItsSoundFellow() {
+        Machine lost = fleet.addDepot("depot-1");
+        Machine stale = fleet.addDepot("depot-3", "depot-1");
+        foundWithWrites();
+        Runnable exit = fleet.network().isolate(stale);
+        fleet.runFor(ofSeconds(12));
+        Machine keeper = fleet.addDepot("depot-2", "depot-1");
+        list(lost, "depot-2");
+        save(lost, 5);
+        runUntilCaughtUp(keeper);
+        fleet.network().isolate(keeper);
+        wipe(lost);
+        exit.run();
+        stay(RESTORING, ofSeconds(10), lost);
+
+        Machine newcomer = fleet.addDepot("depot-4", "depot-3");
+
+        fleet.runUntil(() -> newcomer.isUp() && newcomer.state() != RESTORING);
+        waitsForTheSecond(lost);
+    }
+
+    @RepeatedTest(SEEDS)
+    void aNewDepotAndANewTrainDoNotWaitForADeadDepot() {
+        addDepotsOfWhichTheSecondIsDead();
+
+        become(CURRENT, fleet.addDepot("depot-5", "depot-2", "depot-3"), fleet.addTrain("train-1", "depot-1"));
+    }
+
+    @RepeatedTest(SEEDS)
+    void theWaitEndsOnceThatIsRetired() {
+        List<Machine> depots = addDepotsOfWhichTheSecondIsDead();
+        wipe(depots.getFirst());
+        stay(RESTORING, ofSeconds(20), depots.getFirst());
+
+        fleet.retire("depot-2", depots.getLast());
+
+        become(CURRENT, depots.getFirst());
+    }
+
+    /** So a thief that has passed for a depot holds nobody up once it is revoked. */
+    @RepeatedTest(SEEDS)
+    void orRevoked() {
+        List<Machine> depots = addDepots(3);
+        Machine caller = fleet.addDepot("stolen", "depot-3");
+        foundWithWrites();
+        String certificate = caller.certificate();
+        fleet.scrap(caller);
+        wipe(depots.getFirst());
+        stay(RESTORING, ofSeconds(20), depots.getFirst());
+
+        fleet.revokeWithNewDigest(certificate);
+
+        become(CURRENT, depots.getFirst());
+    }
+
+    @RepeatedTest(SEEDS)
+    void anAddressThatNeverAnswersIsNotWaitedForBesideTwoSoundDepotsThatAreLinked() {
+        Machine nobody = fleet.addDepot("mistyped");
+        fleet.runFor(ofSeconds(1));
+        fleet.scrap(nobody);
+        Machine lost = addDepots(3).getFirst();
+        fleet.foundAt(lost);
+        foundWithWrites();
+
+        lost.restore(DiskImage.blank());
+        list(lost, "depot-2", "depot-3", "mistyped");
+
+        become(CURRENT, lost);
+    }
+
+    private void foundWithWrites() {
+        fleet.converge();
+        save(fleet.at("depot-1"), 5);
+        fleet.converge();
+        fleet.runFor(ofSeconds(3));
+    }
+
+    /** depot-2 is linked to depot-1 alone. */
+    private List<Machine> addForkedChain() {
+        return List.of(
+                fleet.addDepot("depot-1", "depot-3"),
+                fleet.addDepot("depot-2", "depot-1"),
+                fleet.addDepot("depot-3", "depot-4"),
+                fleet.addDepot("depot-4", "depot-3"));
+    }
+
+    private List<Machine> addDepotsOfWhichTheSecondIsDead() {
+        List<Machine> depots = addDepots(4);
+        foundWithWrites();
+        fleet.scrap(depots.get(1));
+        fleet.runFor(ofSeconds(12));
+        return depots;
+    }
+
+    /** Of four. The first is then stopped, and the second cut off. */
+    private void handWritesOnlyToTheSecond(List<Machine> depots) {
+        fleet.converge();
+        fleet.runFor(ofSeconds(5));
+        for (Machine stale : depots.subList(2, 4)) {
+            depots.subList(0, 2).forEach(other -> fleet.network().separate(stale, other));
+        }
+        fleet.runFor(ofSeconds(12));
+        save(depots.getFirst(), 5);
+        runUntilCaughtUp(depots.get(1));
+        depots.getFirst().kill();
+        fleet.network().heal();
+        fleet.network().isolate(depots.get(1));
+    }
+
+    private void waitsForTheSecond(Machine lost) {
+        stay(RESTORING, ofSeconds(40), lost);
+        assertTrue(lost.status().waitingFor().contains(Wait.forDepot("depot-2")), fleet::toString);
+        fleet.network().heal();
+        fleet.runUntil(() -> lost.state() != RESTORING);
+        assertTrue(lost.shown().containsAll(fleet.clients().saved()), fleet::toString);
+        finish();
+    }
+
+    private static void list(Machine depot, String... peers) {
+        ReplicaSettings was = depot.settings();
+        depot.restartWith(new ReplicaSettings(was.name(), was.role(), was.address(), List.of(peers), was.fleet())
+                .withTuning(was.tuning()));
+    }
+}
