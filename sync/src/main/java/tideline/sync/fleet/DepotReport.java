@@ -24,7 +24,7 @@ final class DepotReport {
     private final long instance;
     private final Map<String, Numbered<Sighting>> sightings = new LinkedHashMap<>();
     private final SequencedMap<Long, Numbered<Edition>> inherited = new LinkedHashMap<>();
-    private @Nullable List<Sighting> depots;
+    private @Nullable List<Sighting> notable;
     private long sequence;
     private long confirmedMillis = Long.MIN_VALUE;
 
@@ -62,14 +62,12 @@ final class DepotReport {
         return sightings.values().stream().map(Numbered::value);
     }
 
-    /** Those that are of depots, which a depot that is restoring asks for at every step. */
     Stream<Sighting> depots() {
-        if (depots == null) {
-            depots = sightings()
-                    .filter(each -> each.build().role() == Role.DEPOT)
-                    .toList();
-        }
-        return depots.stream();
+        return notable().filter(each -> each.build().role() == Role.DEPOT);
+    }
+
+    Stream<Sighting> uploading() {
+        return notable().filter(Sighting::isUploading);
     }
 
     Stream<Edition> inherited() {
@@ -138,6 +136,16 @@ final class DepotReport {
         trim();
     }
 
+    /** These few are asked for at every step while a replica is restoring. */
+    private Stream<Sighting> notable() {
+        if (notable == null) {
+            notable = sightings()
+                    .filter(each -> each.build().role() == Role.DEPOT || each.isUploading())
+                    .toList();
+        }
+        return notable.stream();
+    }
+
     private void noteInherited(Edition edition) {
         inherited.putLast(edition.instance(), new Numbered<>(edition, sequence));
         if (inherited.size() > ReportChanges.MOST_INHERITED) {
@@ -147,7 +155,7 @@ final class DepotReport {
 
     /** After every change. Those gone longest are forgotten first, a tenth at a time. Every copy does so by itself. */
     private void trim() {
-        depots = null;
+        notable = null;
         if (size() > ReportChanges.MOST_SIGHTINGS) {
             List<Sighting> forgotten = sightings()
                     .sorted(comparing(Sighting::isLinked).thenComparingLong(Sighting::heardMillis))

@@ -21,6 +21,7 @@ import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.Role;
 import tideline.sync.wire.Message.FleetNews;
+import tideline.sync.wire.Message.Heartbeat;
 import tideline.sync.wire.Message.Report;
 import tideline.sync.wire.ReportChanges;
 import tideline.sync.wire.Sighting;
@@ -129,6 +130,28 @@ public final class FleetTracker {
     public boolean lacksSoundFellow(long instance) {
         return exchanges.keySet().stream().anyMatch(session -> session.link().instance() == instance)
                 && !depots.hasSoundFellow(instance);
+    }
+
+    /**
+     * The trains that are uploading to other depots in reach, or were a moment ago and may be dialling again, each with the
+     * number of links to that depot.
+     */
+    public Map<String, Integer> uploadsElsewhere() {
+        long sinceMillis = env.nowMillis() - Heartbeat.REPORTED_SILENCE_MILLIS;
+        Map<String, Integer> links = new HashMap<>();
+        table.all().stream()
+                .filter(report -> table.linksTo(report) > 0)
+                .forEach(report -> report.uploading()
+                        .filter(train -> train.isLinked() || train.heardMillis() > sinceMillis)
+                        .forEach(train -> links.merge(train.name(), table.linksTo(report), Math::max)));
+        return links;
+    }
+
+    /** Whether any depot last saw it in another state than restoring. */
+    public boolean hasSeenRestored(String name) {
+        return table.all().stream()
+                .anyMatch(report -> report.sightingOf(name) instanceof Sighting seen
+                        && seen.progress().state() != ReplicaState.RESTORING);
     }
 
     /** Whether a peer has offered a report of which nothing has come yet. */

@@ -27,12 +27,15 @@ final class ReportTable {
     /** Enough for each of 2,400 replicas to have met each of 60 depots. */
     private static final int MOST_SIGHTINGS = 150_000;
 
+    /** @param first the linked depot that it starts with */
+    private record Way(long first, int links) {}
+
     private final DepotReport own;
     private final Map<Long, DepotReport> byInstance = new LinkedHashMap<>();
     private Set<Long> linkedDepots = Set.of();
 
-    /** For each live report, the linked depot that is nearest to its author. */
-    private Map<Long, Long> live;
+    /** For each live report, the way to its author. */
+    private Map<Long, Way> live;
 
     /** Those that a thief who has since been revoked may have forged, with a sequence that no real edition will reach. */
     private final Set<Long> doubted = new LinkedHashSet<>();
@@ -50,7 +53,7 @@ final class ReportTable {
     ReportTable(DepotReport own) {
         this.own = own;
         byInstance.put(own.instance(), own);
-        live = Map.of(own.instance(), own.instance());
+        live = Map.of(own.instance(), new Way(own.instance(), 0));
     }
 
     DepotReport own() {
@@ -72,6 +75,11 @@ final class ReportTable {
 
     boolean isLive(DepotReport report) {
         return live.containsKey(report.instance());
+    }
+
+    /** 0 for this depot's own, and for one that is not live. */
+    int linksTo(DepotReport report) {
+        return live.get(report.instance()) instanceof Way way ? way.links() : 0;
     }
 
     /** Whether it is the report of this depot or of one that is linked to it, which no third may speak for. */
@@ -106,7 +114,7 @@ final class ReportTable {
     /** Those of them that this linked depot is the nearest to. */
     List<Long> toRefetchFrom(long depot) {
         return doubted.stream()
-                .filter(instance -> Objects.equals(live.get(instance), depot))
+                .filter(instance -> live.get(instance) instanceof Way way && way.first() == depot)
                 .toList();
     }
 
@@ -174,18 +182,19 @@ final class ReportTable {
                 .forEach(edition -> replaced.merge(edition.instance(), edition.sequence(), Math::max));
     }
 
-    private Map<Long, Long> reachable() {
-        Map<Long, Long> reached = new HashMap<>(Map.of(own.instance(), own.instance()));
+    private Map<Long, Way> reachable() {
+        Map<Long, Way> reached = new HashMap<>(Map.of(own.instance(), new Way(own.instance(), 0)));
         Deque<Long> frontier = new ArrayDeque<>(linkedDepots);
-        linkedDepots.forEach(depot -> reached.put(depot, depot));
+        linkedDepots.forEach(depot -> reached.put(depot, new Way(depot, 1)));
         while (!frontier.isEmpty()) {
             if (get(frontier.remove()) instanceof DepotReport report) {
-                long nearest = Objects.requireNonNull(reached.get(report.instance()));
+                Way way = Objects.requireNonNull(reached.get(report.instance()));
+                Way onward = new Way(way.first(), way.links() + 1);
                 report.sightings()
                         .filter(Sighting::isLinked)
                         .map(Sighting::build)
                         .filter(build ->
-                                build.role() == Role.DEPOT && reached.putIfAbsent(build.instance(), nearest) == null)
+                                build.role() == Role.DEPOT && reached.putIfAbsent(build.instance(), onward) == null)
                         .forEach(build -> frontier.add(build.instance()));
             }
         }

@@ -10,7 +10,7 @@ public record Claim(Kind kind, Holder holder, ClockMap writes) {
     public enum Kind {
         /** What a depot held when its link came up, or what fell overdue while it was still being heard. */
         BACKLOG,
-        /** What a train held when it linked with this depot, which was restoring. */
+        /** What a train held when it linked with this replica, which was restoring. */
         TRAINS_BACKLOG,
         /** This replica's own writes, which a peer holds. So its disk is old. */
         OWN,

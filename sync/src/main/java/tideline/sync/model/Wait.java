@@ -100,7 +100,7 @@ public record Wait(Reason reason, @Nullable String peer, String message) {
         return new Wait(
                 Reason.BACKLOG,
                 depot,
-                ("trains have yet to deliver writes to %s, which this disk may once have held. The links in its status show which."
+                ("trains have yet to deliver writes to %s or to a depot beyond it, which this disk may once have held. The links in the depots' statuses show which."
                                 + " To do without them, run %s here")
                         .formatted(depot, ACCEPT_LOSS));
     }

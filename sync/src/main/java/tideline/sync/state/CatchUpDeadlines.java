@@ -148,6 +148,11 @@ public final class CatchUpDeadlines {
         return metMillis;
     }
 
+    /** Whether at least what the peer held as the link came up is readable here. */
+    public boolean hasMetAny() {
+        return metMillis != Long.MIN_VALUE;
+    }
+
     /** All that the peer had announced by this time is readable here. */
     public long deliveredMillis(boolean countsPositions, long nowMillis) {
         return maps.isEmpty() && (positions.isEmpty() || !countsPositions) ? nowMillis : metMillis;

@@ -176,9 +176,21 @@ public final class KnownGaps {
 
     /** A later backlog of one link includes the earlier. */
     void onBacklog(Kind kind, Holder peer, ClockMap map) {
-        if (readable.firstMissing(map, 0) < map.size() && (kind.isOfDepot() || count(kind) < MOST_ALIKE)) {
+        if (readable.firstMissing(map, 0) < map.size()) {
             put(new Claim(kind, peer, ClockMap.of(unreadable(map).toList())));
         }
+    }
+
+    /** Beyond the first few, only what a train adds to the other claims is kept, which is mostly its own last writes. */
+    void onTrainsBacklog(Holder train, ClockMap map) {
+        ClockMap kept = map;
+        if (count(Kind.TRAINS_BACKLOG) >= MOST_ALIKE) {
+            for (Entry entry : entries) {
+                kept = kept.notPlainlyIn(entry.claim.writes());
+            }
+            kept = ClockMap.of(unreadable(kept).limit(MOST_OWN_HEADS).toList());
+        }
+        onBacklog(Kind.TRAINS_BACKLOG, train, kept);
     }
 
     /** @param lacked empty if this replica no longer shares a lag of that depot's */
@@ -238,10 +250,6 @@ public final class KnownGaps {
         doubt = Doubt.NONE;
         newFleet = false;
         revision++;
-    }
-
-    void dropTrainsBacklogs() {
-        remove(entry -> entry.is(Kind.TRAINS_BACKLOG));
     }
 
     void giveUp() {

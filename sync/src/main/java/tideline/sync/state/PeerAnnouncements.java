@@ -20,6 +20,9 @@ import tideline.sync.wire.UpstreamLag;
 
 /** What one peer has said about itself, and what follows from that for this replica's own state. */
 public final class PeerAnnouncements {
+    /** The grace that a replica has for what is announced to it, and the time between two announcements. */
+    public static final long HOP_MILLIS = 6_000;
+
     /** We promise 5 s. The rest is slack for a state that is read a moment after it is worked out. */
     private static final long GRACE_MILLIS = 4_500;
 

@@ -12,9 +12,6 @@ import tideline.sync.wire.Upstream;
  * long in all holds what the depot held when it began to.
  */
 final class RelayedWord {
-    /** The grace that a replica has for what is announced to it, and the time between two announcements. */
-    private static final long HOP_MILLIS = 6_000;
-
     private @Nullable LinkedPeer parent;
     private long sinceMillis;
     private int hops;
@@ -32,7 +29,7 @@ final class RelayedWord {
         }
         long metMillis = present.heard().deadlines().metMillis();
         hops = metMillis >= sinceMillis ? through : 0;
-        isGiven = metMillis >= sinceMillis + through * HOP_MILLIS;
+        isGiven = metMillis >= sinceMillis + through * PeerAnnouncements.HOP_MILLIS;
     }
 
     /** From this train up to one that is current, if each on the way is keeping up. Otherwise 0. */

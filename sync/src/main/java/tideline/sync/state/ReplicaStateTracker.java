@@ -137,15 +137,15 @@ public final class ReplicaStateTracker {
     }
 
     /** @param own this replica's writes that the peer holds */
-    public void onLinkUp(LinkedPeer peer, boolean isNeighbour, ClockMap own) {
+    public void onLinkUp(LinkedPeer peer, ClockMap own) {
+        boolean wasOwing = gaps.open().stream()
+                .anyMatch(claim -> claim.kind() == Kind.TRAINS_BACKLOG
+                        && claim.holder().name().equals(peer.holder().name()));
         if (gaps.onLinkUp(peer.holder(), newsAmong(own))) {
             env.report(new ReplicaEvent.OldDisk(peer.holder().name()));
         }
-        if (!peer.isDepot() && !isNeighbour && gaps.needsRestoring()) {
-            gaps.onBacklog(
-                    Kind.TRAINS_BACKLOG,
-                    peer.holder(),
-                    peer.heard().announcement().newest());
+        if (!peer.isDepot() && gaps.needsRestoring() && (wasOwing || !restoration.isLatecomer())) {
+            gaps.onTrainsBacklog(peer.holder(), peer.heard().announcement().newest());
         }
     }
 
@@ -276,9 +276,9 @@ public final class ReplicaStateTracker {
         return env.nowMillis() >= deadlines.offlineMillis();
     }
 
-    /** A depot has confirmed its trains' writes too, and a fellow's word does not bring those back. */
+    /** It may have confirmed others' writes that no depot in reach has, and no word brings those back. */
     private void noteSalvage() {
-        gaps.onLost(env.isDepot() ? salvager.known() : salvager.ownKnown());
+        gaps.onLost(salvager.known());
     }
 
     private boolean belongsToAFleet(@Nullable ReplicaMetadata saved) {

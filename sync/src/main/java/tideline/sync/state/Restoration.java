@@ -45,6 +45,9 @@ final class Restoration {
     /** Whether this run has been linked to other depots at a time when all of them were restoring. */
     private boolean hasSeenNewFleet;
 
+    private long depotsWordMillis = CatchUpDeadlines.NEVER;
+
+    /** When it first lacked nothing but the wait for others to link. */
     private long firstWordMillis = CatchUpDeadlines.NEVER;
 
     Restoration(Environment env, KnownGaps gaps, FleetMembership fleet, KnownDepots depots, Salvager salvager) {
@@ -66,6 +69,14 @@ final class Restoration {
         return hasCaughtUp || !gaps.needsRestoring();
     }
 
+    /**
+     * Whether a train that links now is waited for only while it stays. Some train is always entering a tunnel in the
+     * middle of an upload, so a replica that waited for each to come back would never be done.
+     */
+    boolean isLatecomer() {
+        return depotsWordMillis <= env.nowMillis() - Heartbeat.REDIAL_MILLIS;
+    }
+
     /** @param isRestoring what the replica is telling its peers */
     void review(Surroundings around, boolean isRestoring) {
         relayed.review(around.onlySource(), env.nowMillis());
@@ -73,6 +84,7 @@ final class Restoration {
         if (!isRestoring && !gaps.needsRestoring()) {
             radius = 0;
             hasCaughtUp = false;
+            depotsWordMillis = CatchUpDeadlines.NEVER;
             firstWordMillis = CatchUpDeadlines.NEVER;
             return;
         }
@@ -98,11 +110,12 @@ final class Restoration {
         }
         boolean hasDepotsWord = linked.stream().anyMatch(peer -> takesWordOf(peer, around)) || relayed.isGiven();
         hasCaughtUp |= hasDepotsWord || (hasHeardFromAll && radiusAmong(linked) > 0);
-        if (hasDepotsWord) {
-            gaps.dropTrainsBacklogs();
-        }
+        depotsWordMillis = hasDepotsWord ? Math.min(depotsWordMillis, env.nowMillis()) : depotsWordMillis;
+        boolean sparesTrains = hasDepotsWord && !mayHaveLostWrites(around);
         // A relayed lag holds restoring up only while it is for a linked depot, and then it is not level.
-        boolean holdsAll = gaps.open().stream().allMatch(claim -> claim.kind() == Claim.Kind.RELAYED);
+        boolean holdsAll = gaps.open().stream()
+                .allMatch(claim -> claim.kind() == Claim.Kind.RELAYED
+                        || (claim.kind() == Claim.Kind.TRAINS_BACKLOG && sparesTrains));
         boolean hasWord = hasDepotsWord || (radius == WHOLE_FLEET_RADIUS && mayDoWithoutDepot(around));
         if (holdsAll && hasWord && !isAnyAwaited && haveOthersHadTimeToLink() && awaitedMillis.isEmpty()) {
             if (!hasDepotsWord) {
@@ -137,7 +150,7 @@ final class Restoration {
      * all the rest. A depot that is new has lost none, and is not held up by one that is dead.
      */
     List<String> awaitedDepots(Surroundings around) {
-        if (!around.hasRunBefore() || !(gaps.mayBeOld() || knowsOfLoss())) {
+        if (!env.isDepot() || !mayHaveLostWrites(around)) {
             return List.of();
         }
         // A depot of the oldest version hides those behind it, of which only trains can then have told.
@@ -184,7 +197,7 @@ final class Restoration {
         Stream.concat(around.linked().stream(), around.neighbours().stream())
                 .filter(peer -> !peer.isDepot() && !peer.isSuperseded())
                 .forEach(train -> {
-                    if (train.heard().deadlines().metMillis() == Long.MIN_VALUE) {
+                    if (!train.heard().deadlines().hasMetAny()) {
                         awaitedMillis.put(train.holder().name(), env.nowMillis());
                     } else {
                         awaitedMillis.remove(train.holder().name());
@@ -208,6 +221,11 @@ final class Restoration {
         return peer.isDepot()
                 && peer.heard().hasGivenWord()
                 && (!around.lacksSoundFellow(peer) || missingDepots(around).isEmpty());
+    }
+
+    /** Nothing tells a train whether it is new. */
+    private boolean mayHaveLostWrites(Surroundings around) {
+        return (gaps.mayBeOld() || knowsOfLoss()) && (!env.isDepot() || around.hasRunBefore());
     }
 
     private boolean mayFound() {

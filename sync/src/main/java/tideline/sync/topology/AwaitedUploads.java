@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import tideline.sync.fleet.FleetTracker;
 import tideline.sync.host.Environment;
 import tideline.sync.link.Session;
 import tideline.sync.model.ReplicaState;
@@ -33,14 +34,16 @@ final class AwaitedUploads {
     }
 
     private final Environment env;
+    private final DistantUploads distant;
     private final Map<String, Train> trains = new LinkedHashMap<>();
     private Map<Session, Long> askedMillis = Map.of();
 
     /** Two, since an asker does not wait for its own upload. */
     private List<Train> furthestBehind = List.of();
 
-    AwaitedUploads(Environment env) {
+    AwaitedUploads(Environment env, FleetTracker fleet) {
         this.env = env;
+        distant = new DistantUploads(env, fleet);
     }
 
     /** Returns the askers whose wait has just ended. */
@@ -54,6 +57,7 @@ final class AwaitedUploads {
                 askedMillis.put(session, before.getOrDefault(session, env.nowMillis()));
             }
         }
+        distant.review(askedMillis.keySet());
         if (askedMillis.isEmpty() || trains.size() > MOST_TRAINS) {
             trains.clear();
         }
@@ -75,9 +79,10 @@ final class AwaitedUploads {
 
     boolean holdsUp(Session peer) {
         return askedMillis.get(peer) instanceof Long asked
-                && furthestBehind.stream()
-                        .anyMatch(train -> train.deliveredMillis < asked
-                                && !train.name.equals(peer.link().name()));
+                && (distant.holdsUp(peer)
+                        || furthestBehind.stream()
+                                .anyMatch(train -> train.deliveredMillis < asked
+                                        && !train.name.equals(peer.link().name())));
     }
 
     /** What a train has written since it linked here can have gone nowhere else, unless it has neighbours. */

@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
 import tideline.clock.Tag;
+import tideline.sync.fleet.FleetTracker;
 import tideline.sync.host.Environment;
 import tideline.sync.link.Session;
 import tideline.sync.link.Session.Lags;
@@ -38,15 +39,19 @@ final class HeartbeatSender {
     private final Environment env;
     private final ReplicaStateTracker stateTracker;
     private final Surroundings around;
-    private final AwaitedUploads uploads;
+
+    /** Null on a train. */
+    private final @Nullable AwaitedUploads uploads;
+
     private boolean toldRestoring;
     private long behindSinceMillis = NOT_BEHIND;
 
-    HeartbeatSender(Environment env, ReplicaStateTracker stateTracker, Surroundings around) {
+    HeartbeatSender(
+            Environment env, ReplicaStateTracker stateTracker, Surroundings around, @Nullable FleetTracker fleet) {
         this.around = around;
         this.env = env;
         this.stateTracker = stateTracker;
-        this.uploads = new AwaitedUploads(env);
+        this.uploads = fleet == null ? null : new AwaitedUploads(env, fleet);
         this.toldRestoring = stateTracker.isRestoring();
     }
 
@@ -57,7 +62,7 @@ final class HeartbeatSender {
             sessions.forEach(session -> session.told().sendMap(true));
         }
         ReplicaStateTracker.Report report = stateTracker.report();
-        if (!env.isDepot()) {
+        if (uploads == null) {
             sessions.forEach(session -> session.sendHeartbeatIfDue(report, root, Lags.NONE));
             return;
         }
@@ -159,7 +164,7 @@ final class HeartbeatSender {
     }
 
     private List<Owed> withUploadsFor(Session peer, List<Owed> owed) {
-        return uploads.holdsUp(peer)
+        return uploads != null && uploads.holdsUp(peer)
                 ? Stream.concat(Stream.of(new Owed(null, UpstreamLag.UPLOADS, List.of())), owed.stream())
                         .toList()
                 : owed;

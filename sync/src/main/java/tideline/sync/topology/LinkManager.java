@@ -119,7 +119,7 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
         around = new LinkedSurroundings(env, table, handshakes, dialler, fleet, fleetTracker);
         knownDepots.review(around::isRetired);
         stateTracker.open(around);
-        heartbeats = new HeartbeatSender(env, stateTracker, around);
+        heartbeats = new HeartbeatSender(env, stateTracker, around, fleetTracker);
         gapAnnouncer = new GapAnnouncer(env, stateTracker, knownDepots, around);
         snapshotAcceptance = new SnapshotAcceptance(
                 env, dialler, neighbourDialler, fleet, knownDepots, new TrainsTurn(env, installation));
@@ -402,7 +402,7 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
         noteIfDepot(link);
         depotSwitch.onUp(session);
         visits.onUp(session);
-        stateTracker.onLinkUp(session, link.isNeighbour(), maps.common().yours());
+        stateTracker.onLinkUp(session, maps.common().yours());
         gapAnnouncer.onUp(session);
         if (!link.isNeighbour() && maps.received().restoring()) {
             session.gaps().tellDoubted(stateTracker.gaps().doubtedWallMillis());

@@ -30,9 +30,10 @@ public record Sighting(String name, Presence presence, long heardMillis, Build b
     }
 
     /**
-     * What cannot change while a link lasts.
+     * What is reported as soon as it changes.
      *
-     * @param instance as in a depot's {@link Message.Hello}, which also names its report. It is 0 for a train.
+     * @param instance as in a depot's {@link Message.Hello}, which also names its report, or 0 once that is revoked. For a
+     *     train it is 0, unless that {@linkplain Sighting#isUploading is uploading}.
      */
     public record Build(
             Role role,
@@ -49,6 +50,11 @@ public record Sighting(String name, Presence presence, long heardMillis, Build b
 
     public boolean isLinked() {
         return presence == Presence.LINKED;
+    }
+
+    /** Whether this is a train that has yet to deliver what it held as its link came up. */
+    public boolean isUploading() {
+        return build.role == Role.TRAIN && build.instance != 0;
     }
 
     public Sighting as(Presence other, long atMillis) {

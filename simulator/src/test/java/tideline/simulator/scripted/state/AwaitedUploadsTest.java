@@ -15,6 +15,7 @@ import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
 import tideline.sync.model.Wait;
 import tideline.sync.wire.Message.Heartbeat;
+import tideline.sync.wire.Message.Writes;
 import tideline.sync.wire.UpstreamLag;
 
 /** A replica that has lost its disk waits for the trains in reach, which may have the only copies of what it held. */
@@ -122,6 +123,76 @@ class AwaitedUploadsTest extends StateScript {
     }
 
     @RepeatedTest(SEEDS)
+    void aDepotWaitsForAnUploadToADepotThatItHasNoLinkTo() {
+        leaveATrainWithTheOnlyCopies();
+        beginUpload();
+        wipe(lost);
+
+        mend.getLast().run();
+
+        isRestoredWhole(lost);
+    }
+
+    @RepeatedTest(SEEDS)
+    void soDoesATrainOnANewDiskButNotOneThatIsNew() {
+        leaveATrainWithTheOnlyCopies();
+        Machine wiped = fleet.addTrain("train-2", "depot-3");
+        become(CURRENT, wiped);
+        fleet.runFor(ofSeconds(2));
+        beginUpload();
+        fleet.runFor(ofSeconds(1));
+
+        wipe(wiped);
+        Machine added = fleet.addTrain("train-3", "depot-3");
+
+        fleet.runUntil(() -> added.isUp() && added.state() != RESTORING);
+        assertFalse(added.shown().containsAll(once));
+        isRestoredWhole(wiped);
+    }
+
+    @RepeatedTest(SEEDS)
+    void aDepotRemembersWhatItsOwnTrainAnnouncedBeforeItLeft() {
+        leaveATrainWithTheOnlyCopies();
+        wipe(lost);
+        fleet.network().heal();
+        fleet.network().separate(train, fellow);
+        fleet.network().setRoute(train, lost, NetworkRoute.slow(1));
+        runUntilMidUpload(lost);
+
+        fleet.network().isolate(train);
+
+        stay(RESTORING, ofSeconds(20), lost);
+        lost.cutPower();
+        lost.start();
+        stay(RESTORING, ofSeconds(30), lost);
+        assertTrue(lost.status().waitingFor().contains(Wait.forBacklog("train-1")), fleet::toString);
+        fleet.network().heal();
+        isRestoredWhole(lost);
+    }
+
+    @RepeatedTest(SEEDS)
+    void andATrainWhatItsNeighbourDidUntilThatIsRetired() {
+        Machine depot = fleet.addDepot("depot-1");
+        List<Machine> trains = addYard(2, "depot-1");
+        Machine wiped = trains.getFirst();
+        train = trains.getLast();
+        fleet.network().separate(train, depot);
+        Runnable exit = fleet.network().separate(wiped, depot);
+        saveBacklog(train);
+        runUntilCaughtUp(wiped);
+        fleet.network().setRoute(train, wiped, NetworkRoute.slow(1));
+        wipe(wiped);
+        exit.run();
+        runUntilMidUpload(wiped);
+
+        fleet.scrap(train);
+
+        stay(RESTORING, ofSeconds(40), wiped);
+        fleet.retire("train-2", depot);
+        become(CURRENT, wiped);
+    }
+
+    @RepeatedTest(SEEDS)
     void aTrainThatLeavesIsNotWaitedFor() {
         leaveATrainWithTheOnlyCopies();
         beginUpload();
@@ -158,6 +229,28 @@ class AwaitedUploadsTest extends StateScript {
         finish();
     }
 
+    @RepeatedTest(SEEDS)
+    void norDoThoseAtOtherDepotsThoughTheAskersLinkKeepsBreaking() {
+        List<Machine> depots = addDepots(2);
+        Machine wiped = fleet.addTrain("train-7", "depot-1");
+        List<Machine> trains = IntStream.rangeClosed(1, 6)
+                .mapToObj(i -> fleet.addTrain("train-" + i, "depot-2"))
+                .toList();
+        fleet.converge();
+        keepWriting(trains.toArray(Machine[]::new));
+        for (Machine each : trains) {
+            fleet.network().setRoute(each, depots.getLast(), new NetworkRoute(300, 1_000, 64 * 1024));
+            fleet.network().flap(each, depots.getLast(), ofSeconds(5), ofMillis(100));
+            fleet.runFor(ofMillis(700));
+        }
+        fleet.network().flap(wiped, depots.getFirst(), ofSeconds(4), ofMillis(100));
+
+        wipe(wiped);
+
+        become(CURRENT, wiped);
+        finish();
+    }
+
     /** They have reached depot-1, which is cut off from everybody. */
     private void leaveATrainWithTheOnlyCopies() {
         List<Machine> depots = addDepots(3);
@@ -181,6 +274,14 @@ class AwaitedUploadsTest extends StateScript {
         fleet.network().setRoute(train, fellow, NetworkRoute.slow(1));
         arrive.run();
         runUntilMidDelta(fellow);
+    }
+
+    private void runUntilMidUpload(Machine receiver) {
+        int[] messages = {0};
+        fleet.network()
+                .eavesdrop((from, to, message) ->
+                        messages[0] += from == train && to == receiver && message instanceof Writes ? 1 : 0);
+        fleet.runUntil(() -> messages[0] >= 2);
     }
 
     private void isRestoredWhole(Machine machine) {
