@@ -349,7 +349,10 @@ class AbsentFellowTest extends Script {
         fleet.limitLogs(new LogLimits(RETENTION.toMillis(), 1 << 30, 2_000));
         Machine fellow = fleet.addDepot("depot-3", "depot-2");
         fleet.addTrain("keeper", "depot-3");
-        fleet.runFor(ofSeconds(20));
+        fleet.runFor(ofSeconds(10));
+        // It waits for the lost depot, which must stay unretired for the sake of depot-2.
+        fellow.acceptLoss();
+        fleet.runFor(ofSeconds(10));
         Runnable mend = fleet.network().separate(depot, fellow);
         fleet.runFor(ofSeconds(12));
         fleet.clients().use(4_000, 100);
