@@ -23,6 +23,9 @@ import tideline.sync.wire.Message.Resume;
  * <p>Others are known by hearsay: a train has them from its depot, and passes them on to a depot that has lost its disk.
  */
 public final class KnownDepots {
+    /** Stands for the depots that called this one while it ran 0.1.0, which saved no names. It ends when any depot links. */
+    public static final String UNNAMED = "unnamed-depot";
+
     /** An absence is saved in so many steps of the retention, and a restart loses less than one. */
     private static final int STEPS = 32;
 
@@ -48,6 +51,10 @@ public final class KnownDepots {
         this.env = env;
         for (KnownDepot depot : saved) {
             long atMillis = env.nowMillis() - depot.absentMillis();
+            if (depot.name().equals(UNNAMED)
+                    && !(env.isDepot() && env.settings().peers().isEmpty())) {
+                continue;
+            }
             // A train that was seeded from a depot's backup has no fellows, and must drop the names that its depot has
             // dropped.
             int version = env.isDepot() ? depot.version() : HEARSAY;
@@ -57,6 +64,8 @@ public final class KnownDepots {
 
     /** Called as a link comes up, and as it ends. */
     public void note(Claim.Holder depot, int version, boolean isLinked) {
+        byName.remove(UNNAMED);
+        retired.remove(UNNAMED);
         put(depot.name(), new Sighting(version, env.nowMillis(), isLinked, depot.certificate()));
     }
 

@@ -27,6 +27,10 @@ public record LastContact(
         public static final Unfinished NONE = new Unfinished(List.of(), List.of(), false);
     }
 
+    LastContact withLinks() {
+        return new LastContact(handedOut, revocations, ended, unfinished, true);
+    }
+
     static LastContact readFrom(ByteReader in) {
         return new LastContact(
                 ClockMap.readFrom(in),

@@ -1,9 +1,11 @@
 package tideline.sync.metadata;
 
+import java.io.UncheckedIOException;
 import java.util.Objects;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import tideline.base.disk.DiskFullException;
 import tideline.clock.ClockMap;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
@@ -24,6 +26,7 @@ public final class MetadataSaver {
     private final Supplier<ReplicaMetadata> current;
     private final LongSupplier revision;
     private final MemoRoom room;
+    private final MemoSeal seal;
     private @Nullable ReplicaMetadata saved;
     private long savedRevision;
     private ClockMap lastConfirmed = ClockMap.EMPTY;
@@ -32,6 +35,7 @@ public final class MetadataSaver {
     private int saving;
     private int savingUnlinked;
     private boolean failed;
+    private boolean failedToRetract;
 
     /** Each run saves at least once, since that makes its {@link MemoRoom} anew. */
     private boolean wantsRoom = true;
@@ -45,6 +49,7 @@ public final class MetadataSaver {
         this.revision = revision;
         this.env = env;
         this.room = new MemoRoom(env.storage().disk());
+        this.seal = new MemoSeal(env.storage().disk());
         this.saved = saved;
         this.current = current;
         this.triedMillis = env.nowMillis();
@@ -60,9 +65,9 @@ public final class MetadataSaver {
         return savingUnlinked > 0 || (saved != null && allHandedOutIn(saved) != null);
     }
 
-    /** Whether the last attempt did. */
+    /** Whether the last attempt to say otherwise has failed, and done what it could to have that disbelieved. */
     public boolean hasFailed() {
-        return failed;
+        return failedToRetract && savingUnlinked == 0;
     }
 
     /** Whether a crash now would keep what the replica knew of its gaps at that revision. */
@@ -92,6 +97,7 @@ public final class MetadataSaver {
                 saving--;
                 savingUnlinked -= unlinked;
                 failed = !done;
+                failedToRetract = !done && (failedToRetract || unlinked == 0);
                 saved = done ? metadata : saved;
                 savedRevision = done ? savingRevision : savedRevision;
                 env.changed();
@@ -107,7 +113,21 @@ public final class MetadataSaver {
 
     private Runnable saving(ReplicaMetadata metadata) {
         int spareBytes = (env.newest().size() + SPARE_HEADS) * SPARE_BYTES_A_HEAD;
-        return () -> room.save(metadata.toBytes(), spareBytes);
+        // While that still holds, a failure leaves nothing false on the disk.
+        boolean staysUnlinked = saved != null
+                && allHandedOutIn(metadata) instanceof ClockMap handedOut
+                && Objects.equals(handedOut, allHandedOutIn(saved));
+        return () -> {
+            try {
+                room.save(metadata.toBytes(), spareBytes);
+            } catch (UncheckedIOException | DiskFullException failure) {
+                if (!staysUnlinked) {
+                    seal.remove();
+                }
+                throw failure;
+            }
+            seal.put();
+        };
     }
 
     /** Null if the replica is in contact. */

@@ -9,6 +9,7 @@ import tideline.base.disk.ChecksummedFile;
 import tideline.base.disk.Disk;
 import tideline.clock.ClockMap;
 import tideline.sync.metadata.SavedGaps.Doubt;
+import tideline.sync.model.ProtocolVersions;
 import tideline.sync.wire.Membership;
 
 /**
@@ -70,7 +71,10 @@ public record ReplicaMetadata(
     /** Null if it is missing or damaged. */
     public static @Nullable ReplicaMetadata load(Disk disk) {
         byte[] memo = disk.readIfAble(FILE);
-        return memo == null || parse(memo) == null ? null : parse(MemoRoom.latest(disk, memo));
+        ReplicaMetadata saved = memo == null || parse(memo) == null ? null : parse(MemoRoom.latest(disk, memo));
+        return saved != null && saved.lastContact != null && !MemoSeal.isOn(disk)
+                ? saved.with(saved.lastContact.withLinks())
+                : saved;
     }
 
     /** Null if the file's bytes are damaged. */
@@ -80,14 +84,16 @@ public record ReplicaMetadata(
 
     private static ReplicaMetadata readFrom(ByteReader in) {
         MalformedException.unless(in.varLong() == VERSION, "unknown version");
+        boolean restoring = in.bool();
+        Membership membership = Membership.readFrom(in);
         var released = new ReplicaMetadata(
-                in.bool(),
-                Membership.readFrom(in),
+                restoring,
+                membership,
                 in.list(_ -> new Contact(in.string(), in.string())),
                 ClockMap.readFrom(in),
                 in.list(_ -> new Lease(in.string(), in.varLong())),
                 in.remaining() == 0
-                        ? List.of()
+                        ? unnamedDepotsIn(membership)
                         : in.list(_ -> new KnownDepot(in.string(), (int) in.upTo(Short.MAX_VALUE), in.varLong(), "")),
                 in.remaining() == 0 ? ClockMap.EMPTY : ClockMap.readFrom(in));
         if (in.remaining() == 0) {
@@ -107,6 +113,13 @@ public record ReplicaMetadata(
                 in.string(),
                 SavedGaps.readFrom(in),
                 in.remaining() > 0 && in.bool() ? LastContact.readFrom(in) : null);
+    }
+
+    /** All that the first release saved of the other depots is their hashes. */
+    private static List<KnownDepot> unnamedDepotsIn(Membership membership) {
+        return membership.depots().size() < 2
+                ? List.of()
+                : List.of(new KnownDepot(KnownDepots.UNNAMED, ProtocolVersions.OLDEST, 0, ""));
     }
 
     /** For a log that starts again with other positions, and may lack what this one had. */
@@ -136,6 +149,9 @@ public record ReplicaMetadata(
 
     public void save(Disk disk) {
         disk.replace(FILE, toBytes());
+        if (lastContact != null) {
+            new MemoSeal(disk).put();
+        }
     }
 
     byte[] toBytes() {
@@ -155,6 +171,11 @@ public record ReplicaMetadata(
             lastContact.writeTo(out);
         }
         return ChecksummedFile.toBytes(out);
+    }
+
+    private ReplicaMetadata with(LastContact other) {
+        return new ReplicaMetadata(
+                restoring, membership, contacts, confirmed, leases, depots, doubted, confirmer, gaps, other);
     }
 
     private ReplicaMetadata doubting(Doubt least, @Nullable LastContact account) {

@@ -92,6 +92,9 @@ record GapAnnouncer(Environment env, ReplicaStateTracker stateTracker, KnownDepo
         Stream<String> more = env.isDepot()
                 ? Stream.of(env.name())
                 : around.fleet().contacts().stream().map(Contact::name).filter(_ -> known.isEmpty());
-        return Stream.concat(known.stream(), more).limit(Membership.MOST_DEPOTS).toList();
+        return Stream.concat(known.stream(), more)
+                .filter(name -> !name.equals(KnownDepots.UNNAMED))
+                .limit(Membership.MOST_DEPOTS)
+                .toList();
     }
 }

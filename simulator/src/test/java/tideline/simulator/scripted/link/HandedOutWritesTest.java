@@ -81,6 +81,27 @@ class HandedOutWritesTest extends Yard {
         returnsAfterADeleteAndARevocation(train);
     }
 
+    @RepeatedTest(SEEDS)
+    void orWithADiskThatRefusesToSaveTheMemo() {
+        Machine train = fleet.addTrain("train-1", "depot-1");
+        fleet.converge();
+        save(train, 5);
+        fleet.converge();
+        Runnable exit = fleet.network().isolate(train);
+        fleet.runFor(ofSeconds(20));
+        save(train, Op.PUT, Merge.KEEP, "crack", Field.of("v", "1"));
+        fleet.runFor(ofSeconds(10));
+        exit.run();
+        fleet.runUntil(() -> {
+            train.disk().failNextWriteTo("memo");
+            return read(depot, "crack") != null;
+        });
+        train.cutPower();
+        train.disk().failNextWriteTo("nothing");
+
+        returnsAfterADeleteAndARevocation(train);
+    }
+
     /** Its peers then hold more ticks than its log has ever handed out. */
     @RepeatedTest(SEEDS)
     void norDoesAGapInItsLog() {
