@@ -60,6 +60,11 @@ public final class FleetTracker {
     }
 
     public void onUp(Session session) {
+        if (roster.isRetired(session.link().name())) {
+            // At once, or a crash would retire it again, and cancel whatever it is about to be owed.
+            own.put(LinkObserver.sight(session, GONE, 0));
+            file.save(() -> {});
+        }
         if (isReporting(session)) {
             exchanges.put(
                     session,

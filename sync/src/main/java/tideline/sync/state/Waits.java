@@ -11,6 +11,7 @@ import tideline.sync.model.ReplicaState;
 import tideline.sync.model.Wait;
 import tideline.sync.state.Surroundings.LinkedPeer;
 import tideline.sync.wire.Message.PeerStatus;
+import tideline.sync.wire.UpstreamLag;
 
 /** Tells an operator what a replica is waiting for. A backlog that is on its way is left to the links' own figures. */
 record Waits(Environment env, KnownGaps gaps, KnownDepots depots, Restoration restoration, GapWitnesses witnesses) {
@@ -83,7 +84,12 @@ record Waits(Environment env, KnownGaps gaps, KnownDepots depots, Restoration re
             }
         }
         if (depot.isJudgedAsStreaming() || depot.heard().sharesLag()) {
-            depot.heard().absentDepots().forEach(holder -> waits.add(Wait.behind(name, holder)));
+            boolean namesNoWrite = depot.heard().status() instanceof PeerStatus status
+                    && status.lags().stream().allMatch(lag -> lag.witness().equals(UpstreamLag.UNNAMED));
+            depot.heard()
+                    .absentDepots()
+                    .forEach(holder ->
+                            waits.add(namesNoWrite ? Wait.behindRestoring(holder) : Wait.behind(name, holder)));
         }
     }
 

@@ -12,10 +12,12 @@ import tideline.sync.host.Environment;
 import tideline.sync.link.Session;
 import tideline.sync.link.Session.Lags;
 import tideline.sync.metadata.Claim;
+import tideline.sync.model.ReplicaState;
 import tideline.sync.state.PeerAnnouncements;
 import tideline.sync.state.ReplicaStateTracker;
 import tideline.sync.state.Surroundings;
 import tideline.sync.wire.Message.AbsentDepots;
+import tideline.sync.wire.Message.PeerStatus;
 import tideline.sync.wire.UpstreamLag;
 
 /** Decides what each peer is told about this replica, and when: heartbeats, what it still lacks, and its map. */
@@ -73,9 +75,10 @@ final class HeartbeatSender {
         uploads.review(sessions).stream()
                 .filter(Session::isDepot)
                 .forEach(asker -> asker.told().sendMap(true));
+        List<Owed> owedForTrains = withRestoringFellows(owed, sessions);
         for (Session session : sessions) {
-            session.sendHeartbeatIfDue(
-                    report, root, lagsFor(session, withUploadsFor(session, owed), report.cutOff(), isInTouch));
+            List<Owed> toTell = withUploadsFor(session, session.isDepot() ? owed : owedForTrains);
+            session.sendHeartbeatIfDue(report, root, lagsFor(session, toTell, report.cutOff(), isInTouch));
         }
     }
 
@@ -161,6 +164,22 @@ final class HeartbeatSender {
             }
         }
         return owed;
+    }
+
+    /**
+     * A depot that streams with a restoring one is catching up, and its trains must not be more hopeful. That is told as if
+     * the fellow were absent, so that it keeps no train restoring.
+     */
+    private static List<Owed> withRestoringFellows(List<Owed> owed, List<Session> sessions) {
+        Stream<Owed> fellows = sessions.stream()
+                .filter(session -> session.isDepot() && session.isStreaming())
+                .filter(depot ->
+                        depot.heard().status() instanceof PeerStatus status && status.state() == ReplicaState.RESTORING)
+                .map(depot -> new Owed(
+                        depot,
+                        new UpstreamLag(UpstreamLag.UNNAMED, 1),
+                        List.of(depot.link().name())));
+        return Stream.concat(owed.stream(), fellows).toList();
     }
 
     private List<Owed> withUploadsFor(Session peer, List<Owed> owed) {

@@ -124,7 +124,7 @@ public sealed interface Message {
     @Since(4)
     record Overdue(ClockMap map) implements GapNews {}
 
-    /** From the next heartbeat on, all the sender's lags are for these depots, which are no longer linked. Often empty. */
+    /** From the next heartbeat on, all the sender's lags are for these depots, which are no longer linked, or are restoring. Often empty. */
     @Since(4)
     record AbsentDepots(List<String> names) implements GapNews {}
 

@@ -1,17 +1,24 @@
 package tideline.simulator.scripted.state;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static tideline.sync.model.ReplicaState.CATCHING_UP;
 import static tideline.sync.model.ReplicaState.CURRENT;
 import static tideline.sync.model.ReplicaState.OFFLINE;
 import static tideline.sync.model.ReplicaState.RESTORING;
 
 import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
+import tideline.base.bytes.ByteWriter;
+import tideline.base.disk.ChecksummedFile;
+import tideline.clock.ClockMap;
 import tideline.simulator.world.Machine;
+import tideline.sync.metadata.ReplicaMetadata;
 import tideline.sync.model.ReplicaSettings;
 import tideline.sync.model.Role;
+import tideline.sync.model.Wait;
 
 /** A depot that is cut off from all its fellows says so, whoever dials whom, and its trains are no more hopeful. */
 class OfflineTest extends StateScript {
@@ -45,6 +52,90 @@ class OfflineTest extends StateScript {
         hub.start();
 
         stay(OFFLINE, ofSeconds(20), hub, train);
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void andOneThatWasRetiredAndLinkedAgainJustBeforeACrash() {
+        Machine hub = fleet.addDepot("depot-1");
+        Machine spoke = fleet.addDepot("depot-2", "depot-1");
+        fleet.converge();
+        Runnable exit = fleet.network().isolate(spoke);
+        fleet.runFor(ofSeconds(12));
+        fleet.retire("depot-2", hub);
+        fleet.runFor(ofSeconds(5));
+        exit.run();
+        become(CURRENT, spoke);
+        fleet.runFor(ofMillis(100));
+
+        hub.cutPower();
+        fleet.network().isolate(spoke);
+        hub.start();
+
+        stay(OFFLINE, ofSeconds(20), hub);
+    }
+
+    @RepeatedTest(SEEDS)
+    void andThatItHadOneUnderTheFirstReleaseUntilAnyLinks() {
+        Machine hub = fleet.addDepot("depot-1");
+        Machine spoke = fleet.addDepot("depot-2", "depot-1");
+        Machine train = fleet.addTrain("train-1", "depot-1");
+        fleet.converge();
+        fleet.network().isolate(spoke);
+        upgradeFromTheFirstRelease(hub);
+        fleet.runFor(ofSeconds(12));
+        hub.kill();
+        hub.start();
+
+        stay(OFFLINE, ofSeconds(20), hub, train);
+        finish();
+        wipe(hub);
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void orAnOperatorRetiresIt() {
+        Machine hub = fleet.addDepot("depot-1");
+        Machine spoke = fleet.addDepot("depot-2", "depot-1");
+        fleet.converge();
+        fleet.scrap(spoke);
+        upgradeFromTheFirstRelease(hub);
+        stay(OFFLINE, ofSeconds(5), hub);
+
+        fleet.retire(hub.status().waitingFor().getFirst().peer(), hub);
+
+        become(CURRENT, hub);
+    }
+
+    @RepeatedTest(SEEDS)
+    void aLoneDepotOfTheFirstReleaseNeedsNothing() {
+        Machine depot = addDepotWithWitness();
+        fleet.converge();
+
+        upgradeFromTheFirstRelease(depot);
+
+        become(CURRENT, depot);
+    }
+
+    @RepeatedTest(SEEDS)
+    void aTrainIsCatchingUpWhileItsDepotIsForAFellowThatIsRestoring() {
+        Machine hub = fleet.addDepot("depot-1");
+        Machine near = fleet.addDepot("depot-2", "depot-1");
+        Machine far = fleet.addDepot("depot-3", "depot-1");
+        Machine beyond = fleet.addDepot("depot-4", "depot-2");
+        Machine train = fleet.addTrain("train-1", "depot-2");
+        fleet.converge();
+        save(hub, 5);
+        fleet.runFor(ofSeconds(5));
+        fleet.network().isolate(far);
+
+        wipe(hub);
+        fleet.runFor(ofSeconds(12));
+
+        stay(CATCHING_UP, ofSeconds(20), near, train);
+        assertEquals(List.of(Wait.behindRestoring("depot-1")), train.status().waitingFor());
+        assertEquals(CURRENT, beyond.state());
+        become(CATCHING_UP, fleet.addTrain("train-2", "depot-2"));
         finish();
     }
 
@@ -86,5 +177,17 @@ class OfflineTest extends StateScript {
         fleet.converge();
 
         stay(CURRENT, BEYOND_RETENTION, fleet.at("depot-1"), fleet.at("depot-2"));
+    }
+
+    /** Its memo ended after the leases, and it had no view of the fleet. */
+    private void upgradeFromTheFirstRelease(Machine depot) {
+        fleet.runFor(ofSeconds(2));
+        depot.kill();
+        ByteWriter memo = new ByteWriter().varLong(4).bool(false);
+        ReplicaMetadata.load(depot.disk()).membership().writeTo(memo);
+        ClockMap.EMPTY.writeTo(memo.varLong(0));
+        depot.disk().replace(ReplicaMetadata.FILE, ChecksummedFile.toBytes(memo.varLong(0)));
+        depot.disk().delete("fleet");
+        depot.start();
     }
 }
