@@ -153,8 +153,11 @@ final class Restoration {
         if (!env.isDepot() || !mayHaveLostWrites(around)) {
             return List.of();
         }
-        // A depot of the oldest version hides those behind it, of which only trains can then have told.
+        // A depot of the oldest version hides those behind it, so then only a silent address shows that one is away.
         boolean isBlind = around.isReachUnknown();
+        if (isBlind && around.unansweredPeers().isEmpty()) {
+            return List.of();
+        }
         List<String> known = depots.names().stream()
                 .filter(name -> !(isBlind && depots.isHearsay(name)))
                 .toList();

@@ -104,6 +104,28 @@ class AwaitedDepotsTest extends StateScript {
         waitsForTheSecond(lost);
     }
 
+    /** So it would not help if a hub told its spokes which of its addresses have never answered. */
+    @RepeatedTest(SEEDS)
+    void aHubWaitsForAnAddressThoughThatWasSilentForAllThatItsSpokesKnow() {
+        Machine hub = fleet.addDepot("depot-1");
+        List<Machine> spokes = List.of(fleet.addDepot("depot-3", "depot-1"), fleet.addDepot("depot-4", "depot-1"));
+        foundWithWrites();
+        Machine keeper = fleet.addDepot("depot-2");
+        Runnable switchOn = fleet.network().isolate(keeper);
+        list(hub, "depot-2");
+        fleet.runFor(ofSeconds(20));
+        List<Runnable> exits = spokes.stream().map(fleet.network()::isolate).toList();
+        switchOn.run();
+        save(hub, 5);
+        runUntilCaughtUp(keeper);
+        fleet.network().isolate(keeper);
+
+        wipe(hub);
+        exits.forEach(Runnable::run);
+
+        waitsForTheSecond(hub);
+    }
+
     @RepeatedTest(SEEDS)
     void aNewDepotAndANewTrainDoNotWaitForADeadDepot() {
         addDepotsOfWhichTheSecondIsDead();

@@ -1,5 +1,6 @@
 package tideline.simulator.scripted.state;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -7,9 +8,11 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import static tideline.sync.model.ReplicaState.CURRENT;
 import static tideline.sync.model.ReplicaState.RESTORING;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.RepeatedTest;
+import tideline.log.LogLimits;
 import tideline.simulator.model.WriteSet;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
@@ -176,6 +179,8 @@ class AwaitedUploadsTest extends StateScript {
         List<Machine> trains = addYard(2, "depot-1");
         Machine wiped = trains.getFirst();
         train = trains.getLast();
+        save(depot, 5);
+        fleet.converge();
         fleet.network().separate(train, depot);
         Runnable exit = fleet.network().separate(wiped, depot);
         saveBacklog(train);
@@ -190,6 +195,33 @@ class AwaitedUploadsTest extends StateScript {
         stay(RESTORING, ofSeconds(40), wiped);
         fleet.retire("train-2", depot);
         become(CURRENT, wiped);
+    }
+
+    @RepeatedTest(SEEDS)
+    void aTrainWaitsForItsNeighboursWritesThatItsDamagedLogNames() {
+        fleet.limitLogs(new LogLimits(Duration.ofHours(6).toMillis(), 1 << 30, 1 << 20));
+        fleet.addDepot("depot-1");
+        List<Machine> trains = addYard(2, "depot-1");
+        Machine damaged = trains.getFirst();
+        Runnable exit = fleet.cutOffFromDepots(trains);
+        fleet.runFor(ofSeconds(12));
+        saveBacklog(trains.getLast());
+        runUntilCaughtUp(damaged);
+        once = fleet.clients().saved();
+        fleet.runFor(ofSeconds(2));
+        long middle = damaged.process().log().extent().sizeBytes() / 2;
+        damaged.cutPower();
+        damaged.damageLog(disk ->
+                disk.open("000000000001.log").write(middle, "rot".repeat(20).getBytes(UTF_8)));
+        damaged.loseStore();
+        exit.run();
+        fleet.network().isolate(trains.getLast());
+
+        damaged.start();
+
+        stay(RESTORING, ofSeconds(30), damaged);
+        fleet.network().heal();
+        isRestoredWhole(damaged);
     }
 
     @RepeatedTest(SEEDS)
