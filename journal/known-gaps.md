@@ -9,9 +9,9 @@ Ten bugs had this one root (W3 to W10, W17, L2). The opposite fault is as real: 
 |---|---|---|
 | a backlog | a depot links with more than is here, or a later map falls due while that depot is still heard | the replica is not `current` |
 | a relayed backlog | it has shared a depot's lag for 2 s | it is not `current`, until that depot withdraws the lag |
-| a train's backlog | a train links with a depot that is restoring (at most 16) | restoring does not end, but for a sound depot's word |
+| a train's backlog | a train links with a depot or a neighbour that is restoring | restoring does not end, unless this is a new depot that has a sound depot's word |
 | own writes | any handshake shows writes of this replica's that it lacks | it is `restoring` |
-| lost writes | its own disk names writes that it lacks: its own, or on a depot anybody's | it is `restoring` |
+| lost writes | its own disk names writes that it lacks, whoever made them | it is `restoring` |
 
 A claim ends when its writes are readable. A peer's also lapses when that peer links again, is retired or is revoked, or when a depot has seen another run of it and is owed nothing. `accept-loss` ends them all.
 

@@ -2,9 +2,9 @@
 
 Status: partly mended
 
-Scripts: `wiped-depot-denies-what-only-an-absent-train-holds`, `wiped-train-forgets-a-neighbour-that-leaves`
+Scripts: `wiped-depot-denies-what-only-an-absent-train-holds`, `wiped-depot-forgets-a-train-that-leaves-its-fellow`
 
-Found by: the author of the history check.
+Found by: the author of the history check, and for a damaged log the tester of the core.
 
 ## How it showed
 
@@ -12,6 +12,8 @@ In [the history check](../checks/2027-01-05.md), seeds 406 and 512 (B19, B20). A
 It was `restoring` again once a train showed it writes of its own.
 
 In [seed 657](../checks/2027-01-05-second.md) the train was in reach: it had been linked for 3 s to the depot whose word was taken, and was still uploading. The author of that check found all three.
+
+The tester of the core spoilt 64 bytes in the log of a train that had confirmed its neighbour's writes. It took its depot's word, and denied 11 of those 20, though its damaged log named them all.
 
 ## Cause
 
@@ -30,14 +32,28 @@ The proof: take two runs that differ only in whether the depot, while cut off fr
 - A train counts for 2.5 s after its link ends, in case that was only reset. For the same reason a depot waits 2.5 s after the first word that it could take, so that its own trains and its other fellows have time to dial. It does not if it holds no write at all, or was given `--new-fleet`.
 - A train with neighbours waits those 2.5 s too, and then for what each neighbour held as their link came up.
 
-**What is left.** Besides trains that are linked to nobody, one at a depot that the asker has no link to is not waited for. The question would have to be passed on, and that has not been tried.
-Nor is a train that has announced such writes and then left, as the second script shows. A claim could remember them, but a new replica would then wait for any train that is parked in mid-upload. That has not been tried either.
+**So are trains at depots further off.** A depot's report now marks each train that has yet to deliver what it held as it linked. The giver holds an asker back for those that were so marked as it asked (`DistantUploads`),
+and then for 6 s a link, by when their writes have come or some depot on the way says that it is behind. A train that nobody has seen restored, and that has never written, is new, and is spared this.
+
+**A train that has announced writes to the asker itself is waited for after it has left.** That is a saved claim, as a depot's backlog is, and lapses in the same ways. A new depot is spared it.
+Trains that first link more than 2.5 s after a depot's word was had are waited for only while they stay, or the wait might never end.
+
+**A train with a damaged log** waits for all the writes that this names, as a depot does, and not only for its own.
+
+## What is left, and why
+
+**A train that announced its writes only to another depot, and then left,** as the second script shows. Having that depot go on waiting for it was tried. The script then passed, but in `AwaitedUploadsTest.aTrainThatLeavesIsNotWaitedFor` the depot stayed `restoring` on every seed.
+It was not kept. That depot cannot tell which askers ever held those writes, and of 2,400 trains some are always in a tunnel or parked with an upload unfinished. So it comes to the same as waiting for every train.
+
+**A train on a new disk** also denies writes that only a depot out of reach holds, if its own depot has a sound fellow. That is the owner's rule for a depot's word. A train cannot know whether it is new,
+so the only other way is for one dead depot to keep every new train `restoring`.
 
 ## Test
 
 The first script shows the train that is away, and passes with `--control`.
 Six of the first seven cases of `AwaitedUploadsTest` failed on every seed without the mend. The seventh is for the opposite fault. `RestoringTest.aDepotGivesNoWordWhileItsTrainIsBringingTheAskersOwnWrites` still passes.
 `RelayedWordTest.anEngineOnANewDiskWaitsForItsCoachesWrites` failed on every seed before neighbours were waited for.
+Five more cases of `AwaitedUploadsTest` failed on every seed before distant uploads, trains that leave and damaged logs were heeded. The testers' scripts for the last two pass.
 With real processes, a script had a train upload 2 MB at 1 Mbit/s. A depot with one fellow, a depot with two, and a new train each said `current` and 404 before the mend, and none did after it.
 
 ## Attack
@@ -46,12 +62,13 @@ At first only neighbours that streamed were waited for. A tester wiped a train w
 That was mended: `AwaitedUploadsTest.aTrainWaitsForANeighbourThatCanDeliverOnlyThroughADepot` failed on every seed before.
 
 The first tester also saw a wiped train wait rightly as a follower and when it ran 85565ec, though not 0b2edc2. A ring of four neighbours under load, three of them wiped at once, restored in 2.6 s.
-A second found that one reset of a neighbour's link ended the wait for good. A replica's own trains and neighbours now count for 2.5 s after their links end, as its depots' trains did. `RelayedWordTest.thoughTheirLinkIsReset…` and `AwaitedUploadsTest.andWaitsForThemThroughResets` failed on every seed before that, and the tester's script passes. A train that takes longer to come back, as after a slow restart, counts as out of reach.
+A second found that one reset of a neighbour's link ended the wait for good. A replica's own trains and neighbours now count for 2.5 s after their links end, as its depots' trains did. `RelayedWordTest.thoughTheirLinkIsReset…` and `AwaitedUploadsTest.andWaitsForThemThroughResets` failed on every seed before that, and the tester's script passes. A train that takes longer to come back to another depot, as after a slow restart, counts as out of reach.
 A third could not end the wait with 19 resets at a wiped train, or six at a wiped depot.
 
 
 ## Cost
 
 A depot, or a train with neighbours, takes 2.5 s longer to restore. A new or restored replica waits for the slowest upload at any depot that it is linked to, however thin that link is, or if that depot's disk is full.
-A train also waits for as long as it stands beside a neighbour whose writes cannot reach it.
-A stolen train that announces writes and never sends them can keep those replicas `restoring` until it is revoked. The status names the depot, and `accept-loss` ends the wait. A depot of an earlier release waits for no train.
+A depot, or a train that has lost its disk, also waits for the uploads under way at every other depot in reach, and then 6 s for each link to the furthest of those.
+A train, new or not, waits for the writes that a neighbour has announced, even after that has left, and a replaced depot for those of its own trains. Retiring that train ends the wait.
+A stolen train that announces writes and never sends them can keep those replicas `restoring` until it is revoked. The status names the depot, and `accept-loss` ends the wait. A depot of an earlier release waits for no train, and marks none in its report.

@@ -2,7 +2,7 @@
 
 Status: partly mended
 
-Scripts: `replaced-depot-takes-the-word-of-one-that-a-newcomer-made-sound`, `clone-waits-for-a-fellow-behind-the-oldest-version`
+Scripts: `replaced-depot-denies-what-a-depot-unknown-to-the-rest-holds`, `clone-waits-for-a-fellow-behind-the-oldest-version`
 
 Found by: the tester of the operator's tools.
 
@@ -21,12 +21,34 @@ A depot whose linked fellows are all restoring gives no word while any other dep
 It also takes back a word that it gave before it knew that the asker was restoring, and the asker goes by its latest map. The status of both names the depots that are missing.
 The asker applies the same rule to the depots that it lists or knows of itself (`Restoration.takesWordOf`). It tells from the giver's report whether that has a sound fellow.
 
-**What is left.** Two stale depots that are linked to each other are not offline, and their word counts as it always has, even if one of them is a newcomer that has only copied the other.
-Where a depot of the oldest link version may hide who is in reach, only fellows are waited for, and not the rest of the view. To close all this, a depot on a new disk must wait for every depot and every address. That has not been tried, and goes beyond the rule that one sound depot's word ends restoring.
+**Two stale depots that are linked to each other** are not offline, so that was not enough. A depot that may have lost writes now takes nobody's word until *every* other depot is in reach (`Restoration.awaitedDepots`).
+
+- Those are the depots that its folder or its trains name, and all that any depot in reach has met. Its own earlier report, which a fellow gives back, counts too. Retired and revoked ones do not.
+- It applies only if the view of the fleet has an earlier run of this depot. One that is new has lost nothing, and so can still join while another is dead. It waits for the reports that it has been offered before it decides that.
+- A link that has died is reported for 5 s more. So in its first 5 s it counts only the depots that it is linked to itself.
+- A depot that joined after it was last heard of has only copied the giver, and does not count as that one's sound fellow.
+
+## What is left, and why
+
+**A depot that none of those in reach has ever met.** It joined the lost depot while that was cut off from all the others. Take that run, and one in which it was never started. If only the newcomer dials, then after the wipe every disk in reach,
+every setting and every message is the same in both. The second is a healthy fleet, which must become `current`, so the first does too. The same holds for a depot that has lost its disk before any of those in reach had heard of it, since it looks like one that is new.
+
+The lost depot could have refused the newcomer until some fellow knew its name. But that matters only in the runs in which it then loses its disk, and there it turns a write that is denied for a time into one that is gone.
+
+If the lost depot *lists* the newcomer, the silent address is a sign, and it is heeded unless the giver has a sound fellow. Heeding it always was tried: the script's mode `listed` then passed, `unlisted` still failed, and so did `AwaitedDepotsTest.anAddressThatNeverAnswers…`.
+It was not kept, since a mistyped address would then keep every replaced depot `restoring` for good, as it now does only a hub ([C39](C39-dead-address-keeps-all-depots-restoring.md)).
+
+**Beside a depot of 0.1.0,** which passes on no reports, the new wait applies only while some address that the depot lists is silent. Without that exception 2 of 2,000 random fleets stayed `restoring`, each for a depot that was up and could not be seen.
+
+**The wait for a fellow behind such a depot stays.** That release passes on only writes and memberships, and a fellow that dials it and has nothing new changes neither. So the sound depot hears the same whether that fellow is there and empty, or is away with writes.
+Nor can the choice be left to the asker, since 0.1.0 takes any word that it is given. A depot of 0.1.0 that is itself linked to one in reach does now count as in reach.
+
+**A train** still takes the word of any depot that has a sound fellow. See [W22](W22-wiped-depot-denies-what-only-an-absent-train-holds.md).
 
 ## Test
 
 `RestoringTest.norADepotOfOneThatWasOfflineUntilItLinkedWithThisOne`, `evenIfThatKnowsOfTheOthersOnlyThroughTheHub` and `untilTheOneThatIsAwayIsRetired` failed on every seed without the mend. The tester's script passes, for the mesh and for the star.
+Eight cases of `AwaitedDepotsTest` failed on every seed before a depot waited for all the others. The rest are for the opposite fault, and for a shortcut that failed.
 
 ## Attack
 
@@ -37,15 +59,16 @@ Random fleet 9553 then stayed `restoring` for good. Its founder's word was held 
 A founder may now found the fleet again, until it restarts or meets a sound peer. `WaysOutTest.aFounderWhoseWordNobodyHasTaken…` failed on every seed before that.
 
 Two more random fleets stayed `restoring`. In each the only sound depot was a clone, which waited for a fellow behind a depot of the oldest link version. Waiting only for listed peers beside that version let both pass, but was undone: a tester showed that an empty depot of 0.1.0 then brought the first wrong answer back.
-So that wait stays until a direct link, a retirement or `accept-loss` ends it. About one random fleet in 2,500 meets it. `WaysOutTest.aWaitForAFellowBehindADepotOfTheOldestVersion…` shows the wait and the command.
-A clone may still be unable to see the depots behind its original. That was not seen.
+So that wait stays until a direct link, a retirement or `accept-loss` ends it. It takes a clone, and is met by a few random fleets in 20,000. `WaysOutTest.aWaitForAFellowBehindADepotOfTheOldestVersion…` shows the wait and the command.
+A founder that is cloned before anybody has taken its word, and is then restarted, still leaves no replica sound, and that takes `accept-loss` (random fleet 930018454 at 5b4c47cd).
 
 The history check then failed D23 in two runs of eight: a hub that listed a dead address stayed `restoring` beside both its sound spokes. Letting the words of two depots stand in for a silent address mended that, but was undone: a tester got `current` and 404 from a hub beside two offline spokes, while a third had its write.
 So the wait stays, as C39. `RestoringTest.aHubWaitsForAnAddressThatDoesNotAnswer…` fails with that shortcut.
 
-A second tester passed the earlier scripts with a giver of 0b2edc2 or 85565ec, and through resets and kills, and found what the script shows, in two runs of two.
+A second tester passed the earlier scripts with a giver of 0b2edc2 or 85565ec, and through resets and kills, and got the wrong answer by starting a newcomer beside the stale depot, in two runs of two. That script now passes.
 
 ## Cost
 
-A hub on a new disk stays `restoring` until every spoke is back or retired, as does one of three depots while another is away. That includes any depot that a thief has made up and put in the view, which must be retired by name. `accept-loss` also ends the wait.
+A depot on a new or restored disk stays `restoring` until every other depot is back, retired or revoked. So does a new one that was restarted after its first link. Its trains stay `catching-up` meanwhile. The status names the missing depots, and `accept-loss` also ends the wait.
+A depot that a thief has made up must be retired by name, if the asker is a hub, or if the thief put it in the asker's own earlier report. So must a revoked one that only the lost disk had met.
 A depot whose sound fellows have no link to each other also waits for any address that it lists and that does not answer, which widens [C39](C39-dead-address-keeps-all-depots-restoring.md).

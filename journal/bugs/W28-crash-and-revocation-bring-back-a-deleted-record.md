@@ -2,7 +2,7 @@
 
 Status: partly mended
 
-Scripts: `unwritable-memo-brings-back-deleted-records`
+Scripts: `disk-that-takes-no-change-brings-back-deleted-records`
 
 Found by: the tester of the operator's tools, and the tester of the core.
 
@@ -24,19 +24,22 @@ That is saved as soon as a link comes up, and so is a change to an account that 
 
 No stream starts until that save is on the disk (`HandedOutWrites.mayHandOut`).
 
-**What is left.** Streams go on all the same if the save fails, or hangs for 30 s, since a failing disk must not keep the only copies from leaving. A crash before any later save then leaves the false account.
-The disk is then just as it would be had the train never linked, so no rule at the next start can tell. Believing no account after a crash would lose the writes that S1's mend saves.
+Streams go on all the same if the save fails, or hangs for 30 s, since a failing disk must not keep the only copies from leaving. A crash before any later save then left the false account.
+So the account now counts only beside an empty file, `memo-seal`, which is deleted when such a save fails, before any stream starts. That needs no room, and no write to any file.
+
+**What is left** is a disk that takes no change at all, because it has hung or turned read-only, and that is later used again. It is then just as it would be had the train never linked, so no rule at the next start can tell.
+Holding the streams would lose the only copies with a disk that is about to die, and believing no account after a crash would lose the writes that S1's mend saves.
 
 ## Test
 
-The three cases of `HandedOutWritesTest` failed on every seed without their parts of the mend. Both testers' scripts pass, also with a backup in place of the neighbour.
+The first four cases of `HandedOutWritesTest` failed on every seed without their parts of the mend. Both testers' scripts pass, also with a backup in place of the neighbour.
 
 ## Attack
 
-At first streams did not wait for the save. The tester of the core killed a train just as it had uploaded, while large batches kept the save queued, and 20 of 20 deleted records came back. That was mended, and in six tries that script no longer got an upload ahead of the save. A `memo` that cannot be written does the same, and is what is left.
+At first streams did not wait for the save. The tester of the core killed a train just as it had uploaded, while large batches kept the save queued, and 20 of 20 deleted records came back. That was mended, and in six tries that script no longer got an upload ahead of the save. A `memo` that cannot be written did the same, until the seal was added. That script now passes.
 
 A later tester found nothing with a clean stop, a second crash or an upgrade. Uploads began within 0.6 s from a full disk or one that refused the `memo`, and after 31 s from a frozen one.
 
 ## Cost
 
-One more byte in `memo`, which is saved once more when the last link ends and when the first comes up. An upload after a tunnel waits for that fsync. A train that crashes while any link is up no longer defends its writes against a forged snapshot whose claim stops short of its last tick.
+One more empty file. An account that an earlier build saved has no seal, and is taken to have had links. One more byte in `memo`, which is saved once more when the last link ends and when the first comes up. An upload after a tunnel waits for that fsync. A train that crashes while any link is up no longer defends its writes against a forged snapshot whose claim stops short of its last tick.

@@ -1,0 +1,31 @@
+# W42. A train says `current` while its depot is `catching-up` beside a restoring fellow
+
+Status: mended
+
+Scripts: `train-is-current-at-a-depot-that-is-catching-up`
+
+Found by: the tester who recorded what clients saw.
+
+## How it showed
+
+The hub of three depots lost its disk while one spoke was away. The other spoke said `catching-up`, and 404 for a write that only the absent one held. Its train said `current` and 404, for as long as that lasted (D22).
+
+## Cause
+
+A depot that streams with a restoring one is `catching-up`. But it lacks no write that it can name, so it told its trains of no lag, and they go only by lags.
+
+## Mend
+
+Such a depot sends its trains a lag that names no write (`HeartbeatSender.withRestoringFellows`). It is marked as the lags for absent depots are, so that it keeps no train `restoring`. No depot is sent it, so it does not spread.
+
+## Test
+
+`OfflineTest.aTrainIsCatchingUpWhileItsDepotIsForAFellowThatIsRestoring` failed on every seed without the mend.
+
+## Attack
+
+None yet.
+
+## Cost
+
+While a depot restores, be it only a new one, the trains of the depots that stream with it say `catching-up`, as those depots already did. The waits of [W24](W24-replaced-depot-takes-the-word-of-an-offline-fellow.md) and [C39](C39-dead-address-keeps-all-depots-restoring.md) now reach those trains too.

@@ -1,0 +1,31 @@
+# W44. A crash retires a depot that had returned
+
+Status: mended
+
+Scripts: `crash-retires-a-depot-that-had-returned`
+
+Found by: the tester of the operator's tools.
+
+## How it showed
+
+A depot was retired, and later linked again. Its hub was killed just after that, and started while their link was down. The hub said `current` and 404, where it should have said `offline` (D48).
+
+## Cause
+
+The end of a retirement is kept only in the view of the fleet, which is saved every few seconds at best.
+
+## Mend
+
+That file is saved at once when a replica that was retired links (`FleetTracker.onUp`). A crash before that one save has ended finds the disk as if the link had not come up.
+
+## Test
+
+`OfflineTest.andOneThatWasRetiredAndLinkedAgainJustBeforeACrash` failed on every seed without the mend.
+
+## Attack
+
+None yet.
+
+## Cost
+
+One more save of `log/fleet` when a retired replica returns.
