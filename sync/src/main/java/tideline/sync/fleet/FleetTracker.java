@@ -161,7 +161,7 @@ public final class FleetTracker {
 
     /** Whether a peer has offered a report of which nothing has come yet. */
     public boolean awaitsReports() {
-        return askedMillis.keySet().stream().anyMatch(instance -> table.get(instance) == null)
+        return askedMillis.keySet().stream().anyMatch(instance -> !table.knowsOf(instance))
                 || exchanges.values().stream().anyMatch(ReportExchange::offersUnseenReport);
     }
 

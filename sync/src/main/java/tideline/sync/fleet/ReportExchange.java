@@ -100,9 +100,7 @@ final class ReportExchange {
     }
 
     boolean offersUnseenReport() {
-        return offeredByPeer.entrySet().stream()
-                .anyMatch(offer -> table.get(offer.getKey()) == null
-                        && !table.holds(new Edition(offer.getKey(), offer.getValue())));
+        return !offeredByPeer.keySet().stream().allMatch(table::knowsOf);
     }
 
     private void take(ReportChanges changes) {
