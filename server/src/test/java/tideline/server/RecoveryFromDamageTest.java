@@ -274,6 +274,126 @@ class RecoveryFromDamageTest {
     }
 
     @Test
+    void aReadingThatIsPrintedDoesNotHideOneThatWasMadeSince() throws Exception {
+        String asset = "/v1/records/assets/A1";
+        try (var train = train(NOBODY)) {
+            write(train, 11, "");
+            train.put(asset + "?merge=latest", "{\"wear\":100,\"tilt\":1}").expect(200);
+        }
+        loseFlushes();
+        spoil(file(FIRST_SEGMENT), 50);
+        try (var train = train(NOBODY)) {
+            train.call("PATCH", asset + "?merge=latest", "{\"wear\":900,\"heat\":5}")
+                    .expect(200);
+        }
+
+        String printed = printed();
+        try (var train = train(NOBODY)) {
+            train.call("POST", "/v1/batch?allow_partial=true", printed).expect(200);
+            assertEquals(
+                    "{\"heat\":5,\"tilt\":1,\"wear\":900}",
+                    train.get(asset + "?allow_partial=true").json().get("body").toString());
+        }
+    }
+
+    @Test
+    void norDoesAWriteOfALogUndoALaterOneThatOnlyItsStoreHas() throws Exception {
+        Path earlier = dir.resolve("earlier-log");
+        try (var train = train(NOBODY)) {
+            write(train, 11, "");
+            train.put("/v1/records/c/changed", "{\"a\":1,\"b\":1}").expect(200);
+            train.put("/v1/records/c/deleted", "{\"a\":1}").expect(200);
+            train.call("DELETE", "/v1/records/c/made", "").expect(200);
+        }
+        Files.move(file("log"), earlier);
+        Files.createDirectory(file("log"));
+        for (Path each : FileTrees.children(earlier)) {
+            Files.copy(each, file("log").resolve(each.getFileName()));
+        }
+        try (var train = train(NOBODY)) {
+            train.put("/v1/records/c/changed", "{\"a\":2}").expect(200);
+            train.call("DELETE", "/v1/records/c/deleted", "").expect(200);
+            train.put("/v1/records/c/made", "{\"a\":2}").expect(200);
+        }
+        FileTrees.delete(file("log"));
+        Files.move(earlier, file("log"));
+        spoil(file(FIRST_SEGMENT), 50);
+        Files.writeString(file("store/CURRENT"), "MANIFEST-999999\n");
+        train(NOBODY).close();
+
+        try (var depot = TestServer.depot(dir, "depot")) {
+            depot.call("POST", "/v1/batch", printed()).expect(200);
+            assertEquals(
+                    "[{\"a\":2}, {\"a\":2}]",
+                    depot.get("/v1/records/c").json().findValues("body").toString());
+            depot.get("/v1/records/c/deleted").expect(404);
+        }
+    }
+
+    /** The first write replaced the depot's values, so those that follow it do not name them. */
+    @Test
+    void butItReplacesWhatItsWriterHadSeenThoughTheWriteThatSaidSoIsDestroyed() throws Exception {
+        try (var depot = TestServer.depot(dir, "depot")) {
+            List<String> paths = List.of("/v1/records/c/changed", "/v1/records/c/deleted");
+            for (String path : paths) {
+                depot.put(path, "{\"a\":0}").expect(200);
+            }
+            try (var train = train(depot.listenAddress())) {
+                train.get("/v1/status?wait_for=current&timeout=60s").expect(200);
+            }
+            try (var train = train(NOBODY)) {
+                String line = "{\"op\":\"put\",\"collection\":\"c\",\"id\":\"%s\",\"body\":{\"a\":\"%s\"}}\n";
+                String noise = random.longs(2_000).mapToObj(Long::toHexString).collect(joining());
+                train.call("POST", "/v1/batch", line.formatted("changed", noise) + line.formatted("deleted", 1))
+                        .expect(200);
+                train.put(paths.getFirst(), "{\"a\":2}").expect(200);
+                train.call("DELETE", paths.getLast(), "").expect(200);
+            }
+            loseFlushes();
+            spoil(file(FIRST_SEGMENT), 50);
+            train(NOBODY).close();
+
+            depot.call("POST", "/v1/batch", printed()).expect(200);
+
+            assertEquals(
+                    "[{\"a\":2}]",
+                    depot.get("/v1/records/c").json().findValues("body").toString());
+        }
+    }
+
+    @Test
+    void andItLeavesAConcurrentValueWhicheverIsNewer() throws Exception {
+        try (var depot = TestServer.depot(dir, "depot")) {
+            depot.put("/v1/records/c/older", "{\"action\":\"stop\",\"km\":1}").expect(200);
+            try (var train = train(NOBODY)) {
+                write(train, 11, "");
+                train.call("PATCH", "/v1/records/c/older", "{\"mistake\":1}").expect(200);
+                train.put("/v1/records/c/older", "{\"action\":\"watch\",\"by\":4}")
+                        .expect(200);
+                train.call("PATCH", "/v1/records/c/newer", "{\"action\":\"watch\"}")
+                        .expect(200);
+            }
+            String last =
+                    depot.put("/v1/records/c/newer", "{\"action\":\"stop\"}").tag();
+            loseFlushes();
+            spoil(file(FIRST_SEGMENT), 50);
+            try (var train = train(depot.listenAddress())) {
+                train.get("/v1/records/c/newer?allow_partial=true&timeout=60s&wait_for=" + last)
+                        .expect(200);
+            }
+
+            String printed = printed();
+            depot.call("POST", "/v1/batch", printed).expect(200);
+
+            assertEquals(
+                    2, printed.lines().filter(line -> line.contains("watch")).count());
+            assertEquals(
+                    "[{\"action\":\"stop\"}, {\"action\":\"stop\",\"by\":4,\"km\":1}]",
+                    depot.get("/v1/records/c").json().findValues("body").toString());
+        }
+    }
+
+    @Test
     void aRecordWhoseWritesAreInAGapOrWaitBehindItIsNotDeletedInVain() throws Exception {
         try (var depot = TestServer.depot(dir, "depot")) {
             sendSomeAndKeepSome(depot, 10, 1L << 30);
@@ -407,6 +527,14 @@ class RecoveryFromDamageTest {
             IntStream.range(0, byteCount).forEach(i -> bytes.array()[i] ^= -1);
             channel.write(bytes.flip(), channel.size() / 2);
         }
+    }
+
+    private String printed() throws Exception {
+        var lines = new StringWriter();
+        try (DataFolder folder = DataFolder.open(file(""), "train")) {
+            UnplacedWrites.print(folder, lines);
+        }
+        return lines.toString();
     }
 
     private List<String> problems() throws Exception {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static tideline.server.TestServer.eventually;
@@ -230,6 +231,22 @@ class SecurityTest {
                 }
             }
             depot.call("GET", "/v1/records/c/planted", "", admin).expect(404);
+        }
+    }
+
+    @Test
+    void norDoesAReadKeepItsPlaceUntilItsWaitIsOver() throws Exception {
+        Path tokens = Files.writeString(dir.resolve("tokens"), "admin the-thieves-secret\nadmin the-admins-secret\n");
+        try (var depot = new TestServer(
+                        TestServer.config(dir, "depot-1", Role.DEPOT, new Security(null, false, tokens, false)));
+                var read =
+                        park(depot, "GET " + RECORD + "?timeout=1h&wait_for=nobody:0123456789abcdef:1 HTTP/1.1\r\n")) {
+            assertNotEquals(401, statusOf(depot, "GET", "the-thieves-secret"));
+
+            Files.writeString(tokens, "admin the-admins-secret\n");
+
+            read.setSoTimeout(60_000);
+            assertEquals("HTTP/1.1 401", new String(read.getInputStream().readNBytes(12), US_ASCII));
         }
     }
 

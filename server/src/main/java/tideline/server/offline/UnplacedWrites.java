@@ -8,8 +8,12 @@ import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tideline.base.disk.FileDisk;
@@ -43,7 +47,30 @@ import tideline.store.row.RowCursor;
 public final class UnplacedWrites {
     private static final Logger LOG = LoggerFactory.getLogger(UnplacedWrites.class);
 
-    private UnplacedWrites() {}
+    private final TableRemains present;
+    private final List<TableRemains> stores;
+    private final CachedCausalContext dealtWith;
+    private final CachedCausalContext seen;
+    private final JsonGenerator json;
+
+    /** The fields that the logs' writes have set, in records that the replica has. */
+    private final Map<Key, Set<String>> printed = new HashMap<>();
+
+    private long lines;
+    private long leftOut;
+
+    private UnplacedWrites(
+            TableRemains present,
+            List<TableRemains> stores,
+            CausalContext dealtWith,
+            CausalContext seen,
+            JsonGenerator json) {
+        this.present = present;
+        this.stores = stores;
+        this.dealtWith = new CachedCausalContext(dealtWith);
+        this.seen = new CachedCausalContext(seen);
+        this.json = json;
+    }
 
     /** Prints them as the lines of a batch, and returns how many there are. The logs' come last, in their order. It flushes, and does not close. */
     public static long print(DataFolder folder, Writer out) throws IOException {
@@ -60,64 +87,87 @@ public final class UnplacedWrites {
             LOG.warn(
                     "writes that were printed and given up before are left out; to have them too, delete salvage/*/given-up");
         }
-        long count = 0;
-        try (JsonGenerator json = new JsonFactory()
-                .createGenerator(out)
-                .disable(JsonGenerator.Feature.AUTO_CLOSE_TARGET)
-                .setRootValueSeparator(null)) {
-            if (!logs.stream().allMatch(log -> log.isHeld(held))) {
-                for (Path store : folder.quarantine().stores()) {
-                    count += print(store, folder.store(), new CausalContext(lineage, ClockMap.of(dealtWith)), json);
-                }
+        var seen = new CausalContext(lineage, ClockMap.EMPTY);
+        logs.forEach(log -> seen.add(log.known()));
+        List<Path> paths = logs.stream().allMatch(log -> log.isHeld(held))
+                ? List.of()
+                : folder.quarantine().stores();
+        List<TableRemains> stores = paths.stream().map(TableRemains::new).toList();
+        try (var present = new TableRemains(folder.store());
+                JsonGenerator json = new JsonFactory()
+                        .createGenerator(out)
+                        .disable(JsonGenerator.Feature.AUTO_CLOSE_TARGET)
+                        .setRootValueSeparator(null)) {
+            var printer =
+                    new UnplacedWrites(present, stores, new CausalContext(lineage, ClockMap.of(dealtWith)), seen, json);
+            for (int i = 0; i < stores.size(); i++) {
+                printer.print(stores.get(i), paths.get(i));
             }
             for (SalvagedLog log : logs) {
                 for (var blocks = log.unplaced(held).iterator(); blocks.hasNext(); ) {
-                    count += print(blocks.next(), held, json);
+                    printer.print(blocks.next(), held);
                 }
             }
+            if (printer.leftOut > 0) {
+                LOG.warn("{} writes are left out, since later ones have replaced all that they did", printer.leftOut);
+            }
+            return printer.lines;
+        } finally {
+            stores.forEach(TableRemains::close);
         }
-        return count;
     }
 
-    private static long print(Path store, Path presentStore, CausalContext held, JsonGenerator json)
-            throws IOException {
-        long count = 0;
-        var cached = new CachedCausalContext(held);
-        try (var remains = new TableRemains(store);
-                var present = new TableRemains(presentStore)) {
-            RowCursor presentRows = present.rows();
-            boolean hasPresent = presentRows.next();
-            for (RowCursor rows = remains.rows(); rows.next(); ) {
-                StoredRecord stored = rows.state() instanceof RecordState small ? small.reduced() : rows.state();
-                if (!stored.isWithin(cached)) {
-                    while (hasPresent && presentRows.compareKeyTo(rows) < 0) {
-                        hasPresent = presentRows.next();
-                    }
-                    StoredRecord now =
-                            hasPresent && presentRows.compareKeyTo(rows) == 0 ? presentRows.state() : RecordState.EMPTY;
-                    for (Edit edit : SalvagedEdits.beyond(cached, rows.key(), stored, now)) {
-                        print(edit.op(), edit.key(), edit.merge(), edit.fields(), json);
-                        count++;
-                    }
+    private void print(TableRemains store, Path path) throws IOException {
+        RowCursor presentRows = present.rows();
+        boolean hasPresent = presentRows.next();
+        for (RowCursor rows = store.rows(); rows.next(); ) {
+            StoredRecord stored = rows.state() instanceof RecordState small ? small.reduced() : rows.state();
+            if (!stored.isWithin(dealtWith)) {
+                while (hasPresent && presentRows.compareKeyTo(rows) < 0) {
+                    hasPresent = presentRows.next();
                 }
-            }
-            if (remains.gaps() > 0) {
-                LOG.warn("{} parts of {} cannot be read, and are left out", remains.gaps(), store);
+                StoredRecord now =
+                        hasPresent && presentRows.compareKeyTo(rows) == 0 ? presentRows.state() : RecordState.EMPTY;
+                print(new SalvagedEdits(seen, rows.key(), now).ofStore(stored, dealtWith));
             }
         }
-        return count;
+        if (store.gaps() > 0) {
+            LOG.warn("{} parts of {} cannot be read, and are left out", store.gaps(), path);
+        }
     }
 
-    private static long print(Block block, CausalContext held, JsonGenerator json) throws IOException {
+    private void print(Block block, CausalContext held) throws IOException {
         for (Write write : block.writes()) {
             if (!held.covers(write.tag())) {
-                print(write.op(), write.key(), write.merge(), write.fields(), json);
+                print(write);
             }
         }
-        return block.writeCount() - held.overlap(block.ranges());
     }
 
-    private static void print(Op op, Key key, Merge merge, List<Field> fields, JsonGenerator json) throws IOException {
+    private void print(Write write) throws IOException {
+        Key key = write.key();
+        StoredRecord live = present.find(key);
+        StoredRecord now = live;
+        for (TableRemains store : stores) {
+            now = SalvagedEdits.merge(now, SalvagedEdits.lacking(store.find(key), dealtWith));
+        }
+        List<Edit> edits = new SalvagedEdits(seen, key, live).ofWrite(write, now, printed.getOrDefault(key, Set.of()));
+        leftOut += edits.isEmpty() ? 1 : 0;
+        print(edits);
+        if (live.sizeBytes() > 0) {
+            write.fields()
+                    .forEach(field ->
+                            printed.computeIfAbsent(key, _ -> new HashSet<>()).add(field.name()));
+        }
+    }
+
+    private void print(List<Edit> edits) throws IOException {
+        for (Edit edit : edits) {
+            print(edit.op(), edit.key(), edit.merge(), edit.fields());
+        }
+    }
+
+    private void print(Op op, Key key, Merge merge, List<Field> fields) throws IOException {
         boolean isIndex = key.collection().equals(IndexDefinition.COLLECTION);
         if (isIndex && op == Op.DELETE) {
             LOG.warn("the index {} had been dropped, which an import cannot do", key.id());
@@ -139,5 +189,6 @@ public final class UnplacedWrites {
         }
         json.writeEndObject();
         json.writeRaw('\n');
+        lines++;
     }
 }

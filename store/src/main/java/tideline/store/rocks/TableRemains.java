@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.IdentityHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
@@ -31,7 +32,16 @@ public final class TableRemains implements AutoCloseable {
     private final ReadOptions reads;
     private final List<SstFileReader> tables = new ArrayList<>();
     private final List<SstFileReaderIterator> iterators = new ArrayList<>();
+    private final IdentityHashMap<SstFileReader, Span> spans = new IdentityHashMap<>();
     private int gaps;
+
+    /** The first and the last row of a table. Null where it cannot be read. */
+    private record Span(byte @Nullable [] first, byte @Nullable [] last) {
+        boolean includes(byte[] key) {
+            return (first == null || Arrays.compareUnsigned(first, key) <= 0)
+                    && (last == null || Arrays.compareUnsigned(key, last) <= 0);
+        }
+    }
 
     public TableRemains(Path folder) {
         this(tablesIn(folder));
@@ -90,12 +100,33 @@ public final class TableRemains implements AutoCloseable {
         return gaps;
     }
 
+    /** All the entries of this record that can be read. */
+    public StoredRecord find(Key record) {
+        byte[] key = RowKeys.of(record);
+        OperandList operands = new OperandList();
+        for (SstFileReader table : tables) {
+            if (spans.computeIfAbsent(table, this::spanOf).includes(key) && valueIn(table, key) instanceof byte[] row) {
+                recordOf(key, StoredRow.parse(ByteBuffer.wrap(row))).sources().forEach(operands::add);
+            }
+        }
+        return operands.toRecord();
+    }
+
     @Override
     public void close() {
         iterators.forEach(SstFileReaderIterator::close);
         tables.forEach(SstFileReader::close);
         reads.close();
         options.close();
+    }
+
+    private Span spanOf(SstFileReader table) {
+        try (SstFileReaderIterator iterator = table.newIterator(reads)) {
+            iterator.seek(RowKeys.first());
+            byte[] first = iterator.isValid() ? iterator.key() : null;
+            iterator.seekToLast();
+            return new Span(first, iterator.isValid() ? iterator.key() : null);
+        }
     }
 
     private void open(Path file) {

@@ -6,6 +6,7 @@ import java.io.OutputStream;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import tideline.server.http.Problem;
 import tideline.server.http.Response;
 
 /**
@@ -30,6 +31,15 @@ public final class Authorisation {
         if (latest != admittedBy) {
             admit.accept(latest);
             admittedBy = latest;
+        }
+    }
+
+    public boolean isWithdrawn() {
+        try {
+            require();
+            return false;
+        } catch (Problem _) {
+            return true;
         }
     }
 

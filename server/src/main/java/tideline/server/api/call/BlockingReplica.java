@@ -133,13 +133,13 @@ public final class BlockingReplica {
                 WriteOutcome.DiskFull.class::isInstance);
     }
 
-    public boolean awaitReadable(Tag tag, Duration timeout, Request request) throws IOException {
+    public boolean awaitReadable(Tag tag, Duration timeout, BooleanSupplier givesUp) throws IOException {
         return replica.readable().headTick(tag.clock()) >= tag.tick()
-                || awaitCondition(then -> replica.whenReadable(tag, then), timeout, request::clientHasGone);
+                || awaitCondition(then -> replica.whenReadable(tag, then), timeout, givesUp);
     }
 
-    public boolean awaitCurrent(Duration timeout, Request request) throws IOException {
-        return state() == ReplicaState.CURRENT || awaitCondition(replica::whenCurrent, timeout, request::clientHasGone);
+    public boolean awaitCurrent(Duration timeout, BooleanSupplier givesUp) throws IOException {
+        return state() == ReplicaState.CURRENT || awaitCondition(replica::whenCurrent, timeout, givesUp);
     }
 
     /** A saved write cannot be refused, so no limit counts these. They stop waiting when connections run out. */

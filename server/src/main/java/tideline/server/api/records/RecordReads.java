@@ -9,6 +9,7 @@ import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.HexFormat;
+import java.util.function.BooleanSupplier;
 import tideline.base.budget.Limit;
 import tideline.base.bytes.Checksums;
 import tideline.clock.Lineage;
@@ -162,9 +163,11 @@ public final class RecordReads {
         }
         call.request().join(waiting);
         boolean awaitsCurrent = condition.equals("current");
+        BooleanSupplier givesUp =
+                () -> call.request().clientHasGone() || call.authorisation().isWithdrawn();
         boolean holds = awaitsCurrent
-                ? replica.awaitCurrent(timeout, call.request())
-                : replica.awaitReadable(InputChecks.tag(condition), timeout, call.request());
+                ? replica.awaitCurrent(timeout, givesUp)
+                : replica.awaitReadable(InputChecks.tag(condition), timeout, givesUp);
         call.request().release(waiting.places());
         call.authorisation().require();
         if (!holds) {
