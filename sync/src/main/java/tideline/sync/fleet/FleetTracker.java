@@ -20,6 +20,7 @@ import tideline.sync.model.FleetView.Retirement;
 import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.Role;
+import tideline.sync.wire.Message.Awaiting.Run;
 import tideline.sync.wire.Message.FleetNews;
 import tideline.sync.wire.Message.Heartbeat;
 import tideline.sync.wire.Message.Report;
@@ -125,6 +126,20 @@ public final class FleetTracker {
 
     public boolean isRetired(String name) {
         return roster.isRetired(name);
+    }
+
+    /**
+     * For a name that is retired. A depot's run that no report has seen may have begun since, on the far side of a partition.
+     * It is covered only by a retirement that is made after the given time, and so while somebody is known to wait for it.
+     */
+    public boolean retirementCovers(Run run, long sinceMillis) {
+        return run.instance() == 0
+                || table.knowsOf(run.instance())
+                || table.all().stream()
+                        .flatMap(report -> Stream.ofNullable(report.sightingOf(run.name())))
+                        .anyMatch(seen -> seen.build().role() == Role.TRAIN
+                                || seen.build().instance() == run.instance()
+                                || (seen.presence() == RETIRED && seen.heardMillis() >= sinceMillis));
     }
 
     public DepotsInView depots() {

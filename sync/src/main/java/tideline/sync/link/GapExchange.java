@@ -103,11 +103,11 @@ public final class GapExchange {
      *
      * @param isOwedNothing whether this depot holds all that the replicas in its reach have announced
      */
-    public void answer(Predicate<String> isRetired, Predicate<Run> isReplaced, boolean isOwedNothing) {
+    public void answer(Predicate<Run> isRetired, Predicate<Run> isReplaced, boolean isOwedNothing) {
         long nowMillis = env.nowMillis();
         awaitedByPeer.replaceAll((run, since) -> isReplaced.test(run) ? Math.min(since, nowMillis) : NOT_BACK);
         List<Run> over = awaitedByPeer.entrySet().stream()
-                .filter(entry -> isRetired.test(entry.getKey().name())
+                .filter(entry -> isRetired.test(entry.getKey())
                         || (isOwedNothing
                                 && isBeyondDoubt(entry.getKey())
                                 && entry.getValue() <= nowMillis - Heartbeat.SILENCE_MILLIS))

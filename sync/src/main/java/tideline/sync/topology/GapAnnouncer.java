@@ -34,7 +34,7 @@ record GapAnnouncer(Environment env, ReplicaStateTracker stateTracker, KnownDepo
             if (env.isDepot()) {
                 session.gaps()
                         .answer(
-                                around::isRetired,
+                                run -> around.isRetired(run, session),
                                 around::isReplaced,
                                 session.told().isOwedNothing());
             }

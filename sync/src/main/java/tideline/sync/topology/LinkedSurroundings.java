@@ -116,6 +116,14 @@ record LinkedSurroundings(
         return fleetTracker != null && fleetTracker.isRetired(name) && !isLinked(name);
     }
 
+    /** Whether a retirement covers the run that this peer is waiting for. */
+    boolean isRetired(Run run, Session waiting) {
+        return isRetired(run.name())
+                && fleetTracker != null
+                && fleetTracker.retirementCovers(
+                        run, env.nowMillis() - waiting.link().ageMillis());
+    }
+
     boolean isListed(String name) {
         return dialler.peers(fleet::nameAt).anyMatch(name::equals);
     }

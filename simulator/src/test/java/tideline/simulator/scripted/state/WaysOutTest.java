@@ -168,6 +168,30 @@ class WaysOutTest extends StateScript {
     }
 
     @RepeatedTest(SEEDS)
+    void butNotOneForARunThatBeganLaterUntilItIsRetiredAgain() {
+        List<Machine> depots = addDepots(3);
+        Machine returned = depots.getFirst();
+        Machine train = fleet.addTrain("train-1", "depot-1", "depot-2");
+        fleet.converge();
+        returned.kill();
+        fleet.runFor(ofSeconds(12));
+        fleet.retire("depot-1", depots.get(2));
+        fleet.runFor(ofSeconds(3));
+        depots.subList(1, 3).forEach(other -> fleet.network().separate(returned, other));
+        Runnable arrive = fleet.network().separate(train, depots.get(1));
+        returned.start();
+        cutShort(returned, train);
+        arrive.run();
+        fleet.runUntil(() -> sourceOf(train).equals("depot-2"));
+        fleet.runFor(ofSeconds(3));
+
+        stay(CATCHING_UP, ofSeconds(30), train);
+
+        fleet.retire("depot-1", depots.get(1));
+        become(CURRENT, train);
+    }
+
+    @RepeatedTest(SEEDS)
     void evenOfTwoDepotsThatToldEachOtherOfItAndHaveSinceLostTheirLink() {
         List<Machine> depots = addDepots(5);
         fleet.converge();
