@@ -1,5 +1,6 @@
 package tideline.simulator.run;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -60,11 +61,10 @@ final class StoreRun {
             Path folder = Files.isWritable(FOLDER_IN_MEMORY)
                     ? Files.createTempDirectory(FOLDER_IN_MEMORY, "tideline-stores")
                     : Files.createTempDirectory("tideline-stores");
-            try {
+            // As resources, so that a failure in the ending does not hide the one that caused it.
+            try (Closeable _ = () -> FileTrees.delete(folder);
+                    Closeable _ = () -> fleet.machines().forEach(Machine::kill)) {
                 new StoreRun(fleet).run(folder);
-            } finally {
-                fleet.machines().forEach(Machine::kill);
-                FileTrees.delete(folder);
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -66,7 +66,7 @@ public final class StoreDraft implements Draft {
         try {
             draft = new WriteDraft(
                     edits, clock, view.highestStamp(), SHARE_BYTES, this::shelve, all -> read(all, view, writer));
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | Error e) {
             staging.close();
             throw e;
         }
