@@ -191,7 +191,7 @@ public final class TableRemains implements AutoCloseable {
             } else {
                 iterator.next();
             }
-            if (!iterator.isValid() && !(hasFailed() && passGap(key))) {
+            if (!iterator.isValid() && !(GapSearch.failureOf(iterator) != null && passGap(key))) {
                 return false;
             }
             key = iterator.key();
@@ -199,41 +199,9 @@ public final class TableRemains implements AutoCloseable {
             return true;
         }
 
-        /** Nothing tells at which key a bad block ends. So it tries ever further keys, and walks back from the first that answers. */
         private boolean passGap(byte[] last) {
             gaps++;
-            for (int length = last.length; length > 0; length--) {
-                for (int step = 1; step <= 256; step *= 2) {
-                    byte[] further = Arrays.copyOf(last, length);
-                    further[length - 1] = (byte) Math.min(0xff, (last[length - 1] & 0xff) + step);
-                    iterator.seek(further);
-                    if (!iterator.isValid() && !hasFailed()) {
-                        iterator.seekToLast();
-                    }
-                    if (iterator.isValid() && Arrays.compareUnsigned(iterator.key(), last) > 0) {
-                        return walkBackTo(last);
-                    }
-                }
-            }
-            return false;
-        }
-
-        private boolean walkBackTo(byte[] last) {
-            byte[] first = iterator.key();
-            for (; iterator.isValid() && Arrays.compareUnsigned(iterator.key(), last) > 0; iterator.prev()) {
-                first = iterator.key();
-            }
-            iterator.seek(first);
-            return iterator.isValid();
-        }
-
-        private boolean hasFailed() {
-            try {
-                iterator.status();
-                return false;
-            } catch (RocksDBException _) {
-                return true;
-            }
+            return GapSearch.seekAfter(iterator, last);
         }
     }
 }
