@@ -2,6 +2,7 @@ package tideline.lab.usage;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -21,5 +22,16 @@ class RunbookFoldersTest {
         assertEquals(
                 List.of(),
                 commands.stream().filter(line -> !line.contains("-m 700")).toList());
+    }
+
+    /** {@link BusyFleet#stopAndWipe} follows it. A replica that has crashed logs nothing when it is stopped. */
+    @Test
+    void aFolderIsWipedOnlyOnWhatIsLoggedOnceItsStopHasBegun() throws IOException {
+        String rule = Files.readAllLines(Path.of("../docs/runbook.md")).stream()
+                .filter(line -> line.startsWith("**Before you wipe a disk**"))
+                .findFirst()
+                .orElseThrow();
+
+        assertTrue(rule.matches(".*`journalctl -u tideline -f -n 0`.*then stop the replica.*"), rule);
     }
 }

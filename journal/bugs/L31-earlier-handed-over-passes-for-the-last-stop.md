@@ -1,0 +1,32 @@
+# L31. An earlier stop's `handed over` passes for the last
+
+Status: mended
+
+Found by: a tester who followed up the leads of the tester of the operator's tools.
+
+Scripts: none
+
+## How it showed
+
+A train had been restarted earlier. `--until-synced` passed, its link dropped, it confirmed one more write, and it crashed. The runbook's test before a wipe passed, and the wipe lost that write.
+
+## Cause
+
+The runbook looked for `handed over` in the log's last 50 lines. A replica that has crashed logs nothing when it is stopped, so the earlier stop's line was still among them.
+
+## Mend
+
+The operator now follows the log from just before the stop, and wipes only if the line appears there.
+
+## Test
+
+`RunbookFoldersTest.aFolderIsWipedOnlyOn…` checks only the runbook's words. The tests that follow the runbook under load always read the log that way, which is why they missed this.
+The tester's script has the old wording built in, so it was not run again. There is no journald where the tests run, so the command itself has not been run.
+
+## Attack
+
+Not yet attacked.
+
+## Cost
+
+None.
