@@ -28,6 +28,7 @@ final class MemoRoom {
     private record Kept(int number, byte[] memo) {}
 
     private final Disk disk;
+    private final BacklogMarks marks;
     private boolean mayBeInUse = true;
 
     /** By this run. */
@@ -35,6 +36,7 @@ final class MemoRoom {
 
     MemoRoom(Disk disk) {
         this.disk = disk;
+        this.marks = new BacklogMarks(disk);
     }
 
     /** What was saved after this memo for lack of room, or else the memo itself. */
@@ -43,6 +45,16 @@ final class MemoRoom {
     }
 
     /** @param spareBytes how much larger a later one may be */
+    void save(ReplicaMetadata metadata, int spareBytes) {
+        try {
+            save(metadata.toBytes(), spareBytes);
+        } catch (DiskFullException full) {
+            marks.mark(metadata.gaps().claims());
+            throw full;
+        }
+        marks.clear(metadata);
+    }
+
     void save(byte[] memo, int spareBytes) {
         try {
             disk.replace(ReplicaMetadata.FILE, memo);

@@ -119,7 +119,7 @@ public final class MetadataSaver {
                 && Objects.equals(handedOut, allHandedOutIn(saved));
         return () -> {
             try {
-                room.save(metadata.toBytes(), spareBytes);
+                room.save(metadata, spareBytes);
             } catch (UncheckedIOException | DiskFullException failure) {
                 if (!staysUnlinked) {
                     seal.remove();

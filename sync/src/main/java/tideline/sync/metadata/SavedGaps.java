@@ -1,6 +1,7 @@
 package tideline.sync.metadata;
 
 import java.util.List;
+import java.util.stream.Stream;
 import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
 import tideline.clock.ClockMap;
@@ -44,6 +45,16 @@ public record SavedGaps(
     /** Whether the disk may lack more than damage has taken. */
     public boolean mayBeOld() {
         return doubt == Doubt.UNKNOWN || claims.stream().anyMatch(claim -> claim.kind() == Claim.Kind.OWN);
+    }
+
+    /** Each replaces any of its kind by the same holder. */
+    SavedGaps with(List<Claim> more) {
+        Stream<Claim> kept = claims.stream()
+                .filter(claim -> more.stream()
+                        .noneMatch(other -> other.kind() == claim.kind()
+                                && other.holder().name().equals(claim.holder().name())));
+        return new SavedGaps(
+                doubt, spell, newFleet, Stream.concat(kept, more.stream()).toList(), forgiven, doubtedWallMillis);
     }
 
     /** All that peers' backlogs have, and it lacks. */
