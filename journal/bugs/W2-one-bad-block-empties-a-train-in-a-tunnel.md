@@ -1,8 +1,8 @@
 # W2. One bad block empties a train in a tunnel
 
-Status: partly mended
+Status: mended
 
-Found by: the search for bugs at the start of the round. The refused scans, and what is left, by the history check.
+Found by: the search for bugs at the start of the round. The refused scans, and the table ends, by the history check.
 
 Scripts: `bad-label-table-refuses-every-scan`, `bad-table-end-refuses-its-whole-range`
 
@@ -32,6 +32,10 @@ A refusal is asked for again every two seconds, and forgotten once it is answere
 When it fails, `DiskCursor` now goes on with `TableKeys`. That opens each table by itself, only on reaching the first key that the MANIFEST gives for it, and each row is then read by its key. Nothing on the disk is changed, so this holds for a refused read too, and the damage is still noted.
 Exports, snapshots and the building of indexes use the same cursor.
 
+**A table's end is restored from a copy.** RocksDB cannot open a table whose properties, index or footer is damaged, so every read of a key between that table's first and last got 503, though its rows were intact. A recent table is small, but spans nearly all keys.
+In the history check that cost 30 of 59 records that were asked for (seed 7112), and so broke B12. The replica now copies all that follows the rows of each table to `store/ends`, within a few seconds and at a clean stop (`TableEnds`).
+A start that cannot open a table writes that back, and the store is then sound. Rebuilding the table from its blocks would have needed a second reader of RocksDB's format, and a change to its MANIFEST.
+
 ## Test
 
 `StoreFaultTest.onlyTheCallsThatNeedTheBlockFail…` failed when the store was given up at once, and `aTableThatCannotEvenBeOpened…` without its mend. `StoreReplacementTest`, whose `peersThatHoldItAllOnlyBetweenThemAreEnough` failed without its mend. So did `HandoverTest.aFellowWhoseStoreIsDamaged…`, for the check in `--until-synced`. `one-bad-block-empties-a-train-in-a-tunnel` passes, also with `--control`.
@@ -39,6 +43,8 @@ Exports, snapshots and the building of indexes use the same cursor.
 So did `RefusedSectorIT`, which refuses a real process the end of a table. `store-is-given-up-where-restoring-cannot-end` passes in all three modes, and `refused-table-end-empties-a-train-in-a-tunnel` needed no further mend.
 `DamagedScanTest` damages each table of rows in three places, and allows only the scans of that table's collection to fail. Both its cases, and `StoreFaultTest.norTheScansAndQueries…`, failed with the detour taken out. `TableKeysTest` deletes and compacts in the middle of one. `bad-label-table-refuses-every-scan` passes, though there the log can also refill the store.
 B12 held in the history check's seeds 621, 652, 653 and 658, which had broken it. But 621 broke D16 and D17: digests now succeed beside a bad label, so the checker took a depot to be at rest just before it replaced its store. It now waits for that too.
+
+`StoreFaultTest.theEndOfATableIsRestored…` zeroes or cuts off the end of a table. Without the copies those records get 503, as `aTableThatCannotEvenBeOpened…` still shows. `bad-table-end-refuses-its-whole-range` failed before, and passes. Nobody else has attacked the copies yet.
 
 ## Attack
 
@@ -55,7 +61,6 @@ An attack on the detour: In 71 trials a random table of a train that was cut off
 Records in the bad block give 503 until a sound peer is linked, and so do scans across it. One new message, of version 4; an older peer, or one that has yet to find its own damage, is taken to be sound. A replacement waits 3 s longer.
 While a store is replaced, new requests wait for those under way, for 10 s at most, and then for the start.
 A scan that has met damage opens its own copy of each table, and reads each row by its key, so it is slower until the store is replaced. That was not measured.
+The copies take as much disk again as the tables' filters and indexes, which was not measured, and give way on a full disk.
 
-**What is left.** RocksDB cannot open a table whose properties, index or footer is damaged, so every read of a key between that table's first and last gets 503, though its rows are intact. A recent table is small, but spans nearly all keys.
-In the history check that cost 30 of 59 records that were asked for (seed 7112) and 59 of 65 (a later run of 621), and so broke B12. No answer was wrong, and it ends when a peer can refill the store.
-Only the damaged table can say that it lacks a key, so a mend must read its blocks without RocksDB and write it anew. That has not been tried.
+A table has no copy in its first seconds, while a backlog is being applied, or if under 128 MB were free, and a copy is no help if the disk goes on refusing the sector. Damage to its end then still refuses its range of keys until a peer can refill the store, since only that table can say that it lacks a key.

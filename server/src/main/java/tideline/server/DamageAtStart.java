@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
@@ -13,7 +14,9 @@ import tideline.base.disk.FileDisk;
 import tideline.base.disk.ReadRefusedException;
 import tideline.log.ByteRepair;
 import tideline.log.LogDamagedException;
+import tideline.server.disk.Quarantine;
 import tideline.store.api.StoreDamagedException;
+import tideline.store.rocks.TableEnds;
 import tideline.store.rocks.TableRemains;
 
 /** Repairs or sets aside what a start cannot use. Nothing here deletes a write. */
@@ -68,7 +71,20 @@ final class DamageAtStart {
         setLogAside("the disk will not read some of the log (" + refusal.getMessage() + ")");
     }
 
+    /** Returns whether any table has been mended. */
+    static boolean restoreTableEnds(DataFolder folder) {
+        List<String> mended =
+                Quarantine.isCondemned(folder.store()) ? List.of() : new TableEnds(folder.store()).restore();
+        mended.forEach(
+                table -> LOG.warn("the end of {} was damaged, and is restored from its copy; check the disk", table));
+        return !mended.isEmpty();
+    }
+
     void mendStore(StoreDamagedException damage) throws IOException {
+        if (restoreTableEnds(folder)) {
+            mendings++;
+            return;
+        }
         if (damage.mayPass() && triesAgain(PATIENCE_WITH_STORE)) {
             return;
         }

@@ -44,6 +44,7 @@ import tideline.server.net.NeighbourDiscovery;
 import tideline.server.net.SocketNetwork;
 import tideline.server.net.ThreadedLoop;
 import tideline.store.api.StoreDamagedException;
+import tideline.store.rocks.TableEnds;
 import tideline.sync.Replica;
 import tideline.sync.host.Host;
 import tideline.sync.host.Lane;
@@ -79,6 +80,7 @@ public final class Server implements AutoCloseable {
     private final AccessGuard guard;
     private final SocketNetwork network;
     private final StoredReplica stored;
+    private final TableEnds tableEnds;
     private final Replica replica;
     private final Lineage lineage;
     private final DiskBudget disk;
@@ -134,6 +136,9 @@ public final class Server implements AutoCloseable {
                 loop, guard.credentials(), config.security().confinesLinks(), new LinkMemory(config.data(), disk)));
         boolean isolated = config.security().isolated();
         Network links = isolated ? new IsolatedNetwork(loop) : network;
+        tableEnds = new TableEnds(folder.store());
+        // Once the store has closed, and so has made its last table.
+        resources.add((AutoCloseable) tableEnds::review);
         stored = resources.add(StoredReplica.open(
                 config, folder, new Host(loop, new ProcessorUse(), links, guard.revocations(), random, this::onEvent)));
         replica = stored.replica();
@@ -156,6 +161,7 @@ public final class Server implements AutoCloseable {
         // Bodies do not give way, since they are writes themselves.
         disk.register(answers);
         disk.register(stored.store()::dropPreparedSnapshots);
+        disk.register(tableEnds::giveWay);
         disk.register(blockingReplica::canMakeRoom);
         var api = new HttpApi(
                 config.replica().name(),
@@ -264,6 +270,7 @@ public final class Server implements AutoCloseable {
         loop.execute(this::watchHost);
         loop.schedule(PLACE_MILLIS, this::renewPlace);
         loop.execute(this::watchRoom);
+        loop.execute(this::copyTableEnds);
         if (config.replica().neighbours().contains(ReplicaSettings.AUTO)
                 && !config.security().isolated()) {
             resources.add(new NeighbourDiscovery(
@@ -310,6 +317,17 @@ public final class Server implements AutoCloseable {
     private void watchRoom() {
         Supplier<Boolean> makeRoom = replica.wantsRoom() ? disk::askAllToGiveWay : () -> false;
         loop.offload(Lane.LIVE, makeRoom, _ -> loop.schedule(1_000, this::watchRoom));
+    }
+
+    /** During a catch-up most tables are soon compacted away. */
+    private void copyTableEnds() {
+        Supplier<Boolean> round = () -> {
+            if (!stored.store().isTakingBacklog()) {
+                tableEnds.review();
+            }
+            return true;
+        };
+        loop.offload(Lane.UPKEEP, round, _ -> loop.schedule(2_000, this::copyTableEnds));
     }
 
     private void tidyUntilDone() {

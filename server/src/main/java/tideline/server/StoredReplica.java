@@ -156,11 +156,15 @@ record StoredReplica(
 
     /** A train in a tunnel is better off with all but one of its tables than with none. */
     private static RocksStore openStore(DataFolder folder, Lineage lineage, Consumer<StoreDamagedException> onDamage) {
-        try {
-            return RocksStore.open(folder.store(), lineage);
-        } catch (StoreDamagedException damage) {
-            onDamage.accept(damage);
-            return RocksStore.openAroundDamage(folder.store(), lineage);
+        for (boolean isFirstTry = true; ; isFirstTry = false) {
+            try {
+                return RocksStore.open(folder.store(), lineage);
+            } catch (StoreDamagedException damage) {
+                if (!isFirstTry || !DamageAtStart.restoreTableEnds(folder)) {
+                    onDamage.accept(damage);
+                    return RocksStore.openAroundDamage(folder.store(), lineage);
+                }
+            }
         }
     }
 

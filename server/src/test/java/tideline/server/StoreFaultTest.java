@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -25,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tideline.base.disk.FileTrees;
 import tideline.clock.Clock;
 import tideline.clock.Stamps;
@@ -154,6 +156,26 @@ class StoreFaultTest {
         try (var train = train(NOBODY)) {
             train.get("/v1/records/notes/0?allow_partial=true").expect(200);
             assertFalse(Files.exists(file("salvage")));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {20, 400, 2_000})
+    void theEndOfATableIsRestoredFromItsCopy(int bytesFromEnd) throws Exception {
+        try (var depot = TestServer.depot(dir, "depot")) {
+            fill(depot);
+        }
+        Path table = RecoveryFromDamageTest.largestTable(file("store"));
+        byte[] sound = Files.readAllBytes(table);
+        byte[] spoilt = sound.clone();
+        Arrays.fill(spoilt, sound.length - bytesFromEnd, sound.length, (byte) 0);
+        Files.write(table, bytesFromEnd == 400 ? Arrays.copyOf(sound, sound.length - bytesFromEnd) : spoilt);
+
+        try (var train = train(NOBODY)) {
+            train.get("/v1/records/notes/0").expect(200);
+            train.get("/v1/records/notes").expect(200);
+            assertFalse(
+                    train.get("/v1/status").json().at("/scrub/store_damaged").asBoolean());
         }
     }
 
