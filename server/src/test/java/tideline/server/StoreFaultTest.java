@@ -197,6 +197,7 @@ class StoreFaultTest {
         try (var train = train(NOBODY)) {
             train.put("/v1/records/assets/1", "{}").expect(200);
         }
+        FileTrees.delete(file("store/ends"));
         try (var table = new RandomAccessFile(
                 RecoveryFromDamageTest.largestTable(file("store")).toFile(), "rw")) {
             table.seek(table.length() - 80);
@@ -508,6 +509,7 @@ class StoreFaultTest {
             try (var train = train(NOBODY)) {
                 train.put("/v1/records/work/1", "{}").expect(200);
             }
+            FileTrees.delete(file("store/ends"));
             damage.to(RecoveryFromDamageTest.largestTable(file("store")));
 
             try (var train = train(NOBODY)) {
