@@ -4,7 +4,7 @@ Status: partly mended
 
 Found by: the search for bugs at the start of the round. The full Btrfs by an attacker of its mend.
 
-Scripts: `current-after-half-a-catch-up`, `full-btrfs-forgets-a-backlog`
+Scripts: `current-after-half-a-catch-up`, `full-btrfs-forgets-a-backlog`, `full-btrfs-forgets-a-new-depots-backlog`
 
 ## How it showed
 
@@ -19,21 +19,25 @@ What a peer had announced was kept in its session, and went with the link.
 
 A depot's map at the handshake, and any later one that fell due while it was heard, is saved in [the account of gaps](../known-gaps.md). A late train is told what a position stood for. A depot goes on announcing such a backlog, and whoever shares that lag for 2 s saves it too. A claim at second hand outlasts its teller's next handshake, until a heartbeat says that the lag is over. A map goes ahead of each burst of writes, since those behind it may never arrive.
 A new claim is on the commit lane before its backlog's first block. On a full disk it goes into room that was set aside (`MemoRoom`); `BacklogTest.norDoesATrainForgetOne…` failed without that.
-What can still be forgotten is in [limits.md](../../docs/limits.md): writes whose map never arrived, all but one write of a backlog that a train heard of at second hand, and whatever a full file system that copies even that room on write could not save before a restart.
-The first two were never announced to that replica by a depot that held them, so they are no backlog in the rule's sense, and it cannot name them.
+What can still be forgotten is in [limits.md](../../docs/limits.md): writes whose map never arrived, all but one write of a backlog that a train heard of at second hand.
+Those were never announced to that replica by a depot that held them, so they are no backlog in the rule's sense, and it cannot name them.
 
 A full Btrfs refuses even to overwrite, so the room was of no use there. Each run now makes it anew, and asks Btrfs not to copy it on write (`Disk.reserve`). With that the script's first form passes, and so does `DiskFaultsIT.theRoomForTheMemo…`, which failed without.
 An attacker showed that a start in a tunnel saved nothing, and so kept a room that an earlier snapshot shared. Every start now saves the memo once (`BacklogTest.theRoomForThatIsMadeAnew…` failed without).
 In a trial on images of 256 MB, such a file could be overwritten with the data full, with the metadata full too, with both mixed, and under forced compression.
 
-**What is left** is a file system that copies the room all the same: a Btrfs of which a snapshot has been taken since the replica last started with room, as the script now does, or one that has no such flag, like ZFS, which was not tried.
-In that trial, with a snapshot and both data and metadata full, overwriting and renaming were refused, and only deleting a file still worked. So a mend could keep an empty file for each depot, and delete it to say "this one has a backlog".
-That has not been built. Such a claim names no write, so nothing but that depot's return or retirement could end it, even once all its writes had come by another way.
+Some file systems copy the room all the same: a Btrfs of which a snapshot has been taken since the replica last started with room, or one that has no such flag, like ZFS, which was not tried.
+With a snapshot and both data and metadata full, overwriting and renaming were refused, and only deleting a file still worked. So the replica keeps two empty files for each depot that it knows of, and deletes one to say "this one has a backlog" (`BacklogMarks`).
+Such a claim names no write. After a restart it lasts until that depot is heard or retired, or a linked depot has met it and is owed nothing. `full-btrfs-forgets-a-backlog` passes now.
+
+**What is left** is a depot whose name the replica first learns while such a disk is full. There is no file for it, and no way to write its name. One more file could say "somebody", but nothing short of an operator could end that wait, so it was not built.
 
 ## Test
 
 Three cases of `BacklogTest` failed on the code before the mend. The four for relayed backlogs, a mesh and a power cut follow an attacker's cases, which failed on the first mend. `WaysOutTest` and `BacklogTest.aDepotThatDiesUnderLoad…` test the opposite fault. `StateAudit` holds every random run to it. The script passes in its modes `island` and `train`.
 `norWhenThatOneIsBackForAMoment` and `aBacklogOfOneLargeWriteOutlivesItsLinkToo` failed before the last two of those were added, and `evenWhatFellDueInTheLastSecond…` failed on half its seeds while a late train was sent only every other map.
+
+`BacklogTest.norIfNotEvenTheRoom…` and the two after it failed with the marks taken out. They also show the ways out, for a train and for a depot.
 
 ## Attack
 
@@ -42,8 +46,9 @@ Later attacks showed that a link which came back for a second wiped out a relaye
 
 A later attack: Over 40 random fleets of three to six depots had a stalled backlog, with kills, pauses and broken links. A relayed backlog was forgotten when its link came back for under 2 s, and a backlog behind one large block was never named; both gave `current` and 404, and were mended and rechecked. A depot that died under load, in four ways, left the others `current`. On a disk that was kept full, a train and a depot remembered a backlog across a kill and a stop; an upgraded folder had no room for that yet, which was mended and rechecked.
 
-An attack on the room: It held through an upgrade from 85565ec, a restart on the full disk, and forced compression. A snapshot from before a start in a tunnel defeated it, which was mended and rechecked. A Btrfs with a snapshot that is already full at the start still forgets.
+An attack on the room: It held through an upgrade from 85565ec, a restart on the full disk, and forced compression. A snapshot from before a start in a tunnel defeated it, which was mended and rechecked. A Btrfs with a snapshot that was already full at the start still forgot, which the marks mend. Nobody else has attacked those yet.
 
 ## Cost
 
 A depot that dies while it sends a backlog that nobody else has keeps its taker, and those behind that, `catching-up` until it is back or retired. Two small saves of `memo` for a link that brings a backlog, and up to two a second on a train whose depot is behind. A map each second to a late train, one every 2 s to any peer that is sent over 32 KB a second, and one before each message of over 256 KB. Protocol version 4, and more fields at the end of `memo`.
+Two empty files for each depot. A replica that restarts with a mark waits for that depot even if its writes have come by another way, and a depot that does so holds up its fellows.
