@@ -24,6 +24,7 @@ import tideline.server.disk.Quarantine;
 import tideline.server.disk.SetAsideStamps;
 import tideline.store.RocksStore;
 import tideline.store.StoreInspection;
+import tideline.store.rocks.SuspectTables;
 import tideline.store.api.StoreDamagedException;
 import tideline.store.snapshot.prepared.PreparationPolicy;
 import tideline.sync.Replica;
@@ -135,6 +136,7 @@ record StoredReplica(
 
                 throw new StoreDamagedException("the store holds writes whose lineage is lost");
             }
+            damage.addAll(SuspectTables.check(folder.store()));
             lineageCopy.save();
             store.beforeEachIngest(lineageCopy::save);
             if (config.replica().role() == Role.DEPOT) {

@@ -90,6 +90,27 @@ class StoreFaultTest {
     }
 
     @Test
+    void damageThatHasBeenFoundIsStillKnownAfterARestartUnlessItHasGone() throws Exception {
+        try (var depot = TestServer.depot(dir, "depot")) {
+            fill(depot);
+        }
+        Path table = RecoveryFromDamageTest.largestTable(file("store"));
+        byte[] sound = Files.readAllBytes(table);
+        RecoveryFromDamageTest.spoil(table, 1);
+        try (var train = train(NOBODY)) {
+            firstUnreadable(train);
+            Path mark = file("store/suspect-" + table.getFileName().toString().replace(".sst", ""));
+            eventually("it is marked", () -> Files.exists(mark));
+        }
+        for (boolean isDamaged : List.of(true, false)) {
+            try (var train = train(NOBODY)) {
+                assertEquals(isDamaged, train.get("/v1/status").json().at("/scrub/store_damaged").asBoolean());
+            }
+            Files.write(table, sound);
+        }
+    }
+
+    @Test
     void aBadBlockWhereTheIndexesAreDefinedPreventsNoStart() throws Exception {
         try (var train = train(NOBODY)) {
             train.put("/v1/indexes/assets/by-n", "{\"fields\":[\"n\"]}").expect(200);

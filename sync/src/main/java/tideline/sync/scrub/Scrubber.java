@@ -62,6 +62,7 @@ public final class Scrubber {
 
     /** Takes the steps that are due. */
     public void advance(ReplicaState state, Peers peers) {
+        replacement.tellOfDamage(peers::mayRefillStore);
         if (isCatchingUp(state)) {
             return;
         }

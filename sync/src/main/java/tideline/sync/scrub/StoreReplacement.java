@@ -3,6 +3,9 @@ package tideline.sync.scrub;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
+import tideline.sync.model.Role;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -37,7 +40,7 @@ final class StoreReplacement {
     private final Map<Peer, Long> toldMillis = new LinkedHashMap<>();
     private final Set<Peer> unsound = new LinkedHashSet<>();
     private Phase phase = Phase.WAITING;
-    private boolean isReported;
+    private @Nullable StoreDamagedException reported;
     private long readAgainMillis = Long.MIN_VALUE;
 
     StoreReplacement(Environment env) {
@@ -47,22 +50,31 @@ final class StoreReplacement {
     /** @param holdCutoff whether some of the linked peers hold, between them, all which the log cannot give */
     void tick(Supplier<List<Peer>> linked, Predicate<Predicate<Peer>> holdCutoff) {
         if (!(env.storeHealth().damage() instanceof StoreDamagedException damage)) {
+            reported = null;
+            retractFromOne();
             return;
         }
         String problem = String.valueOf(damage.getMessage());
-        if (!isReported) {
-            isReported = true;
+        if (reported == null || reported.mayPass() != damage.mayPass()) {
+            reported = damage;
             env.report(new ReplicaEvent.StoreDamaged(problem));
         }
         readAgainIfDue(damage);
+        tellOfDamage(linked);
         if (env.storeHealth().isLasting()) {
-            linked.get().forEach(this::tell);
             boolean canBeRefilled = env.log().servable().oldest().isEmpty() || holdCutoff.test(this::seemsSound);
             phase = switch (phase) {
                 case WAITING -> canBeRefilled ? checkLog() : phase;
                 case LOG_CHECKED -> canBeRefilled ? giveUp(problem) : Phase.WAITING;
                 case CHECKING_LOG, GIVEN_UP -> phase;
             };
+        }
+    }
+
+    /** Even of a refusal that may pass, since a peer could be wiped on the strength of this store before it has lasted. */
+    void tellOfDamage(Supplier<List<Peer>> linked) {
+        if (env.storeHealth().damage() != null) {
+            linked.get().forEach(this::tell);
         }
     }
 
@@ -73,6 +85,19 @@ final class StoreReplacement {
     void forget(Peer gone) {
         toldMillis.remove(gone);
         unsound.remove(gone);
+    }
+
+    /** That word holds for as long as its link, so the links end, though not all at once. */
+    private void retractFromOne() {
+        toldMillis.keySet().removeIf(peer -> !isTold(peer));
+        toldMillis.keySet().stream().min(Comparator.comparing(peer -> peer.role() != Role.DEPOT)).ifPresent(peer -> {
+            toldMillis.remove(peer);
+            peer.drop("the store can be read again");
+        });
+    }
+
+    private static boolean isTold(Peer peer) {
+        return peer.canTake(StoreUnsound.class) && !peer.isNeighbour();
     }
 
     private void readAgainIfDue(StoreDamagedException refusal) {
@@ -91,9 +116,7 @@ final class StoreReplacement {
     }
 
     private void tell(Peer peer) {
-        if (toldMillis.putIfAbsent(peer, env.nowMillis()) == null
-                && peer.canTake(StoreUnsound.class)
-                && !peer.isNeighbour()) {
+        if (toldMillis.putIfAbsent(peer, env.nowMillis()) == null && isTold(peer)) {
             peer.send(new StoreUnsound());
         }
     }

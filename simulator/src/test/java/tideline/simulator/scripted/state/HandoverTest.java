@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static tideline.sync.model.ReplicaState.CURRENT;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -65,6 +66,22 @@ class HandoverTest extends StateScript {
         fleet.runFor(ofSeconds(5));
 
         assertFalse(isSyncedWithin(ofSeconds(20), depots.getFirst()));
+    }
+
+    @RepeatedTest(SEEDS)
+    void norIsOneWhoseDiskRefusesARowUntilThatHasPassed() {
+        List<Machine> depots = addDepots(2);
+        fleet.converge();
+        save(depots.getFirst(), 20);
+        fleet.runFor(BEYOND_RETENTION);
+        boolean[] answers = {false};
+        var refusal = StoreDamagedException.ofRefusal(new IOException("Input/output error"), () -> answers[0]);
+        depots.getLast().replica().noteDamage(refusal);
+        fleet.runFor(ofSeconds(2));
+        assertFalse(isSyncedWithin(ofSeconds(20), depots.getFirst()));
+
+        answers[0] = true;
+        assertTrue(isSyncedWithin(ofSeconds(20), depots.getFirst()));
     }
 
     @RepeatedTest(SEEDS)

@@ -1,0 +1,75 @@
+package tideline.store.rocks;
+
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileReader;
+import tideline.base.disk.Disk;
+import tideline.base.disk.DiskFullException;
+import tideline.base.disk.FileDisk;
+import tideline.store.api.StoreDamagedException;
+
+/**
+ * Remembers across a restart which tables were found damaged, by an empty file {@code suspect-NUMBER}. The scrub takes hours
+ * to find one again, and meanwhile a peer could be wiped on the strength of this store.
+ */
+public final class SuspectTables {
+    private static final String PREFIX = "suspect-";
+    private static final Pattern TABLE = Pattern.compile("([0-9]+)\\.sst");
+
+    private SuspectTables() {}
+
+    /** @param problem RocksDB's words for the damage, which name the table */
+    public static void note(Path store, String problem) {
+        Matcher table = TABLE.matcher(problem);
+        if (table.find()) {
+            change(store, disk -> disk.open(PREFIX + table.group(1)).close());
+        }
+    }
+
+    /** Reads each through, and forgets those that are sound after all, or have been merged into others. */
+    public static List<StoreDamagedException> check(Path store) {
+        RocksDB.loadLibrary();
+        List<StoreDamagedException> found = new ArrayList<>();
+        for (String mark : new FileDisk(store).list()) {
+            if (mark.startsWith(PREFIX)) {
+                Path table = store.resolve(mark.substring(PREFIX.length()) + ".sst");
+                if (Files.exists(table) && damageIn(table) instanceof StoreDamagedException damage) {
+                    found.add(damage);
+                } else {
+                    change(store, disk -> disk.delete(mark));
+                }
+            }
+        }
+        return found;
+    }
+
+    private static @Nullable RuntimeException damageIn(Path table) {
+        try (var options = new RocksOptions();
+                var reader = new SstFileReader(options.options())) {
+            reader.open(table.toString());
+            reader.verifyChecksum();
+            return null;
+        } catch (RocksDBException e) {
+            return RocksFailures.of(e);
+        }
+    }
+
+    private static void change(Path store, Consumer<Disk> change) {
+        try {
+            Disk disk = new FileDisk(store);
+            change.accept(disk);
+            disk.syncFolder();
+        } catch (UncheckedIOException | DiskFullException _) {
+            // The disk is failing, and the replica must go on serving what it can.
+        }
+    }
+}
