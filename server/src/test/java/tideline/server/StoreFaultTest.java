@@ -104,7 +104,12 @@ class StoreFaultTest {
         }
         for (boolean isDamaged : List.of(true, false)) {
             try (var train = train(NOBODY)) {
-                assertEquals(isDamaged, train.get("/v1/status").json().at("/scrub/store_damaged").asBoolean());
+                assertEquals(
+                        isDamaged,
+                        train.get("/v1/status")
+                                .json()
+                                .at("/scrub/store_damaged")
+                                .asBoolean());
             }
             Files.write(table, sound);
         }

@@ -29,9 +29,10 @@ public record StoreInspection(ClockMap map, long records) {
      * @throws StoreDamagedException with every table still there
      */
     public static List<Path> requireNoTableLost(Path folder, Predicate<ClockMap> isEnough) {
-        UnlistedTables unlisted = UnlistedTables.in(folder);
-        if (!unlisted.files().isEmpty()
-                && !isEnough.test(AppliedMaps.fromLabel(unlisted.label()).map())) {
+        Predicate<byte[]> suffices =
+                label -> isEnough.test(AppliedMaps.fromLabel(label).map());
+        UnlistedTables unlisted = UnlistedTables.in(folder, suffices);
+        if (!unlisted.files().isEmpty() && !suffices.test(unlisted.label())) {
             throw new StoreDamagedException(
                     "the store is damaged: its MANIFEST has lost tables that the log cannot replace");
         }

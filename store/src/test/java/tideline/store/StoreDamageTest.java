@@ -37,6 +37,7 @@ import tideline.store.api.SnapshotReader;
 import tideline.store.api.Store;
 import tideline.store.api.StoreDamagedException;
 import tideline.store.api.View;
+import tideline.store.rocks.TableRemains;
 
 class StoreDamageTest {
     @TempDir
@@ -194,6 +195,35 @@ class StoreDamageTest {
         StoreInspection.requireNoTableLost(folder, _ -> true);
         try (Store store = RocksStore.open(folder, lineage)) {
             assertEquals(ClockMap.EMPTY, store.applied());
+        }
+    }
+
+    /** As RocksDB leaves them if the fsync of the flush's record fails. */
+    @Test
+    void aLastFlushWhoseTablesAreGoneCostsOnlyItselfIfTheLogHasItsWrites(@TempDir Path two) throws IOException {
+        List<Path> kept;
+        ClockMap first;
+        Lineage clocks;
+        try (TestReplica replica = new TestReplica("bob", two, TestReplica.ORDINARY)) {
+            replica.write(List.of(put("r1", "n", "1")), 1);
+            replica.store.flush();
+            kept = TableRemains.tablesIn(two);
+            first = replica.store.applied();
+            clocks = replica.lineage;
+            replica.write(List.of(put("r2", "n", "1")), 2);
+            replica.store.flush();
+        }
+        TableRemains.tablesIn(two).stream()
+                .filter(table -> !kept.contains(table))
+                .forEach(FileTrees::delete);
+
+        // Twice, since it must leave the list as it was.
+        for (int start = 0; start < 2; start++) {
+            assertThrows(StoreDamagedException.class, () -> StoreInspection.requireNoTableLost(two, _ -> false));
+        }
+        StoreInspection.requireNoTableLost(two, first::equals);
+        try (Store store = RocksStore.open(two, clocks)) {
+            assertEquals(first, store.applied());
         }
     }
 

@@ -6,7 +6,9 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.Checksums;
 import tideline.base.disk.Disk;
@@ -51,15 +53,43 @@ final class ManifestCheck {
             byte[] bytes = read(manifest);
             int end = soundBytes(bytes, manifest);
             if (end < bytes.length) {
-                try (Disk.File file =
-                        new FileDisk(folder).open(manifest.getFileName().toString())) {
-                    file.truncate(end);
-                    file.sync();
-                }
+                change(manifest, file -> file.truncate(end));
                 return true;
             }
         }
         return false;
+    }
+
+    /**
+     * Cuts off the last record, of a list that is sound.
+     *
+     * @return what puts it back
+     */
+    static Runnable cutLastRecord(Path folder) {
+        Path manifest = Objects.requireNonNull(manifestIn(folder));
+        byte[] bytes = read(manifest);
+        int last = 0;
+        for (int at = 0, size = recordAt(bytes, at); size > 0; size = recordAt(bytes, at)) {
+            last = bytes[at + TYPE_AT] == WHOLE || bytes[at + TYPE_AT] == FIRST_PART ? at : last;
+            at = after(at + size, bytes);
+        }
+        int end = last;
+        change(manifest, file -> file.truncate(end));
+        return () -> change(manifest, file -> file.write(end, Arrays.copyOfRange(bytes, end, bytes.length)));
+    }
+
+    private static void change(Path manifest, Consumer<Disk.File> change) {
+        try (Disk.File file = new FileDisk(Objects.requireNonNull(manifest.getParent()))
+                .open(manifest.getFileName().toString())) {
+            change.accept(file);
+            file.sync();
+        }
+    }
+
+    /** Where the next record starts. The end of a block is left empty if no header fits there. */
+    private static int after(int end, byte[] bytes) {
+        int leftInBlock = BLOCK_BYTES - end % BLOCK_BYTES;
+        return leftInBlock < HEADER_BYTES ? Math.min(bytes.length, end + leftInBlock) : end;
     }
 
     private static @Nullable Path manifestIn(Path folder) {
@@ -88,9 +118,7 @@ final class ManifestCheck {
     private static int soundBytes(byte[] bytes, Path manifest) {
         int end = 0;
         for (int size = recordAt(bytes, end); size > 0; size = recordAt(bytes, end)) {
-            end += size;
-            int leftInBlock = BLOCK_BYTES - end % BLOCK_BYTES;
-            end = leftInBlock < HEADER_BYTES ? Math.min(bytes.length, end + leftInBlock) : end;
+            end = after(end + size, bytes);
         }
         boolean isTail =
                 end > 0 && (end + TYPE_AT >= bytes.length || (bytes[end + TYPE_AT] & 0xff) <= LAST_ORDINARY_TYPE);

@@ -1,20 +1,20 @@
 package tideline.sync.scrub;
 
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Comparator;
-import org.jspecify.annotations.Nullable;
-import tideline.sync.model.Role;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import tideline.store.api.StoreDamagedException;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
 import tideline.sync.model.ReplicaEvent;
+import tideline.sync.model.Role;
 import tideline.sync.wire.Message.StoreUnsound;
 import tideline.sync.wire.Peer;
 
@@ -90,10 +90,12 @@ final class StoreReplacement {
     /** That word holds for as long as its link, so the links end, though not all at once. */
     private void retractFromOne() {
         toldMillis.keySet().removeIf(peer -> !isTold(peer));
-        toldMillis.keySet().stream().min(Comparator.comparing(peer -> peer.role() != Role.DEPOT)).ifPresent(peer -> {
-            toldMillis.remove(peer);
-            peer.drop("the store can be read again");
-        });
+        toldMillis.keySet().stream()
+                .min(Comparator.comparing(peer -> peer.role() != Role.DEPOT))
+                .ifPresent(peer -> {
+                    toldMillis.remove(peer);
+                    peer.drop("the store can be read again");
+                });
     }
 
     private static boolean isTold(Peer peer) {
