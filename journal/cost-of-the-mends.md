@@ -56,7 +56,7 @@ The storm's host was busy during its first pair of runs, and no link was capped.
 | A long queue at a full link moves towards equal shares. Beside a crowd of lagging live streams, backlogs take up to twice as much of it as before. | C3, C35 |
 | One slow transfer, or a stolen train, can make every depot keep tombstones for ten times `--reclaim-after`. | C22 |
 | While a store is replaced, new requests wait up to 10 s for those under way, and then for the start. | W2 |
-| Until all is back from a damaged store or log, a commit with a `keep` write takes a second fsync. Each record that had old values then gets one more write, and restoring lasts until those are logged. | W34 |
+| Until all is back from a damaged store or log, a commit with a `keep` write takes two more fsyncs. Each record that had old values then gets one more write, and restoring lasts until those are logged. | W34 |
 | Each table's filter and index are written and kept twice. | W2 |
 | A replica that could only mark a backlog, on a full disk, waits after a restart until that depot is heard of, even if it has the writes. | W3 |
 | Salvaged writes that were printed and given up come back only by `import`. | W33 |

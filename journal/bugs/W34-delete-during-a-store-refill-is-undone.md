@@ -25,6 +25,7 @@ Restoring ends only after the last of those, also across a crash or a second fau
 - A follow-up names only former writes, so it never removes a value that the replica had not held when the client wrote.
 - Where the edit set a field, it would have replaced the value that was shown, and left any conflict. That is worked out once, when all is back. If it cannot be told, the old value stays as a conflict:
   so it is if somebody else has set that field since without replacing it, or the record was over 512 KB in the store when the edit was made.
+- An edit with `If-Match` of an entity tag, or with `If-None-Match`, is not followed up, since its client meant to replace only what it was shown.
 - A train may stop restoring while a depot that is away has some former write. It keeps the file, and follows up when that write comes.
 
 For stamps, a start reads the labels of the set-aside tables and the end of the set-aside log (`SetAsideStamps`). New writes outrank the highest. If that is over a minute ahead, each outranks only what can be read of its own record.
@@ -45,11 +46,13 @@ The nine scripts that had shown this bug or broken the refusals pass, and so doe
 
 ## Attack
 
-The refusals were attacked four times, and those scripts are the nine. The follow-ups have yet to be attacked by anybody else.
+The refusals were attacked four times, and those scripts are the nine. 
+An attack on the follow-ups found three faults. An edit that resolved an impossible tag could not be read back, and stopped the replica at every start. A write with `If-None-Match` or `If-Match`, and `allow_partial`, was followed up, which removed values that its client had not been shown.
+And one refused read of the outlines was taken for their end. Each is mended, and has a case in `FollowUpTest` that failed before. Both copies now have every edit, and a refusal of both holds restoring up for half a minute. After that it ends, and the next start tries again.
 
 ## Cost
 
-While former writes are missing, a commit with a `keep` write reads its records twice and takes a second fsync, and the files `log/blind-*` grow by twice the size of its keys and field names. Such a write gets 507 if they have no room.
+While former writes are missing, a commit with a `keep` write reads its records twice and takes two more fsyncs, and the files `log/blind-*` grow by twice the size of its keys and field names. Such a write gets 507 if they have no room.
 Each record that had old values gets one more write, which a change feed shows as a delete, or as a patch of no fields. A pass that writes opens two clocks. Restoring lasts until those writes are logged, so on a full disk until there is room.
 An older release ignores the files, and makes no follow-ups.
 

@@ -41,7 +41,11 @@ public record BlindEdit(Op op, Key key, List<Touch> fields, List<Tag> resolves) 
                         field.json() != null,
                         replaced.getOrDefault(EntrySlice.of(field.name()), unknown)))
                 .toList();
-        return new BlindEdit(edit.op(), edit.key(), fields, edit.resolves());
+        return new BlindEdit(
+                edit.op(),
+                edit.key(),
+                fields,
+                edit.resolves().stream().filter(former::include).toList());
     }
 
     public static BlindEdit readFrom(ByteReader in) {

@@ -2,7 +2,8 @@ package tideline.sync.commit;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
+import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
@@ -19,7 +20,7 @@ import tideline.record.origin.BlindEdit;
  *
  * <p>They are durable before their writes are logged. So they only count if their tags are held, and a commit that fails has
  * them cut off before its ticks are used again. A power cut may destroy the whole sector that is being appended to, so there
- * are two copies, which commits bring up to date in turns.
+ * are two copies, which are synced one after the other. A frame that one of them will not give is read from the other.
  *
  * <pre>
  * blind-ID-0, blind-ID-1   a frame with the map of the former writes, and then some for each commit
@@ -31,61 +32,65 @@ final class BlindEditFile {
     private static final String PREFIX = "blind-";
     private static final String SETTLED = "-settled";
     private static final int FRAME_BYTES = 256 << 10;
+    private static final int HEADER_BYTES = 2 * Integer.BYTES;
+
+    /** Half a minute's tries. Many refusals pass, but restoring must not wait for ever for one that does not. */
+    private static final int MOST_REFUSALS = 60;
 
     /** Some of one commit's edits. */
     record Frame(Tag last, long stamp, List<BlindEdit> edits, int sizeBytes) {}
 
     private final Disk disk;
     private final String name;
-    private final ClockMap former;
+
+    /** Null until it has been read. */
+    private @Nullable ClockMap former;
+
     private boolean isSettled;
+    private int refusals;
 
-    /** How far each copy goes, and the frames that the one whose turn it is still lacks. */
-    private final long[] ends = new long[2];
-
-    private byte[] lacked;
-    private int turn;
-
-    /** What is in that copy beyond its end, if a commit is under way or has failed. */
-    private byte @Nullable [] unlogged;
+    // Where the edits end whose writes were logged, and those that were written.
+    private long keptBytes;
+    private long writtenBytes;
 
     /** The files are made by the first edits. */
     BlindEditFile(Disk disk, long id, ClockMap former) {
-        this(disk, PREFIX + "%016x".formatted(id), former);
+        this(disk, PREFIX + "%016x".formatted(id), false);
+        this.former = former;
     }
 
-    private BlindEditFile(Disk disk, String name, ClockMap former) {
+    private BlindEditFile(Disk disk, String name, boolean isSettled) {
         this.disk = disk;
         this.name = name;
-        this.former = former;
-        this.lacked = new byte[0];
+        this.isSettled = isSettled;
     }
 
     /** Those of earlier runs, which take no more edits. */
     static List<BlindEditFile> allOn(Disk disk) {
         List<String> files = disk.list();
-        List<BlindEditFile> found = new ArrayList<>();
-        files.stream()
+        return files.stream()
                 .filter(file -> file.startsWith(PREFIX))
                 .map(file -> file.substring(0, file.lastIndexOf('-')))
                 .distinct()
-                .forEach(name -> {
-                    ClockMap former = frameAt(disk, name + "-0", 0)
-                            .or(() -> frameAt(disk, name + "-1", 0))
-                            .map(frame -> ClockMap.readFrom(new ByteReader(frame)))
-                            .orElse(ClockMap.EMPTY);
-                    found.add(new BlindEditFile(disk, name, former));
-                    found.getLast().isSettled = files.contains(name + SETTLED);
-                });
-        return found;
+                .map(name -> new BlindEditFile(disk, name, files.contains(name + SETTLED)))
+                .toList();
     }
 
+    /** @throws ReadRefusedException if it is worth asking again */
     ClockMap former() {
+        if (former == null) {
+            former = frameAt(0) instanceof byte[] map ? ClockMap.readFrom(new ByteReader(map)) : ClockMap.EMPTY;
+        }
         return former;
     }
 
     boolean isSettled() {
         return isSettled;
+    }
+
+    /** Whether some of it may have gone unread. */
+    boolean isRefused() {
+        return refusals > MOST_REFUSALS;
     }
 
     /** The values that its edits replaced as the ones shown have been removed, which must not be done twice. */
@@ -97,17 +102,21 @@ final class BlindEditFile {
     }
 
     long sizeBytes() {
-        try (Disk.File file = disk.openToRead(copy(0))) {
+        try (Disk.File file = disk.openToRead(copies().getFirst())) {
             return file == null ? 0 : file.size();
         } catch (ReadRefusedException _) {
             return 0;
         }
     }
 
-    /** Before their writes are logged. */
+    /** Before their writes are logged, and after {@link #dropUnlogged}. */
     void write(List<BlindEdit> edits, Tag last, long stamp) {
-        dropUnlogged();
         var frames = new ByteWriter();
+        if (keptBytes == 0) {
+            var map = new ByteWriter();
+            Objects.requireNonNull(former).writeTo(map);
+            addFrame(map, frames);
+        }
         for (int next = 0; next < edits.size(); ) {
             var frame = new ByteWriter();
             last.writeTo(frame);
@@ -117,85 +126,75 @@ final class BlindEditFile {
             }
             addFrame(frame, frames);
         }
-        unlogged = frames.toBytes();
-        byte[] bytes = added(unlogged);
-        try (Disk.File file = disk.open(copy(turn))) {
-            file.write(ends[turn], bytes);
-            file.sync();
-        }
-        if (ends[turn] == 0) {
+        writtenBytes = keptBytes + frames.size();
+        changeEach(file -> file.write(keptBytes, frames.toBytes()));
+        if (keptBytes == 0) {
             disk.syncFolder();
         }
     }
 
     /** The writes of the edits that were last written have been logged. */
     void keep() {
-        if (unlogged instanceof byte[] frames) {
-            ends[turn] += added(frames).length;
-            lacked = frames;
-            turn = 1 - turn;
-            unlogged = null;
-        }
+        keptBytes = writtenBytes;
     }
 
     void dropUnlogged() {
-        if (unlogged != null) {
-            try (Disk.File file = disk.open(copy(turn))) {
-                file.truncate(ends[turn]);
-                file.sync();
-            }
-            unlogged = null;
+        if (writtenBytes > keptBytes) {
+            changeEach(file -> file.truncate(keptBytes));
+            writtenBytes = keptBytes;
         }
     }
 
     /** The marker goes last, in case of a crash. */
     void delete() {
-        List.of(copy(0), copy(1), name + SETTLED).forEach(disk::delete);
+        copies().forEach(disk::delete);
+        disk.delete(name + SETTLED);
     }
 
-    /** Gives each copy's frames, up to any damage. So most come twice. */
     final class Reader {
-        private int copy;
         private long offset;
 
+        /** @throws ReadRefusedException if it is worth asking again */
         @Nullable
         Frame next() {
-            while (copy < ends.length) {
-                byte[] bytes = frameAt(disk, copy(copy), offset).orElse(null);
+            while (frameAt(offset) instanceof byte[] bytes) {
                 boolean isMap = offset == 0;
-                copy += bytes == null ? 1 : 0;
-                offset = bytes == null ? 0 : FramedFile.offsetAfter(offset, bytes);
-                if (bytes != null && !isMap) {
-                    return parse(bytes);
+                offset = FramedFile.offsetAfter(offset, bytes);
+                if (!isMap && parse(bytes) instanceof Frame frame) {
+                    return frame;
                 }
             }
             return null;
         }
     }
 
-    private static Frame parse(byte[] bytes) {
-        var in = new ByteReader(bytes);
-        Tag last = Tag.readFrom(in);
-        long stamp = in.fixedLong();
-        List<BlindEdit> edits = new ArrayList<>();
-        while (in.remaining() > 0) {
-            edits.add(BlindEdit.readFrom(in));
+    /** Null if it makes no sense, which must not stop the replica at every start. */
+    private static @Nullable Frame parse(byte[] bytes) {
+        try {
+            var in = new ByteReader(bytes);
+            Tag last = Tag.readFrom(in);
+            long stamp = in.fixedLong();
+            List<BlindEdit> edits = new ArrayList<>();
+            while (in.remaining() > 0) {
+                edits.add(BlindEdit.readFrom(in));
+            }
+            return new Frame(last, stamp, edits, bytes.length);
+        } catch (MalformedException _) {
+            return null;
         }
-        return new Frame(last, stamp, edits, bytes.length);
     }
 
-    private byte[] added(byte[] frames) {
-        var out = new ByteWriter();
-        if (ends[turn] == 0) {
-            var map = new ByteWriter();
-            former.writeTo(map);
-            addFrame(map, out);
-        }
-        return out.raw(lacked).raw(frames).toBytes();
+    private List<String> copies() {
+        return List.of(name + "-0", name + "-1");
     }
 
-    private String copy(int number) {
-        return name + "-" + number;
+    private void changeEach(Consumer<Disk.File> change) {
+        for (String copy : copies()) {
+            try (Disk.File file = disk.open(copy)) {
+                change.accept(file);
+                file.sync();
+            }
+        }
     }
 
     private static void addFrame(ByteWriter frame, ByteWriter out) {
@@ -203,13 +202,27 @@ final class BlindEditFile {
         out.raw(FramedFile.headerOf(bytes)).raw(bytes);
     }
 
-    private static Optional<byte[]> frameAt(Disk disk, String name, long offset) {
-        try (Disk.File file = disk.openToRead(name)) {
-            return file == null || offset >= file.size()
-                    ? Optional.empty()
-                    : Optional.of(new FramedFile(file).read(offset, Math.clamp(file.size(), 0, Integer.MAX_VALUE)));
-        } catch (MalformedException | ReadRefusedException _) {
-            return Optional.empty();
+    /** Null at the end. */
+    private byte @Nullable [] frameAt(long offset) {
+        ReadRefusedException refused = null;
+        for (String copy : copies()) {
+            try (Disk.File file = disk.openToRead(copy)) {
+                if (file != null && frameIn(file, offset) instanceof byte[] frame) {
+                    return frame;
+                }
+            } catch (ReadRefusedException refusal) {
+                refused = refusal;
+            }
         }
+        if (refused != null && ++refusals <= MOST_REFUSALS) {
+            throw refused;
+        }
+        return null;
+    }
+
+    private static byte @Nullable [] frameIn(Disk.File file, long offset) {
+        long left = file.size() - offset - HEADER_BYTES;
+        int length = left <= 0 ? 0 : new ByteReader(file.read(offset, HEADER_BYTES)).fixedInt();
+        return length <= 0 || length > left ? null : FramedFile.frameAt(file.read(offset, HEADER_BYTES + length), 0);
     }
 }

@@ -4,6 +4,7 @@ import java.util.List;
 import tideline.clock.ClockMap;
 import tideline.record.Edit;
 import tideline.record.Merge;
+import tideline.record.Precondition;
 import tideline.record.origin.BlindEdit;
 import tideline.record.origin.FormerWrites;
 import tideline.store.api.View;
@@ -26,7 +27,7 @@ final class BlindEdits {
         if (!former.isEmpty() && !env.causalContext(view.applied()).covers(former)) {
             var writes = new FormerWrites(env.lineage(), env.name(), former);
             blind = edits.stream()
-                    .filter(edit -> edit.merge() == Merge.KEEP)
+                    .filter(BlindEdits::mayReplaceUnseen)
                     .map(edit -> BlindEdit.of(edit, view.find(edit.key()), writes))
                     .toList();
         }
@@ -35,5 +36,12 @@ final class BlindEdits {
 
     List<BlindEdit> all() {
         return blind;
+    }
+
+    /** A client that names the state which it expects means to replace that, and nothing that it was not shown. */
+    private static boolean mayReplaceUnseen(Edit edit) {
+        return edit.merge() == Merge.KEEP
+                && (edit.precondition() instanceof Precondition.None
+                        || edit.precondition() instanceof Precondition.Present);
     }
 }

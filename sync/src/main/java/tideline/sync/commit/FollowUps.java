@@ -159,7 +159,9 @@ public final class FollowUps {
 
     /** Returns whether any files are left. A train may leave off restoring while a depot that is away has some former write. */
     boolean endPass(Stage stage) {
-        if (stage.isLast() && !Objects.requireNonNull(pass).hasMetDamage()) {
+        if (stage.isLast()
+                && !Objects.requireNonNull(pass).hasMetDamage()
+                && passing.stream().noneMatch(BlindEditFile::isRefused)) {
             if (isAllIn(stage.back())) {
                 passing.forEach(BlindEditFile::delete);
                 files.removeAll(passing);

@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tideline.base.disk.DiskFullException;
+import tideline.base.disk.ReadRefusedException;
 import tideline.clock.ClockMap;
 import tideline.record.Edit;
 import tideline.store.api.Draft;
@@ -52,6 +53,9 @@ public final class GroupCommitter {
     private record AllCopied() implements Attempt {}
 
     private record FollowedUp(LogWriter.FollowUp step) implements Attempt {}
+
+    /** The disk would not give the edits that are to be followed up. */
+    private record Unread() implements Attempt {}
 
     private record Faulted(RuntimeException cause) implements Attempt {}
 
@@ -185,7 +189,7 @@ public final class GroupCommitter {
                 case Faulted(TooHeavyException found) -> putBack(heavy.takeHeaviest(group, found), slice);
                 case Faulted(var cause) -> isolate(group, slice, cause);
                 case StaleDraft _, UnshownDraft _ -> throw new IllegalStateException("there was no draft");
-                case AllCopied _, FollowedUp _ ->
+                case AllCopied _, FollowedUp _, Unread _ ->
                     throw new IllegalStateException("nothing was being copied or followed up");
             }
             env.changed();
@@ -216,7 +220,7 @@ public final class GroupCommitter {
                 case Faulted(var cause) when group.size() == 1 -> isolate(group, List.of(), cause);
                 case Faulted _ -> group.reversed().forEach(request -> heavy.retry(List.of(request)));
                 case StaleDraft _, UnshownDraft _ -> heavy.retry(group);
-                case AllCopied _, FollowedUp _ ->
+                case AllCopied _, FollowedUp _, Unread _ ->
                     throw new IllegalStateException("nothing was being copied or followed up");
             }
             env.changed();
@@ -341,9 +345,11 @@ public final class GroupCommitter {
                     followUps.notePassOver(step.hasFiles());
                 }
                 announce(List.of(), List.of(), step.commit());
-            } else if (attempt instanceof NoRoom(long roomBytes)) {
+            } else {
                 retryFollowUpMillis = env.nowMillis() + RETRY_MILLIS;
-                refuse(List.of(), List.of(), roomBytes);
+                if (attempt instanceof NoRoom(long roomBytes)) {
+                    refuse(List.of(), List.of(), roomBytes);
+                }
                 commitNext();
             }
             env.changed();
@@ -357,6 +363,8 @@ public final class GroupCommitter {
             step = logWriter.followUp(stage, now);
         } catch (DiskFullException _) {
             return new NoRoom(env.storage().disk().usableBytes());
+        } catch (ReadRefusedException _) {
+            return new Unread();
         }
         show(step.commit());
         return new FollowedUp(step);

@@ -8,10 +8,14 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
+import tideline.clock.Tag;
+import tideline.record.Edit;
 import tideline.record.Field;
+import tideline.record.Key;
 import tideline.record.Merge;
 import tideline.record.Merged;
 import tideline.record.Op;
+import tideline.record.Precondition;
 import tideline.simulator.scripted.Script;
 import tideline.simulator.world.Machine;
 import tideline.sync.model.ReplicaState;
@@ -142,6 +146,52 @@ class FollowUpTest extends Script {
                 check();
             }
         }
+    }
+
+    @RepeatedTest(SEEDS)
+    void norDoesAConditionalOneRemoveWhatItsClientWasNotShown() {
+        var create = new Edit(
+                Op.PUT, Merge.KEEP, new Key("notes", "put"), List.of(NEW), List.of(), new Precondition.Absent());
+        fleet.clients().write(train, List.of(create));
+        fleet.runUntil(fleet.clients()::allAnswered);
+        leaveTunnel.run();
+        finish();
+
+        assertEquals(
+                List.of(Field.of("closed", "true"), NEW), read(depot, "put").body());
+        assertEquals(1, read(depot, "put").conflicts().size());
+    }
+
+    @RepeatedTest(SEEDS)
+    void anEditThatResolvesAnImpossibleTagIsFollowedUpLikeAnyOther() {
+        writeBlind();
+        var edit =
+                new Edit(Op.DELETE, Merge.KEEP, new Key("notes", "patched"), List.of(), List.of(new Tag(1, 1L << 50)));
+        fleet.clients().write(train, List.of(edit));
+        fleet.runUntil(fleet.clients()::allAnswered);
+        leaveTunnel.run();
+        finish();
+
+        assertNull(read(depot, "patched"));
+    }
+
+    @RepeatedTest(SEEDS)
+    void restoringWaitsForOutlinesThatTheDiskRefusesForAWhile() {
+        writeBlind();
+        blindFiles().forEach(name -> train.disk().refuseReadsAt(name, 0));
+        leaveTunnel.run();
+        fleet.runFor(ofSeconds(15));
+        assertEquals(ReplicaState.RESTORING, train.state());
+
+        train.disk().stopRefusingReads();
+        check();
+    }
+
+    @RepeatedTest(SEEDS)
+    void andOneCopyOfThemIsEnough() {
+        writeBlind();
+        train.disk().refuseReadsAt(blindFiles().getFirst(), 0);
+        leaveTunnelAndCheck();
     }
 
     private void writeBlind() {
