@@ -59,6 +59,7 @@ The storm's host was busy during its first pair of runs, and no link was capped.
 | Until all is back from a damaged store or log, a commit with a `keep` write takes two more fsyncs. Each record that had old values then gets one more write, and restoring lasts until those are logged. | W34 |
 | Each table's filter and index are written and kept twice. | W2 |
 | A replica that could only mark a backlog, on a full disk, waits after a restart until that depot is heard of, even if it has the writes. | W3 |
+| After a refused read of the store has passed, each link that was up is made again. | L30 |
 | Salvaged writes that were printed and given up come back only by `import`. | W33 |
 | A replica whose set-aside store has own writes that no log has stays `restoring` until an operator comes. If its log is lost too, the start reads all of that store. | L5 |
 | A crowd that overruns a router's queue is paced, and gets a half to three quarters of the link. A crowd of radios that lose over 15% may get half their rate. | C33 |
