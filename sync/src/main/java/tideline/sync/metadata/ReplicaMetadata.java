@@ -71,7 +71,8 @@ public record ReplicaMetadata(
     /** Null if it is missing or damaged. */
     public static @Nullable ReplicaMetadata load(Disk disk) {
         byte[] memo = disk.readIfAble(FILE);
-        ReplicaMetadata saved = memo == null || parse(memo) == null ? null : withMarks(parse(MemoRoom.latest(disk, memo)), disk);
+        ReplicaMetadata saved =
+                memo == null || parse(memo) == null ? null : withMarks(parse(MemoRoom.latest(disk, memo)), disk);
         return saved != null && saved.lastContact != null && !MemoSeal.isOn(disk)
                 ? saved.with(saved.lastContact.withLinks())
                 : saved;
