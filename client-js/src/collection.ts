@@ -53,7 +53,8 @@ export class Collection<T extends object = Body> {
       // A proxy that compresses marks it as weak, and it would then match nothing.
       return { ...(data as Stored<T>), etag: response.headers.get("ETag")?.replace(/^W\//, "")! };
     } catch (error) {
-      if (isRefusal(error, 404)) return undefined;
+      // A proxy that changes the path gets a 404 too, which says nothing of the record.
+      if (isRefusal(error, 404) && !(error as Refused).message.startsWith("There is no such call")) return undefined;
       throw error;
     }
   }

@@ -35,13 +35,17 @@ export const overWebSocket =
 
 function bytesOf(socket: WebSocket, signal: AbortSignal): Bytes {
   const close = () => {
-    socket.onmessage = socket.onclose = null;
+    socket.onmessage = socket.onclose = socket.onerror = null;
     socket.close();
   };
   signal.addEventListener("abort", close);
   socket.binaryType = "arraybuffer";
   const start = (stream: ReadableStreamDefaultController<Uint8Array<ArrayBuffer>>) => {
-    socket.onclose = () => stream.close();
+    // In Node 20, a socket that fails to open never closes.
+    socket.onclose = socket.onerror = () => {
+      close();
+      stream.close();
+    };
     socket.onmessage = ({ data }) => {
       if (typeof data === "string") {
         const { status, detail } = JSON.parse(data);

@@ -34,6 +34,39 @@ test("a proxy's error says nothing of a write or a record", async () => {
   }
 });
 
+test("nor does a path that a proxy has spoilt", async (t) => {
+  const depot = await new Replica("depot-1").start();
+  t.after(() => depot.remove());
+  const spoil = (request: Request) => fetch(request.url.replace("/v1/", "/v1"));
+  const notes = new Tideline({ url: `http://${depot.http}`, fetch: spoil }).collection("notes");
+  await assert.rejects(notes.get("N1"), { name: "Refused", message: /no such call/ });
+});
+
+test("a socket that fails and never closes, as in Node 20, is a lost connection", { timeout: 60_000 }, async (t) => {
+  const real = globalThis.WebSocket;
+  t.after(() => Object.assign(globalThis, { WebSocket: real }));
+  class Failing {
+    onerror?: () => void;
+    constructor() {
+      setImmediate(() => this.onerror?.());
+    }
+    close() {}
+  }
+  Object.assign(globalThis, { WebSocket: Failing });
+  const fetch = async () =>
+    Response.json({ ticket: "t" }, { headers: { "Tideline-State": "current", "Content-Length": "14" } });
+  const leaving = new AbortController();
+  t.after(() => leaving.abort());
+  const notes = new Tideline({ url: "http://replica", fetch, webSockets: true }).collection("notes");
+  const causes: string[] = [];
+  const onDisconnect = ({ message }: Error) => {
+    causes.push(message);
+    leaving.abort();
+  };
+  await notes.live({}, { signal: leaving.signal, onDisconnect }).next();
+  assert.match(causes.join(), /closed the stream/);
+});
+
 test(
   "a request that is resent unseen, as a browser does, is applied once and never reported as refused",
   { timeout: 120_000 },

@@ -82,7 +82,8 @@ record Reads(Http http, Wait condition) {
             Http.Answer answer = http.get(Target.of("records", collection, id), condition);
             return Optional.of(Json.read(answer.body(), Shown.class).in(collection, type, answer.etag()));
         } catch (Refused refused) {
-            if (refused.status() == 404) {
+            // A proxy that changes the path gets a 404 too, which says nothing of the record.
+            if (refused.status() == 404 && !String.valueOf(refused.getMessage()).startsWith("There is no such call")) {
                 return Optional.empty();
             }
             throw refused;

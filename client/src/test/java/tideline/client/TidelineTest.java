@@ -172,6 +172,13 @@ class TidelineTest {
     }
 
     @Test
+    void norDoesAPathThatAProxyHasSpoilt() {
+        replica.answers(404, "{\"detail\":\"There is no such call. /openapi.json lists them.\"}");
+
+        assertThrows(Refused.class, () -> defects.get("D1"));
+    }
+
+    @Test
     void halfASurrogatePairDoesNotNameAnotherRecord() {
         replica.answers(400, "{}");
 

@@ -306,6 +306,11 @@ public final class Replica {
         return visible.map();
     }
 
+    /** Its own writes that a peer has confirmed. From any thread. */
+    public ClockMap confirmed() {
+        return confirmations.confirmed();
+    }
+
     public ClockMaps maps() {
         env.loop().requireCurrent();
         return installation.maps();

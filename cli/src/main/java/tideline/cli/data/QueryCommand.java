@@ -59,8 +59,10 @@ public final class QueryCommand extends ReadCommand {
     private Query query() {
         Query query = Query.where(Json.parse(selector)).atMost(limit);
         for (String by : sort) {
-            String field = by.replaceFirst(":(asc|desc)$", "");
-            query = by.endsWith(":desc") ? query.descending(field) : query.ascending(field);
+            String field = by.replaceFirst("(?i):(asc|desc)$", "");
+            query = by.substring(field.length()).equalsIgnoreCase(":desc")
+                    ? query.descending(field)
+                    : query.ascending(field);
         }
         query = anyConflict ? query.orAnyConflict() : query;
         return fields == null ? query : query.only(fields);

@@ -95,6 +95,9 @@ class CommandLineIT {
                 "f2099  {\"severity\":2099}\n",
                 tideline("query", "faults", "{\"line\":1}", "--sort=severity:desc", "--limit=1", "--fields=severity")
                         .out());
+        assertTrue(tideline("query", "faults", "{\"line\":1}", "--sort=severity:DESC", "--limit=1")
+                .out()
+                .startsWith("f2099"));
         try (var results = faults.watch(worst.atMost(1))) {
             var each = results.iterator();
             assertEquals("f2099", each.next().getFirst().id());

@@ -86,7 +86,7 @@ public final class HttpApi implements Handler {
         this.repeats = new RepeatedWrites(replica);
         var writes = new RecordWrites(replica, repeats, new PreconditionCost(store, scheduler), ownPuts, metrics);
         var indexes = new IndexCalls(engine, writes);
-        var changeFeeds = new ChangeFeeds(replica, name, feedEpochs, spools);
+        var changeFeeds = new ChangeFeeds(replica, name, replica::confirmed, feedEpochs, spools);
         var backups = new BackupCall(replica);
         var statusCalls = new StatusCalls(replica, metrics);
         var fleetCalls = new FleetCalls(replica);
@@ -248,6 +248,7 @@ public final class HttpApi implements Handler {
         if (path.size() > 4 && path.get(1).equals("records")) {
             throw Problem.badRequest("The path goes on after the id. Write a '/' in an id as %2F.");
         }
+        // The clients tell this from a missing record by its first words.
         throw new Problem(404, "There is no such call. /openapi.json lists them.");
     }
 }

@@ -26,7 +26,7 @@ public final class Confirmations {
     private final Environment env;
     private ClockMap written;
     private long reopenings;
-    private ClockMap confirmed;
+    private volatile ClockMap confirmed;
 
     /** On a depot, the parts of that: what each peer is known to have confirmed, and the rest, which may be anybody's. */
     private final Map<String, ClockMap> byPeer = new LinkedHashMap<>();
@@ -104,6 +104,7 @@ public final class Confirmations {
         return written;
     }
 
+    /** From any thread. */
     public ClockMap confirmed() {
         return confirmed;
     }

@@ -89,6 +89,10 @@ public final class BlockingReplica {
         return replica.state();
     }
 
+    public ClockMap confirmed() {
+        return replica.confirmed();
+    }
+
     public ReplicaStatus status() throws IOException {
         return ask(replica::status);
     }

@@ -2,6 +2,7 @@ package tideline.server.api.feeds;
 
 import java.util.HexFormat;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,7 @@ public final class ChangeFeeds {
     /**
      * A place in the feed, given out as each event's id.
      *
-     * @param run see {@link FeedEpochs}. Its upper half is mixed with the {@link LogPrefix}'s fingerprint, so that an id
+     * @param run see {@link FeedEpochs}. Its upper bits are mixed with the {@link LogPrefix}'s fingerprint, so that an id
      *     has the form that earlier releases take
      * @param position how many writes of this log came before it
      * @param installed how many writes had by then come in snapshots, which the log does not show
@@ -49,7 +50,11 @@ public final class ChangeFeeds {
         }
 
         static Cursor after(LogPrefix prefix, long run, long installed) {
-            return new Cursor(run ^ ((long) prefix.fingerprint() << Integer.SIZE), prefix.position(), installed);
+            return new Cursor(run ^ (prefix.fingerprint() << FeedEpochs.PLAIN_BITS), prefix.position(), installed);
+        }
+
+        long fingerprint(long plainRun) {
+            return (run ^ plainRun) >>> FeedEpochs.PLAIN_BITS;
         }
 
         @Override
@@ -60,6 +65,7 @@ public final class ChangeFeeds {
 
     private final BlockingReplica replica;
     private final String writer;
+    private final Supplier<ClockMap> confirmed;
     private final FeedEpochs feedEpochs;
     private final SpoolSpace spools;
     private final Quota feeds = new Quota(Limit.FEEDS);
@@ -67,8 +73,14 @@ public final class ChangeFeeds {
     private ClockMap countedAtOldest = ClockMap.EMPTY;
     private long installed;
 
-    public ChangeFeeds(BlockingReplica replica, String writer, FeedEpochs feedEpochs, SpoolSpace spools) {
+    public ChangeFeeds(
+            BlockingReplica replica,
+            String writer,
+            Supplier<ClockMap> confirmed,
+            FeedEpochs feedEpochs,
+            SpoolSpace spools) {
         this.writer = writer;
+        this.confirmed = confirmed;
         this.spools = spools;
         this.replica = replica;
         this.feedEpochs = feedEpochs;
@@ -88,6 +100,11 @@ public final class ChangeFeeds {
     /** This replica's name. */
     String writer() {
         return writer;
+    }
+
+    /** Its own writes that a peer has. */
+    ClockMap confirmed() {
+        return confirmed.get();
     }
 
     FeedEpochs feedEpochs() {

@@ -22,6 +22,9 @@ import java.util.zip.CRC32C;
  * which needs no room on a full disk. If that is torn, earlier cursors are refused, which is safe.
  */
 public final class FeedEpochs {
+    /** So many of an id's lowest bits are given out as they are. */
+    static final int PLAIN_BITS = 24;
+
     private static final int FILE_BYTES = 4096;
     private static final int ENTRY_BYTES = 2 * Long.BYTES;
     private static final int FIRST = ENTRY_BYTES;
@@ -56,10 +59,10 @@ public final class FeedEpochs {
         return entries.getLong(FIRST);
     }
 
-    /** The run whose id has the same lower half, or else the argument. */
+    /** The run whose id has the same plain bits, or else the argument. */
     long runLike(long id) {
         for (int at = FIRST; at < FILE_BYTES; at += ENTRY_BYTES) {
-            if ((int) entries.getLong(at) == (int) id) {
+            if (Long.numberOfTrailingZeros(entries.getLong(at) ^ id) >= PLAIN_BITS) {
                 return entries.getLong(at);
             }
         }

@@ -107,7 +107,7 @@ final class FeedSubscription {
                     start, start.position() < storage.log().extent().start() ? TRUNCATED : DAMAGED);
         }
         // An earlier release's id has no fingerprint, nor has the start of the log.
-        if (start.run() != run && !start.equals(Cursor.after(passed, run, start.installed()))) {
+        if (start.run() != run && !passed.matches(start.fingerprint(run))) {
             return passed.lacksAnOwnHead() ? readyAndReset(start, TRUNCATED) : reset(ANOTHER_DISK);
         }
         return ready(new Place(passed, epochs.current(), start.installed()));
@@ -123,6 +123,7 @@ final class FeedSubscription {
             return reset(SNAPSHOT);
         }
         place.passed().forgetUpTo(extent.oldest());
+        place.passed().noteConfirmed(changeFeeds.confirmed());
         if (place.passed().position() == end || isInstalling(shown, extent)) {
             idle();
             return place;
@@ -190,6 +191,7 @@ final class FeedSubscription {
     }
 
     private Place ready(Place place) throws IOException {
+        place.passed().noteConfirmed(changeFeeds.confirmed());
         announce("ready", place.id(), "{}");
         return place;
     }
@@ -202,6 +204,7 @@ final class FeedSubscription {
     private Place reset(Lost lost) throws IOException {
         String detail = "Cannot resume: " + lost.why() + ". Read the records again; the feed goes on from now.";
         Place place = now();
+        place.passed().noteConfirmed(changeFeeds.confirmed());
         announce("reset", place.id(), "{\"reason\":\"" + lost.reason() + "\",\"detail\":\"" + detail + "\"}");
         return place;
     }

@@ -27,6 +27,9 @@ import tideline.record.block.DecodedBlock;
  */
 final class LogPrefix {
     private static final int READ_BYTES = 64 * 1024;
+    private static final long OF_THE_MAP = 0xf_ffffL;
+    private static final long OF_CONTENT = 0x7_ffffL << 20;
+    private static final long UNSENT = 1L << 39;
 
     private final Lineage lineage;
     private final String writer;
@@ -37,12 +40,15 @@ final class LogPrefix {
 
     private long position;
     private ClockMap oldest = ClockMap.EMPTY;
+    private ClockMap confirmedMap = ClockMap.EMPTY;
+    private CausalContext confirmed;
 
     LogPrefix(Lineage lineage, String writer, Checkpoint from) {
         this.lineage = lineage;
         this.writer = writer;
         this.heads = new HeadsHash(from.held());
         this.position = from.position();
+        this.confirmed = new CausalContext(lineage, confirmedMap);
     }
 
     static LogPrefix atEnd(Log log, Lineage lineage, String writer, LogExtent extent) {
@@ -79,12 +85,33 @@ final class LogPrefix {
         return position;
     }
 
-    int fingerprint() {
-        long sum = heads.hash();
-        for (long hash : ownHeads.values()) {
-            sum += hash;
+    /** Of 40 bits: the map's hash, that of the own heads' content, and whether one of those is on no peer yet. */
+    long fingerprint() {
+        long content = 0;
+        boolean isUnsent = false;
+        for (Map.Entry<Tag, Long> head : ownHeads.entrySet()) {
+            content += head.getValue();
+            isUnsent |= !confirmed.covers(head.getKey());
         }
-        return Long.hashCode(sum);
+        return (heads.hash() & OF_THE_MAP) | (content & OF_CONTENT) | (isUnsent ? UNSENT : 0);
+    }
+
+    /**
+     * Whether a fingerprint was taken of these same writes. An own write that has since been cut from the log is taken
+     * on trust if a peer had it then: had its tag been used again, that peer would have noticed, and the second write
+     * would be in the feed again under a new one.
+     */
+    boolean matches(long earlier) {
+        long differing = earlier ^ fingerprint();
+        return (differing & OF_THE_MAP) == 0
+                && ((differing & OF_CONTENT) == 0 || ((earlier & UNSENT) == 0 && lacksAnOwnHead()));
+    }
+
+    void noteConfirmed(ClockMap confirmedNow) {
+        if (!confirmedNow.equals(confirmedMap)) {
+            confirmedMap = confirmedNow;
+            confirmed = new CausalContext(lineage, confirmedNow);
+        }
     }
 
     /** Moves past the next write, which is in this block. */

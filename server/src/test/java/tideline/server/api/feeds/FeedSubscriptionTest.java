@@ -54,7 +54,12 @@ class FeedSubscriptionTest implements Handler {
                 var client = new Socket()) {
             depot.storage().lineage().add(new Clock(OF_A_SNAPSHOT.clock(), "train-1", List.of()));
             var replica = new BlockingReplica(null, null, withHeldStore(depot.storage()), null);
-            feeds = new ChangeFeeds(replica, "depot-1", FeedEpochs.begin(dir.resolve("runs"), 1, 0), Spaces.NO_ROOM);
+            feeds = new ChangeFeeds(
+                    replica,
+                    "depot-1",
+                    () -> ClockMap.EMPTY,
+                    FeedEpochs.begin(dir.resolve("runs"), 1, 0),
+                    Spaces.NO_ROOM);
             var service = new HttpService(this, 1, new BodyBudget(Spaces.NO_ROOM, 1));
             Channel port = sockets.bind(TestServer.ANY_PORT, service::serve);
             port.config().setAutoRead(true);

@@ -1,6 +1,7 @@
 package tideline.server.api.feeds;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -53,7 +54,7 @@ class LogPrefixTest {
     void aFollowerGivesWhatALaterReaderFindsThroughRestartsForksAndRepacking() {
         History history = randomHistory();
         LogPrefix follower = history.at(0);
-        List<Integer> given = new ArrayList<>(List.of(follower.fingerprint()));
+        List<Long> given = new ArrayList<>(List.of(follower.fingerprint()));
         history.follow(follower, () -> given.add(follower.fingerprint()));
 
         while (history.log.repack(1_000)) {}
@@ -74,6 +75,24 @@ class LogPrefixTest {
         follower.forgetUpTo(history.log.extent().oldest());
 
         assertEquals(history.at(2).fingerprint(), follower.fingerprint());
+    }
+
+    @Test
+    void anOwnWriteThatIsCutWhileASubscriberIsAwayIsTakenOnTrustOnlyIfAPeerHadIt() {
+        var history = new History(OWN_CLOCK, DEPOTS_CLOCK).log(write(1, 1, "own"), write(2, 1, "other"));
+        LogPrefix follower = history.at(2);
+        long whileUnsent = follower.fingerprint();
+        follower.noteConfirmed(ClockMap.of(List.of(new Tag(1, 1))));
+        long onceConfirmed = follower.fingerprint();
+        assertTrue(history.at(2).matches(whileUnsent) && history.at(2).matches(onceConfirmed));
+        var reverted = new History(OWN_CLOCK, DEPOTS_CLOCK).log(write(1, 1, "new"), write(2, 1, "other"));
+        assertFalse(reverted.at(2).matches(onceConfirmed));
+
+        history.log.maintain(1_000_000);
+        history.log.truncate(1_000_000, new Retention(_ -> true, _ -> true, Long.MAX_VALUE, false));
+
+        assertTrue(history.at(2).matches(onceConfirmed));
+        assertFalse(history.at(2).matches(whileUnsent));
     }
 
     /** Two writers, whose new clocks start from any tick of any earlier one, and whose old ones go on. */
