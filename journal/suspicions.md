@@ -64,7 +64,8 @@ From 0b2edc2:
 Seen while the mends were being made. A seed replays only on the build that it ran on.
 
 - `twice_abandoned_between_partitioned_depots`, `prepared_snapshots` and `a_large_yard_with_tls` missed their limits on time or bytes at 897b68f, at a load of over 100, and passed at 123e01a. Load is the likely cause, and is not a proved one.
-- Random fleet 560007744, at 3e1448c: a train on an old disk that had just logged 600 writes from a depot told that depot that it lacked them, where it lacked 2. That would only send duplicates. The code in question was since changed for S20, but the cause was not proved.
+- Random fleet 560007744, at 3e1448c: a train on an old disk that had just logged 600 writes from a depot told that depot that it lacked them, where it lacked 2. That would only send duplicates. A replay at that commit shows the order. The 600 arrived just before the depot's request, and the train then asked for the ancestry of only its own two clocks.
+  By reading, a block that arrives before a request is not noted as the peer's, and the heads to ask about are chosen once, before that block is logged. The code still has that shape, but no seed has shown it since, and it was not changed.
 - Of 20,000 random fleets at 3e1448c, two were not current within a minute under load, and so was one of 6,000 at eded361. All converged once the writes stopped. The one that was read had messages of 100 bytes and a chain of snapshots, as in the settled case above.
 - Of 3,000 random fleets on disks that destroy sectors (seeds 9000 to 11999, near 772fe6bf, with the change to the model that is described above), none had failed, but one was still running after 15 minutes, in the ledger's own checks under load. It was stopped, and its seed is not known.
 
