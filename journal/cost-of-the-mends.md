@@ -84,6 +84,6 @@ The storm's host was busy during its first pair of runs, and no link was capped.
 | New files, which earlier releases ignore: `checked` in a set-aside log, `log/incoming-caller` and `log/incoming-parked`. | S1, S24, L12 |
 | A name's certificates share the upper half of their serial numbers. Earlier releases refuse only the very numbers in a list. | S25 |
 | An authority's folder has a file `.lock~`. | S28 |
-| Without TLS, each frame between two replicas of this release has four bytes of checksum. | W38 |
+| Without TLS, each frame between two replicas of this release has four or six bytes of checksum. | W38 |
 | The log's times of arrival count running time. | C34 |
 | The API has `allow_partial`, `Idempotency-Key`, `POST /v1/accept-loss` and more fields in the status. The clients believe no answer without `Tideline-State`. | L6, W11, W18 |

@@ -26,7 +26,7 @@ Once it has kept up for 6 s for each of those links, and has what its neighbours
 
 **A child that the parent does not name** was at first refused. If damage to its log had taken an unsent write, its writes then never left, and a parent that lost its disk stayed `restoring` for them ([W22](W22-wiped-depot-denies-what-only-an-absent-train-holds.md)), as a tester showed.
 The reason was that any stolen train can call as a neighbour, and a forged snapshot can erase the parent's unsent writes ([S1](S1-forged-snapshot-erases-unsent-writes.md)).
-The parent now takes it while it is linked to a depot, and throws it away unless it is trimmed and names none of the parent's own writes that no depot has confirmed. That is judged just before the install (`SnapshotInstallation.isUnsafe`).
+The parent now takes it while it is linked to a depot, and throws it away unless it is trimmed and names none of the parent's own writes that no depot has confirmed. It waits up to 30 s for that confirmation. That is judged just before the install (`SnapshotInstallation.isUnsafe`).
 Such a snapshot erases nothing by its map. Its rows can forge values and deletes, as a delta can, and it can claim other trains' tags, as the thief could at the depot itself.
 
 ## Test
@@ -43,6 +43,9 @@ A train that lists only a neighbour was whole again a second after it lost a tab
 A later attack: Two such trains in a row matched a model after cuts, kills and reclaimed deletes, in three runs, and a large backlog of their own went up. But one with a new disk never linked, and one whose log was damaged stayed `restoring`, with its writes unsent. The first is mended, and so is the second.
 
 An attack on the relayed word: three coaches in a row, wiped together under load, restored in 9, 21 and 28 s with no 404. A wiped coach in the middle waited for 2 MB of unsent writes at 1 Mbit/s.
+
+Against the snapshot of an unnamed child: at first it was thrown away at once. A parent that wrote 50 times a second, 300 ms from its depot, always had some write that the child had heard of and the depot had yet to confirm, and threw away 140 snapshots in a minute (`busy-engine-never-takes-an-unnamed-coachs-snapshot`).
+It now waits. `soABusyParentWaitsForItsDepotsWord` failed before that, and the script passes.
 
 ## Cost
 

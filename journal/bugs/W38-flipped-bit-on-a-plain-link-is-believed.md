@@ -26,8 +26,9 @@ A link with an earlier release has no checksums, and keeps the bug.
 
 ## Attack
 
-None yet.
+A tester flipped a bit of a frame's length, so that it seemed to be over a megabyte. Its checksum was never reached, the heartbeats that it swallowed counted as signs of life, and the link carried nothing that way for the 100 s that it was watched (`flipped-length-stalls-a-plain-link`).
+A frame of 128 bytes or more now begins with two bytes that check its length. `aLengthThatDamageHasMadeLong…` failed before that, and the script passes once its relay looks past those.
 
 ## Cost
 
-Four bytes for each frame of a link without TLS, and a CRC-32C of its bytes at each end.
+Four or six bytes for each frame of a link without TLS, and a CRC-32C of its bytes at each end.

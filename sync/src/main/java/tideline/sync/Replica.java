@@ -150,7 +150,7 @@ public final class Replica {
         gaps = new KnownGaps(env, readable, saved == null ? SavedGaps.NONE.doubting(Doubt.UNKNOWN) : saved.gaps());
         stateTracker = new ReplicaStateTracker(env, gaps, fleet, depots, salvager, followUps, saved);
         metadataSaver = new MetadataSaver(env, saved, this::metadata, gaps::revision);
-        reclaimer = new Reclaimer(env);
+        reclaimer = new Reclaimer(env, confirmations::heldByDepots);
         scrubber = new Scrubber(env, logMaintenance);
 
         StreamTree tree = settings.hasNeighbours()

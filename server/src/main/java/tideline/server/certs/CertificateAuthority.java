@@ -66,7 +66,9 @@ public final class CertificateAuthority {
 
     public static CertificateAuthority create(Path dir, String fleet) throws IOException, GeneralSecurityException {
         PlainNames.require("fleet", fleet);
-        if (Files.exists(dir.resolve(Pem.AUTHORITY_KEY))) {
+        if (Stream.of(Pem.AUTHORITY_KEY, Pem.AUTHORITY, LEDGER)
+                .map(dir::resolve)
+                .anyMatch(Files::exists)) {
             throw new IOException(dir + " already holds an authority; use it, or choose another folder");
         }
         Files.createDirectories(dir);
@@ -82,13 +84,20 @@ public final class CertificateAuthority {
 
     public static CertificateAuthority open(Path dir) throws IOException, GeneralSecurityException {
         if (!Files.exists(dir.resolve(Pem.AUTHORITY_KEY))) {
-            throw new IOException(dir + " holds no authority; make one with `tideline certs init`");
+            throw new IOException(
+                    Files.exists(dir.resolve(Pem.AUTHORITY))
+                            ? dir + " lacks its authority's key; put ca.key back"
+                            : dir + " holds no authority; make one with `tideline certs init`");
         }
         X509Certificate certificate =
                 Pem.readCertificates(dir.resolve(Pem.AUTHORITY)).getFirst();
         var name = X500Name.getInstance(certificate.getSubjectX500Principal().getEncoded());
         var key = Pem.readKey(dir.resolve(Pem.AUTHORITY_KEY), "EC");
-        return new CertificateAuthority(dir, new Signer(name, certificate.getPublicKey(), key));
+        var signer = new Signer(name, certificate.getPublicKey(), key);
+        if (!signer.hasMatchingKeys()) {
+            throw new IOException("ca.key in " + dir + " is not the key of its ca.pem, so no replica would heed it");
+        }
+        return new CertificateAuthority(dir, signer);
     }
 
     /** Gives a replica a new key and certificate, and returns its folder. */

@@ -2,6 +2,7 @@ package tideline.server.net;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
 import java.util.function.BooleanSupplier;
 import java.util.zip.CRC32C;
 
@@ -11,8 +12,12 @@ import java.util.zip.CRC32C;
  * <p>Earlier releases know nothing of those, but take a length that is a byte longer than it need be. So such a length on
  * the first frame says that its sender can check. Once the peer has said so, an empty frame with such a length says that
  * every later frame ends with the CRC-32C of all the frames so far.
+ *
+ * <p>A damaged length could put that off for hours, so a long frame also begins with a check of its length.
  */
 final class FrameEncoder {
+    static final int LEAST_LONG_BYTES = 128;
+
     private final boolean isPlain;
     private final BooleanSupplier peerChecks;
     private final CRC32C checksum = new CRC32C();
@@ -22,6 +27,12 @@ final class FrameEncoder {
     FrameEncoder(boolean isPlain, BooleanSupplier peerChecks) {
         this.isPlain = isPlain;
         this.peerChecks = peerChecks;
+    }
+
+    static int checkOf(int length) {
+        var crc = new CRC32C();
+        crc.update(ByteBuffer.allocate(Integer.BYTES).putInt(length).array());
+        return (int) crc.getValue() & 0xffff;
     }
 
     /** Shares the parts' memory. */
@@ -38,8 +49,15 @@ final class FrameEncoder {
             LinkFrames.writeLength(0, true, head);
         }
         int length = LinkFrames.lengthOf(parts);
-        LinkFrames.writeLength(
-                length + (isChecked ? Integer.BYTES : 0), isFirst && length <= LinkFrames.MAX_FIRST_BYTES, head);
+        int checkedLength = length + Integer.BYTES;
+        if (!isChecked) {
+            LinkFrames.writeLength(length, isFirst && length <= LinkFrames.MAX_FIRST_BYTES, head);
+        } else if (checkedLength < LEAST_LONG_BYTES) {
+            LinkFrames.writeLength(checkedLength, false, head);
+        } else {
+            LinkFrames.writeLength(checkedLength + Short.BYTES, false, head);
+            head.writeShort(checkOf(checkedLength + Short.BYTES));
+        }
         isFirst = false;
         ByteBuf tail = isChecked ? Unpooled.copyInt((int) checksum.getValue()) : Unpooled.EMPTY_BUFFER;
         return Unpooled.wrappedBuffer(head, Unpooled.wrappedBuffer(parts), tail);

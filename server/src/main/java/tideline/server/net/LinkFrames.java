@@ -58,6 +58,8 @@ final class LinkFrames {
 
     private boolean isChecked;
     private int checksumBytesLeft;
+    private int lengthCheck;
+    private int lengthCheckBytesLeft;
 
     /** The pieces before this one, if the frame is large. */
     private @Nullable SpooledFrame spooled;
@@ -107,10 +109,14 @@ final class LinkFrames {
         while (bytes.isReadable() && !closed) {
             if (!inBody) {
                 readLength(bytes.readByte());
+            } else if (lengthCheckBytesLeft > 0) {
+                expect(lengthCheck >> (Byte.SIZE * --lengthCheckBytesLeft), bytes.readByte());
             } else if (spooledBytes + filled < length) {
                 readBody(bytes);
             } else {
-                readChecksum(bytes.readByte());
+                expect(
+                        Objects.requireNonNull(checksum).getValue() >> (Byte.SIZE * --checksumBytesLeft),
+                        bytes.readByte());
             }
             if (inBody && spooledBytes + filled == length && checksumBytesLeft == 0) {
                 onFrame.accept(takeFrame());
@@ -150,7 +156,8 @@ final class LinkFrames {
         length |= (next & 0x7f) << lengthBits;
         lengthBits += 7;
         int checksumBytes = isChecked ? Integer.BYTES : 0;
-        MalformedException.unless(length - checksumBytes <= limit, "a frame is too long");
+        int checkBytes = isChecked && length >= FrameEncoder.LEAST_LONG_BYTES ? Short.BYTES : 0;
+        MalformedException.unless(length - checksumBytes - checkBytes <= limit, "a frame is too long");
         boolean isPadded = next == 0 && lengthBits > 7;
         if (isPadded && limit == MAX_FIRST_BYTES) {
             checksum = new CRC32C();
@@ -161,14 +168,15 @@ final class LinkFrames {
         }
         if (next >= 0) {
             MalformedException.unless(length >= checksumBytes, "a frame has no room for its checksum");
-            length -= checksumBytes;
+            lengthCheck = checkBytes == 0 ? 0 : FrameEncoder.checkOf(length);
+            lengthCheckBytesLeft = checkBytes;
+            length -= checksumBytes + checkBytes;
             checksumBytesLeft = checksumBytes;
             inBody = true;
         }
     }
 
-    private void readChecksum(byte next) {
-        long expected = Objects.requireNonNull(checksum).getValue() >> (Byte.SIZE * --checksumBytesLeft);
+    private void expect(long expected, byte next) {
         if (next != (byte) expected) {
             close();
             throw new MalformedException("a frame was damaged on its way");

@@ -3,10 +3,13 @@ package tideline.server.certs;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
@@ -100,6 +103,28 @@ class RevocationStoreTest {
         assertEquals(
                 List.of(true, true, false, false),
                 Stream.of(rotated, fourth, other, third).map(store::isRevoked).toList());
+    }
+
+    @Test
+    void anAuthorityWhoseKeyIsInASafeIsNotReplaced() throws Exception {
+        Files.move(authorityFolder.resolve(Pem.AUTHORITY_KEY), dir.resolve("safe"));
+
+        assertThrows(IOException.class, () -> CertificateAuthority.create(authorityFolder, "fleet"));
+
+        Files.move(dir.resolve("safe"), authorityFolder.resolve(Pem.AUTHORITY_KEY));
+        store.merge("peer", revoke(CertificateAuthority.open(authorityFolder), authorityFolder, "first"));
+        assertTrue(store.isRevoked(first));
+    }
+
+    @Test
+    void andAnotherAuthoritysKeySignsNothing() throws Exception {
+        CertificateAuthority.create(dir.resolve("other"), "fleet");
+        Files.copy(
+                dir.resolve("other").resolve(Pem.AUTHORITY_KEY),
+                authorityFolder.resolve(Pem.AUTHORITY_KEY),
+                StandardCopyOption.REPLACE_EXISTING);
+
+        assertThrows(IOException.class, () -> CertificateAuthority.open(authorityFolder));
     }
 
     @Test

@@ -78,6 +78,23 @@ class LinkFramesTest {
         }
     }
 
+    /** A link that waited for all those bytes would take heartbeats for them, and seem alive for hours. */
+    @Test
+    void aLengthThatDamageHasMadeLongIsNotWaitedFor() throws IOException {
+        for (int length : new int[] {3, 300}) {
+            var encoder = new FrameEncoder(true, () -> true);
+            ByteBuf stream = Unpooled.buffer();
+            stream.writeBytes(encoder.encode(new byte[1])).writeBytes(encoder.encode(new byte[1]));
+            int lengthsEnd = stream.writerIndex() + (length < 128 ? 0 : 1);
+            stream.writeBytes(encoder.encode("A".repeat(length).getBytes(UTF_8)));
+            byte[] bytes = ByteBufUtil.getBytes(stream);
+
+            bytes[lengthsEnd] ^= (byte) (length < 128 ? 0x80 : 0x40);
+
+            assertEquals("a frame was damaged on its way", decode(bytes, 1).getFirst());
+        }
+    }
+
     @Test
     void aPeerThatOffersNoChecksumsIsSentNone() {
         var encoder = new FrameEncoder(true, () -> false);

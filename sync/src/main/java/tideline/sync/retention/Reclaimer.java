@@ -2,6 +2,7 @@ package tideline.sync.retention;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
@@ -39,6 +40,7 @@ public final class Reclaimer {
     private static final long LONGEST_RENEWAL_MILLIS = 60_000;
 
     private final Environment env;
+    private final Supplier<ClockMap> heldByDepots;
     private final long afterMillis;
     private final ReclaimCheckpoints checkpoints;
     private final long runningOffsetMillis;
@@ -48,8 +50,9 @@ public final class Reclaimer {
     private boolean saving;
     private boolean unsaved;
 
-    public Reclaimer(Environment env) {
+    public Reclaimer(Environment env, Supplier<ClockMap> heldByDepots) {
         this.env = env;
+        this.heldByDepots = heldByDepots;
         afterMillis = env.settings().reclaimAfterMillis();
         checkpoints = ReclaimCheckpoints.parse(env.storage().disk().readIfAble(FILE));
         runningOffsetMillis = checkpoints.savedMillis() - env.nowMillis();
@@ -187,6 +190,13 @@ public final class Reclaimer {
 
     /** In words; null if nothing holds it back. */
     private @Nullable String heldBackBy(Checkpoint checkpoint) {
+        if (!env.isDepot() && env.settings().peers().isEmpty()) {
+            // No depot tells it how far to go, so it leaves them a period's lead.
+            return (runningMillis() - checkpoint.takenMillis()) / 2 >= afterMillis
+                            && env.causalContext(heldByDepots.get()).covers(checkpoint.map())
+                    ? null
+                    : "it lists no depot, so it waits twice as long, and until a depot holds the writes";
+        }
         if (!env.isDepot()) {
             return env.causalContext(reclaimedByDepot).covers(checkpoint.map())
                     ? null

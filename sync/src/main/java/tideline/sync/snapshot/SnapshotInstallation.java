@@ -35,6 +35,8 @@ public final class SnapshotInstallation {
     /** But not within so long, since a train among neighbours may leave its depot and come back every few seconds. */
     private static final long FRUITLESS_MILLIS = 60_000;
 
+    private static final long CONFIRMATION_MILLIS = 30_000;
+
     private enum Phase {
         IDLE,
         DRAINING,
@@ -78,6 +80,7 @@ public final class SnapshotInstallation {
     private int fruitlessStarts;
     private long reachedKeyMillis;
     private boolean takesSmallSteps;
+    private long unsafeSinceMillis = Long.MAX_VALUE;
 
     /**
      * An install raises the cutoff, and a depot below that cannot take this replica's own writes by delta. So a compacted
@@ -137,7 +140,11 @@ public final class SnapshotInstallation {
             visible.withhold();
         }
         phase = switch (phase) {
-            case IDLE -> isUnsafe(barrier) ? discard() : isDue() ? drain() : phase;
+            case IDLE -> {
+                boolean isUnsafe = isUnsafe(barrier);
+                unsafeSinceMillis = isUnsafe ? Math.min(unsafeSinceMillis, env.nowMillis()) : Long.MAX_VALUE;
+                yield isUnsafe ? waitOrDiscard() : isDue() ? drain() : phase;
+            }
             case DRAINING ->
                 !committer.isLoggingDeliveries() && applier.hasApplied(Long.MAX_VALUE) ? merge(barrier) : phase;
             case MERGING -> staged.isEmpty() ? finish(barrier, false) : phase;
@@ -264,6 +271,11 @@ public final class SnapshotInstallation {
                 && caller.name() instanceof String name
                 && barrier.isStranger(name)
                 && (staged.isJoined() || confirmations.hasUnconfirmedIn(staged.map()));
+    }
+
+    /** An honest child hears of this train's writes before a depot has confirmed them. */
+    private Phase waitOrDiscard() {
+        return staged.isJoined() || env.nowMillis() - unsafeSinceMillis >= CONFIRMATION_MILLIS ? discard() : phase;
     }
 
     private Phase discard() {

@@ -8,9 +8,11 @@ import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
+import tideline.clock.ClockMap;
 import tideline.clock.Tag;
 import tideline.record.Field;
 import tideline.record.Merge;
@@ -203,6 +205,28 @@ class NeighboursTest extends Yard {
     }
 
     @RepeatedTest(SEEDS)
+    void theyReclaimTombstonesOnceADepotHasThem() {
+        fleet.reclaimAfter(20_000);
+        depot = addDepotWithWitness();
+        List<Machine> trains = addYard(3, "depot-1");
+        Machine coach = trains.getLast();
+        trains.subList(1, 3).forEach(NeighboursTest::takeDepotsOffItsList);
+        coach.restartWith(coach.settings().withReclaimAfter(20_000));
+        fleet.network().separate(trains.getFirst(), coach);
+        Runnable exit = fleet.cutOffFromDepots(trains);
+        save(coach, Op.PUT, Merge.KEEP, "crack", Field.of("v", "1"));
+        save(coach, Op.DELETE, Merge.KEEP, "crack");
+        fleet.runFor(BEYOND_RETENTION);
+        assertEquals(ClockMap.EMPTY, coach.process().store().reclaimed());
+
+        exit.run();
+        fleet.runFor(BEYOND_RETENTION);
+
+        assertEquals(
+                coach.held(), fleet.ledger().claimedBy(coach.process().store().reclaimed()));
+    }
+
+    @RepeatedTest(SEEDS)
     void oneWithANewDiskJoinsByTheNameOfItsFleet() {
         fleet.name("railway");
         depot = addDepotWithWitness();
@@ -295,6 +319,21 @@ class NeighboursTest extends Yard {
 
         assertEquals(List.of(0L), unsentAtInstalls);
         assertNotNull(read(depot, "crack"));
+    }
+
+    /** The coach then always has some of the parent's writes before they are confirmed. */
+    @RepeatedTest(SEEDS)
+    void soABusyParentWaitsForItsDepotsWord() {
+        Runnable couple = loseUnsentWriteOfUnnamedCoach();
+        Machine engine = fleet.at("engine");
+        fleet.network().setRoute(engine, depot, new NetworkRoute(500, 10_000, 65_536));
+        writeEvery(Duration.ofMillis(100));
+        keepWriting(engine);
+        couple.run();
+
+        fleet.runFor(ofSeconds(30));
+
+        assertNotNull(read(engine, "crack"));
     }
 
     /** Returns the way to couple it again. */

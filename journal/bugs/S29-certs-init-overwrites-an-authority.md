@@ -1,0 +1,31 @@
+# S29. `certs init` overwrites an authority whose key is away
+
+Status: mended
+
+Scripts: `certs-init-overwrites-an-authority-whose-key-is-away`
+
+Found by: a tester.
+
+## How it showed
+
+An authority's `ca.key` was kept elsewhere. `certs revoke` then said to run `certs init`, which replaced the certificate, the ledger and the list. With the old key back, a stolen train could no longer be revoked.
+
+## Cause
+
+Only `ca.key` was taken to show that a folder has an authority, and nothing checked that it is the key of `ca.pem`.
+
+## Mend
+
+`init` refuses a folder that has `ca.pem` or `issued.txt` too. The other commands say that the key is missing, or that it is the wrong one.
+
+## Test
+
+`RevocationStoreTest.anAuthorityWhoseKeyIsInASafe…` and `andAnotherAuthoritysKey…` failed before the mend. The script passes.
+
+## Attack
+
+None yet.
+
+## Cost
+
+After an `init` that failed half way, the folder must be emptied before the next.
