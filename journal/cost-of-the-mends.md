@@ -60,6 +60,8 @@ The storm's host was busy during its first pair of runs, and no link was capped.
 | Each table's filter and index are written and kept twice. | W2 |
 | A replica that could only mark a backlog, on a full disk, waits after a restart until that depot is heard of, even if it has the writes. | W3 |
 | After a refused read of the store has passed, each link that was up is made again. | L30 |
+| A feed sends a needless `reset` if its replica's last own write was on no peer when the subscriber left, and has since been cut from the log. | W37 |
+| Under TLS and HTTP/1.0, an export is read twice, and is silent for the first pass. | W19 |
 | Salvaged writes that were printed and given up come back only by `import`. | W33 |
 | A replica whose set-aside store has own writes that no log has stays `restoring` until an operator comes. If its log is lost too, the start reads all of that store. | L5 |
 | A crowd that overruns a router's queue is paced, and gets a half to three quarters of the link. A crowd of radios that lose over 15% may get half their rate. | C33 |
@@ -85,5 +87,6 @@ The storm's host was busy during its first pair of runs, and no link was capped.
 | A name's certificates share the upper half of their serial numbers. Earlier releases refuse only the very numbers in a list. | S25 |
 | An authority's folder has a file `.lock~`. | S28 |
 | Without TLS, each frame between two replicas of this release has four or six bytes of checksum. | W38 |
+| Batch lines and change events have `nulls`, which earlier releases refuse. A feed's ids carry a fingerprint, and an earlier release answers them with `reset`. | L24, W37 |
 | The log's times of arrival count running time. | C34 |
 | The API has `allow_partial`, `Idempotency-Key`, `POST /v1/accept-loss` and more fields in the status. The clients believe no answer without `Tideline-State`. | L6, W11, W18 |

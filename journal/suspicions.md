@@ -55,6 +55,10 @@ The simulated disk makes durable only the bytes that were written, so it never s
 
 **`verify` exits with 3 for a set-aside log with a gap that nothing names, even once all is back.** True, and [meant](../docs/disk-faults.md#data-goes-bad): nothing shows whether that log ended with a lost write. It exits with 0 if `open-spans` names the gap. Its message said that writes were missing, and now says that they may be.
 
+**A machine that is reverted together with its memory keeps its feed's run id.** True: [W37](bugs/W37-feed-of-a-reverted-machine-skips-writes.md).
+
+**Choosing a conflicting value of `null` removes the field.** True: [L24](bugs/L24-choosing-a-null-removes-the-field.md).
+
 ## Not settled yet
 
 From 0b2edc2:
@@ -75,7 +79,5 @@ Leads from the last testers, and from one experiment:
   In each, that replica's disk had been cloned or restored: the case that [disputed-tags.md](disputed-tags.md) admits. So `simulate --revocations`, which has since been added, leaves those two faults out.
 - Two more of those fleets stayed `restoring` with equal data. One did so again with the revocations left out. There, the only replica that was not restoring was a depot's clone, which stayed `catching-up`, so the simulated operator never ran `accept-loss`. That one came from the mend of [W24](bugs/W24-replaced-depot-takes-the-word-of-an-offline-fellow.md), and is a known issue. The other was not looked into, and its seed was not kept.
   Of 20,000 fleets at 5b4c47cd, four ended so. Two waited for a depot of the oldest version that was in fact in reach, one was that known issue, and one had a founder that was cloned before anybody took its word. W24's file has all three causes.
-- By reading: a machine that is reverted together with its memory keeps its feed's run id. A subscriber whose cursor lies beyond the revert, and who comes back once the log has grown past it, gets no `reset`, and may skip writes. This was not reproduced.
-- By reading: a put can store `null` as a value, but in a patch it removes the field. So choosing such a value in a conflict removes the field. No edit can set one field to `null`.
 - In a chain of depots, thirds' reports came about 10 s late five times, mostly to a wiped depot just after a revocation, which was `current` for 7 s with two depots missing from its view. It looks like the wait of [S24](bugs/S24-thiefs-leavings-outlast-its-revocation.md) running out. Three more runs did not show it, and the cause was not found.
   Nor did a later search, in chains of five with a revocation just before each wipe: every view was whole within 3 s, in 60 simulated wipes and 36 with real processes. None of those had a partition.

@@ -85,7 +85,7 @@ function draw() {
   byId("note").textContent = isListWhole() && isRestoring === false ? noteBelow(listed) : "";
 }
 
-const isListWhole = () => isFresh && dangerousLine === line();
+const isListWhole = () => isFresh && polled?.isRecent && dangerousLine === line();
 
 function noteBelow(listed) {
   if (newest.bookmark) return `These are the newest ${MOST_SHOWN}, and all that are urgent or worse.`;
@@ -194,21 +194,25 @@ function explain(error) {
   return `That was not saved. ${error.message}`;
 }
 
-/** A poll that hangs is given up only after 15 s, and the last one must not vouch for so long. */
-function showSync(state, unsent) {
-  polled = { state, unsent, isRecent: true };
+/** A poll may hang or be slow for 15 s and more, and what it found must not vouch for so long. */
+function showSync(state, unsent, askedMillis) {
+  if (askedMillis < polled?.askedMillis) return;
+  const leftMillis = askedMillis + DOUBT_MILLIS - performance.now();
+  polled = { state, unsent, askedMillis, isRecent: leftMillis > 0 };
   clearTimeout(doubtTimer);
   doubtTimer = setTimeout(() => {
     polled.isRecent = false;
+    draw();
     drawSync();
-  }, DOUBT_MILLIS);
+  }, leftMillis);
+  draw();
   drawSync();
 }
 
 function drawSync() {
   if (!polled) return;
-  const { unsent, isRecent } = polled;
-  const state = polled.state === "current" && !(isListWhole() && isRecent) ? "catching-up" : polled.state;
+  const { unsent } = polled;
+  const state = polled.state === "current" && !isListWhole() ? "catching-up" : polled.state;
   const words = {
     current: "Up to date",
     "catching-up": "Catching up",
@@ -247,6 +251,7 @@ async function askStatus() {
 }
 
 async function refresh() {
+  const askedMillis = performance.now();
   try {
     const status = await askStatus();
     // The list that is shown was made while it was restoring, and a new one may not be due yet.
@@ -259,14 +264,12 @@ async function refresh() {
     dangerous = await allPages((bookmark) => call("POST", evenIfPartial("query"), { ...query, bookmark }));
     dangerousLine = query.selector.line;
     disputed = conflicted.filter((record) => disputesOf(record).length).sort((a, b) => severityOf(b) - severityOf(a));
-    draw();
-    showSync(status.state, status.unsent_writes);
+    showSync(status.state, status.unsent_writes, askedMillis);
     // The list now shows what was saved, so a complaint that there has been time to read is out of date.
     if (Date.now() > problemUntil) byId("problem").hidden = true;
   } catch {
     dangerousLine = undefined;
-    draw();
-    showSync("unreachable");
+    showSync("unreachable", 0, askedMillis);
   }
 }
 

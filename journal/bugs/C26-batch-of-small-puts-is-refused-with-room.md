@@ -20,7 +20,7 @@ store files a slice at a time (`StagedWrites`). It logs the blocks in one commit
 **What is left.** The *packed* blocks are one commit of the log, which is written, and recovered, from the heap. A request still gets 413 if they exceed the `REPLACED` share, 255 MB by default. That takes names which do not pack, since those that records share are stored once a block.
 So does one edit that names fields with 16 million conflicting values in one record.
 
-Five ways to mend the first were weighed, and none was kept. The refusal changes nothing, and the client can send smaller requests or `merge=latest`, while each of these risks more. Only the first was run.
+Five ways to mend the first were weighed, and none was kept. The refusal changes nothing, and the client can send smaller requests or `merge=latest`, while each of these risks more. Only the first was run. A later look found no sixth.
 
 | way | why it lost |
 |---|---|

@@ -14,7 +14,8 @@ The parser took the id for several short options in one word, of which the first
 
 ## Mend
 
-Short options can no longer be run together; `-h` is the only one. Such an id is refused with 2, like any other that starts with a dash, unless it comes after `--`. The ids `-h` and `--help` themselves still ask for help.
+Short options can no longer be run together; `-h` is the only one. Such an id is refused with 2, like any other that starts with a dash, unless it comes after `--`.
+`-h` and `--help` themselves still print the help. But if the command also has operands, as in `delete defects -h`, it says that nothing was done, and exits with 2.
 
 ## Test
 
@@ -24,8 +25,8 @@ Short options can no longer be run together; `-h` is the only one. Such an id is
 
 The tester only read the change, and ran its script again. Nothing more was found.
 
-A second tester tried sixteen ids that look like options. `-h=` and `-h=true` still exited with 0. They now exit with 2, and are in the test.
+A second tester tried sixteen ids that look like options. `-h=` and `-h=true` still exited with 0. They now exit with 2, and are in the test. So are `-h` and `--help`, for which it failed without their mend. A third tester tried that, and found nothing.
 
 ## Cost
 
-None.
+`tideline put defects --help` exits with 2.

@@ -31,10 +31,18 @@ An original that some absent peer holds still arrives from that peer. It is a sa
 
 It held after a kill right behind `accept-loss`, after `--force` before the print, and after a later loss of the store.
 But its first form kept the fact only in `memo`, so the bug came back if that rotted. And after a second bad sector a lone depot waited again for the writes that had been given up, and `salvage` printed them again. The file `given-up` mends both, and the attacker's scripts pass. Nobody else has rechecked that.
-A last attack found that a *store* which had been printed and given up was printed again after later damage. The writes that a given-up log names are now left out of the stores too, and later losses get a stand-in log of their own (`RecoveryFromDamageTest.whatWasGivenUpOfAStore…`, which was not run without the mend; the attacker's script failed without it).
+A last attack found that a *store* which had been printed and given up was printed again after later damage. The writes that a given-up log names are now left out of the stores too, and later losses get a stand-in log of their own (`RecoveryFromDamageTest.whatWasGivenUpOfAStore…`, which fails without the mend, as the attacker's script did).
 That attack also showed that the file `given-up` had made a worse bug: a later loss was added to a stand-in log that had it, so a saved write was denied and never printed. The separate stand-in mends that, and the attacker's script passes.
 
-**What is left.** `salvage` on a copy of the folder, followed by `accept-loss --force`, leaves the log unmarked, and the bug is as it was. Marking it for `--force` too would strand writes that nobody has printed.
+**What is left.** `salvage` on a copy of the folder, followed by `accept-loss --force`, leaves the log unmarked, and the bug is as it was.
+Two ways to mend that were weighed, and the first was built:
+
+| way | why it lost |
+|---|---|
+| Take nothing back that was given up, printed or not. | The script passed, and so did 300 random fleets. But `SalvageTest.butThoseThatNobodyHasPrintedComeBack` failed: an operator who only forces `accept-loss`, to get a train answering again, strands its saved writes though their gap is filled later. That takes one wrong step where the bug takes two, so it was not kept. |
+| Let each imported write carry a tombstone for its original. | Any client could then remove writes that have yet to arrive, as in [S16](S16-thiefs-delete-kills-later-writes.md), and the original would come back all the same once that tombstone was reclaimed. |
+
+The replica cannot tell the two cases apart by itself. Its folder is the same whether or not a copy was printed, and the import may have been made on a replica that it has not heard from since. So run `salvage` on the folder itself.
 
 ## Cost
 

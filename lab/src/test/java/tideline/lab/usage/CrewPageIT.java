@@ -275,6 +275,35 @@ class CrewPageIT {
     }
 
     @Test
+    void norOnceASlowPollHasBroughtAnOldStatus() {
+        browser.awaitText("#sync", "Up to date");
+        browser.run("""
+                const real = window.fetch;
+                const held = new Promise((resolve) => (window.release = resolve));
+                let isSlow = false;
+                window.fetch = async (url, request) => {
+                  if (isSlow) {
+                    document.querySelector("#note").after(Object.assign(document.createElement("p"), { id: "next", textContent: "poll" }));
+                    await new Promise(() => {});
+                  }
+                  const answer = await real(url, request);
+                  if (url.includes("/query?")) {
+                    isSlow = true;
+                    window.asked = performance.now();
+                    await held;
+                  }
+                  return answer;
+                };
+                """);
+        browser.awaitText("#sync", "Catching up");
+
+        browser.run("setTimeout(release, asked + 7500 - performance.now())");
+
+        browser.awaitText("#next", "poll");
+        assertEquals("catching-up", browser.run("return sync.dataset.state"));
+    }
+
+    @Test
     void afterAnOutageThePageIsUpToDateOnlyWithAFreshList() {
         watchOverASocketThatDies();
         browser.run("window.realFetch = fetch; window.fetch = () => Promise.reject(new TypeError('no power'))");

@@ -1,0 +1,31 @@
+# L25. A power cut empties what `salvage` has printed
+
+Status: mended
+
+Found by: the tester of the operator's tools.
+
+Scripts: none
+
+## How it showed
+
+The power was cut just after `tideline salvage DIR >saved.ndjson`. The file was then empty, but `accept-loss` asked no question, `import` saved nothing and exited with 0, and the runbook's last step removed the only copy of 20 writes.
+
+## Cause
+
+The command synced its mark that the writes were printed, and not its output.
+
+## Mend
+
+If standard output is a file, it and its folder are synced before the mark is made. Nothing can be known of a pipe's other end, so the runbook says to use a file.
+
+## Test
+
+`DiskFaultsIT.whatSalvageHasPrintedIntoAFile…` failed without the mend. It also failed on the mend's first form, in which the output had been closed before it was synced. The tester's script passes.
+
+## Attack
+
+Not yet attacked.
+
+## Cost
+
+None.

@@ -1,0 +1,31 @@
+# L26. `salvage` prints a patch as a put, which erases other fields
+
+Status: mended
+
+Found by: the tester of the operator's tools.
+
+Scripts: none
+
+## How it showed
+
+A train patched one field of a record in a tunnel, and then its log and its store were damaged. `salvage` printed a put of the whole old record. The import undid what others had written meanwhile, on every replica and with no conflict, and removed the fields that lay in an unreadable table.
+
+## Cause
+
+A store keeps no writes, and `salvage` guessed that there had been a put if it found a tombstone for every field. But a patch leaves one too, when it replaces all that is left of an earlier write. For a record of over 512 KB it always printed a put.
+
+## Mend
+
+It never prints a put from a store. It merges the entries that the replica lacks into the record as the replica has it now, and prints what that changes, as a patch or a delete (`SalvagedEdits`).
+
+## Test
+
+`StoreFaultTest.whatIsPrintedFromAStoreLeavesAlone…` failed without the mend. The tester's scripts pass, for a small record, a large one and an unreadable table.
+
+## Attack
+
+Not yet attacked.
+
+## Cost
+
+`salvage` also reads the replica's own store, as it was last flushed. A put's removal of a field that is not in that store may be left out, so let the replica catch up first, and stop it cleanly, as the runbook says.
