@@ -52,7 +52,8 @@ That was also the attempt on the last case, and it mends only half of it. A trai
 If it never does, they stay on that side (`train-writes`, which still fails). The honest writes are everywhere, and the runbook says how to find the others.
 No replica but the writer can mend that: only it knows that nobody has deleted its writes meanwhile, and 60 depots would each make a copy.
 By reading, writes in `salvage/` are still lost under forged tags if the set-aside `memo` is unreadable too, or if only the set-aside store has them. A forged snapshot erases those of a train that restarts while it is restoring for any reason but damage.
-If damage takes one of the unsent writes themselves, the new log starts after it, and only the later ones are copied: 7 of 20 in `forged-snapshot-erases-writes-after-log-damage unsent`.
+If damage takes one of the unsent writes themselves, the new log starts after it, and only the later ones are copied: 7 of 20 in `forged-snapshot-erases-writes-after-log-damage unsent`. That is as far as the two attempts above reach.
+The rest are only in the store. What is left to try is to copy them from there, which takes a scan of every record, deleted ones too, while no client can write.
 After damage to both the log and the store, a copy is made before the writes beyond a gap are back, so by reading it can outlive a delete among those.
 A thief can also erase records that the fleet already had, even at some replicas and not at others, hide a tunnel's writes in the records that it names, as a wrong wall clock can, and give two depots different writes under one tag.
 
@@ -83,6 +84,9 @@ Against the mends for salvage and for a rollback at an older depot: their script
 
 Against the fetching of forged writes: 20 and 3,000 writes with deletes and overwrites, and a thin link that was cut, lost nothing and brought nothing back. If a train had first carried 5,000 honest writes of that span across, the comparison stopped at those, and the depots stayed different (`forged-tags-behind-carried-writes-are-not-fetched`).
 It now goes through the whole span. The second case of `aWriterThatCrossesThePartition…` failed before that, and the script passes.
+
+Against the mend for wide records: 200 patches to two of them by turns had each copy read its record again, so other writes waited for over a minute (`copies-for-two-wide-records-stop-all-writes`). They had before that mend too.
+A batch is now gone through a record at a time. `DisputedWritesTest` failed before that, and the script passes. The check of writes in `salvage/` still reads in the log's order, on a lane that holds up no client.
 
 ## Cost
 

@@ -24,7 +24,7 @@ Issuing and revoking hold a lock on the file `.lock~` in the authority's folder,
 
 ## Attack
 
-None yet.
+Two `certs init` at once both succeeded, and sometimes left a key and a certificate that did not match. It takes the lock too now. `ofSeveralWhoMakeAnAuthority…` failed before that.
 
 ## Cost
 

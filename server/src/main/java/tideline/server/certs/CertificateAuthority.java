@@ -66,12 +66,21 @@ public final class CertificateAuthority {
 
     public static CertificateAuthority create(Path dir, String fleet) throws IOException, GeneralSecurityException {
         PlainNames.require("fleet", fleet);
+        Files.createDirectories(dir);
+        synchronized (CertificateAuthority.class) {
+            try (var _ = lock(dir)) {
+                return createAlone(dir, fleet);
+            }
+        }
+    }
+
+    private static CertificateAuthority createAlone(Path dir, String fleet)
+            throws IOException, GeneralSecurityException {
         if (Stream.of(Pem.AUTHORITY_KEY, Pem.AUTHORITY, LEDGER)
                 .map(dir::resolve)
                 .anyMatch(Files::exists)) {
             throw new IOException(dir + " already holds an authority; use it, or choose another folder");
         }
-        Files.createDirectories(dir);
         KeyPair keys = Signer.newKeys();
         var signer = new Signer(new X500Name("O=Tideline,CN=" + fleet), keys.getPublic(), keys.getPrivate());
         byte[] certificate = signer.certifyItself(VALIDITY).getEncoded();
@@ -103,7 +112,7 @@ public final class CertificateAuthority {
     /** Gives a replica a new key and certificate, and returns its folder. */
     public Path issue(String name, List<String> hosts, Duration validity) throws IOException, GeneralSecurityException {
         synchronized (CertificateAuthority.class) {
-            try (var _ = lock()) {
+            try (var _ = lock(dir)) {
                 return issueAlone(name, hosts, validity);
             }
         }
@@ -112,14 +121,14 @@ public final class CertificateAuthority {
     /** Revokes every certificate issued to these names so far, and puts the new list in each replica's folder. */
     public void revoke(Collection<String> names) throws IOException, GeneralSecurityException {
         synchronized (CertificateAuthority.class) {
-            try (var _ = lock()) {
+            try (var _ = lock(dir)) {
                 revokeAlone(names);
             }
         }
     }
 
     /** Waits for other processes, or the later list would lack what the earlier had added. Not for two threads at once. */
-    private FileChannel lock() throws IOException {
+    private static FileChannel lock(Path dir) throws IOException {
         FileChannel file = FileChannel.open(dir.resolve(LOCK), CREATE, WRITE);
         try {
             file.lock();

@@ -18,6 +18,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
@@ -125,6 +126,19 @@ class RevocationStoreTest {
                 StandardCopyOption.REPLACE_EXISTING);
 
         assertThrows(IOException.class, () -> CertificateAuthority.open(authorityFolder));
+    }
+
+    @Test
+    void ofSeveralWhoMakeAnAuthorityInOneFolderOnlyOneSucceeds() throws Exception {
+        Callable<CertificateAuthority> init = () -> CertificateAuthority.create(dir.resolve("new"), "fleet");
+
+        try (var operators = Executors.newFixedThreadPool(6)) {
+            assertEquals(
+                    1,
+                    operators.invokeAll(Collections.nCopies(6, init)).stream()
+                            .filter(outcome -> outcome.state() == Future.State.SUCCESS)
+                            .count());
+        }
     }
 
     @Test

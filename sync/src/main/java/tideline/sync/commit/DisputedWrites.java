@@ -3,7 +3,9 @@ package tideline.sync.commit;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.Tag;
 import tideline.record.Write;
@@ -61,14 +63,11 @@ public final class DisputedWrites {
             List<Write> originals, long agreedTick, Tag after, View view, boolean areLacked) {
         List<Write> copies = new ArrayList<>();
         var records = new RecordOutlines(view, originals);
-        for (Write write : originals) {
-            Tag tag = new Tag(after.clock(), after.tick() + copies.size() + 1);
-            RecordState record = recordOf(write, records);
-            record = record == null && areLacked ? RecordState.of(write) : record;
-            if (record != null
-                    && WriteRemains.of(write, record.survivors()).copy(tag, agreedTick) instanceof Write copy) {
-                copies.add(copy);
-            }
+        Function<Write, Optional<Write>> copyOf = write -> Optional.ofNullable(recordOf(write, records))
+                .or(() -> areLacked ? Optional.of(RecordState.of(write)) : Optional.empty())
+                .map(record -> WriteRemains.of(write, record.survivors()).copy(write.tag(), agreedTick));
+        for (Optional<Write> copy : RecordOutlines.byRecord(originals, copyOf)) {
+            copy.ifPresent(each -> copies.add(each.withTag(new Tag(after.clock(), after.tick() + copies.size() + 1))));
         }
         return copies;
     }

@@ -1,10 +1,16 @@
 package tideline.sync.commit;
 
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tideline.record.Field;
@@ -37,6 +43,17 @@ public final class RecordOutlines {
     public RecordOutlines(View view, List<Write> expected) {
         this.view = view;
         this.expected = expected;
+    }
+
+    /** Asks about the writes a record at a time, and gives the answers in the writes' own order. */
+    public static <T> List<T> byRecord(List<Write> writes, Function<Write, T> question) {
+        Map<Key, List<Integer>> places = IntStream.range(0, writes.size())
+                .boxed()
+                .collect(Collectors.groupingBy(
+                        place -> writes.get(place).key(), LinkedHashMap::new, Collectors.toList()));
+        SortedMap<Integer, T> answers = new TreeMap<>();
+        places.values().forEach(each -> each.forEach(place -> answers.put(place, question.apply(writes.get(place)))));
+        return List.copyOf(answers.values());
     }
 
     /** The write's record. Null if the fields that it names are too many by themselves. */

@@ -47,8 +47,7 @@ final class RecordProbe {
     /** @param view it must show the writes' tags */
     static WritesCompared answer(List<Write> writes, View view, CausalContext reclaimed) {
         var records = new RecordOutlines(view, writes);
-        List<Finding> findings =
-                writes.stream().map(write -> find(write, records, reclaimed)).toList();
+        List<Finding> findings = RecordOutlines.byRecord(writes, write -> find(write, records, reclaimed));
         int same = (int) findings.stream().takeWhile(Finding.HELD::equals).count();
         return new WritesCompared(same, findings.contains(Finding.LACKED) ? writes.size() - same : 0, List.of());
     }
