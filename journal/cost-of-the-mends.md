@@ -20,6 +20,8 @@ The two commits ran alternately, three times each, on a quiet 32-core AMD EPYC v
 By the medians, a catch-up takes 3% longer, single writes are 12% slower, and batches are unchanged. The storm takes 23% longer, and its depot 1.4 times the CPU and 1.9 times the memory. The ranges overlap in every row but those of single writes and of memory, so three runs settle only those.
 The storm's host was busy during its first pair of runs, and no link was capped. The likely causes, which were not measured apart, are the second fsync of L4 and the blocks that C35 sends in parts.
 
+Since then, an index reads each block by a system call (W40).
+
 ## Availability
 
 | who waits, or is refused | bugs |

@@ -26,8 +26,8 @@ The first form of this lost more than the old code, and the tester's script pass
 
 ## Attack
 
-Not yet attacked.
+A tester tried six shapes of record with five to seven zeroed or refused sectors, starts with four refused sectors, and 82 refusals that passed. No sound block was skipped.
 
 ## Cost
 
-None.
+Many reads of a bad sector: that tester counted up to 380 in a start, and 1,219 in a salvage. On a disk that takes seconds to refuse, that is slow. The old code was not counted.

@@ -25,7 +25,7 @@ The tester's script has the old wording built in, so it was not run again. There
 
 ## Attack
 
-Not yet attacked.
+A tester followed the new rule after a crash and a restart: cut off, linked, with a damaged log, and on a depot. It held. They too read the process's own log, and not journald.
 
 ## Cost
 

@@ -28,7 +28,7 @@ The tester's script, on real processes, passes in both its modes.
 
 ## Attack
 
-Not yet attacked.
+A tester made 33 faults in the files, with kills, an earlier release's files, and a limit of 256 descriptors. All 1,542 queries were right. They did not try a device that refuses.
 
 ## Cost
 
