@@ -24,9 +24,9 @@ Restoring ends only after the last of those, also across a crash or a second fau
 
 - A follow-up names only former writes, so it never removes a value that the replica had not held when the client wrote.
 - Where the edit set a field, it would have replaced the value that was shown, and left any conflict. That is worked out once, when all is back. If it cannot be told, the old value stays as a conflict:
-  so it is if somebody else has set that field since without replacing it, or the record was over 512 KB in the store when the edit was made.
+  so it is if any later write has set that field or may have removed a value from it, if such writes' tombstones have been reclaimed, or if the record was over 512 KB in the store when the edit was made.
 - An edit with `If-Match` of an entity tag, or with `If-None-Match`, is not followed up, since its client meant to replace only what it was shown.
-- A train may stop restoring while a depot that is away has some former write. It keeps the file, and follows up when that write comes.
+- If an operator ends restoring while some former write is away, the replica keeps the file. Should that write come, it is `restoring` again until it has followed up. A read in the instant before that can show the old values.
 
 For stamps, a start reads the labels of the set-aside tables and the end of the set-aside log (`SetAsideStamps`). New writes outrank the highest. If that is over a minute ahead, each outranks only what can be read of its own record.
 
@@ -49,6 +49,10 @@ The nine scripts that had shown this bug or broken the refusals pass, and so doe
 The refusals were attacked four times, and those scripts are the nine. 
 An attack on the follow-ups found three faults. An edit that resolved an impossible tag could not be read back, and stopped the replica at every start. A write with `If-None-Match` or `If-Match`, and `allow_partial`, was followed up, which removed values that its client had not been shown.
 And one refused read of the outlines was taken for their end. Each is mended, and has a case in `FollowUpTest` that failed before. Both copies now have every edit, and a refusal of both holds restoring up for half a minute. After that it ends, and the next start tries again.
+
+The same attacker found three more. A conflict was taken for the shown value, and removed, after a peer had deleted the one that hid it. A train that had stopped restoring showed a record that came back late, for seconds. Both have a case in `FollowUpTest`.
+And 1.8 million edits kept a train restoring for over a minute, since a pass decoded the whole file for each part of it. It now steps over other parts' edits, and the attacker's script passes. A pass still reads the file once for each part, and every record that was written.
+In 3 of 6 random runs with kills or second damage, one or two of 442 records kept a replaced value as a conflict, with no peer writing. That is the safe side of the doubt above, and was not looked into.
 
 ## Cost
 

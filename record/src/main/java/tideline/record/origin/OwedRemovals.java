@@ -20,6 +20,7 @@ import tideline.record.entry.RecordVersion;
 import tideline.record.entry.Reduction;
 import tideline.record.entry.StoredRecord;
 import tideline.record.entry.Tombstone;
+import tideline.record.merge.RecordState;
 
 /**
  * What the {@link BlindEdit}s of one record would have replaced, had the {@link FormerWrites} been there. The edits may be
@@ -77,9 +78,13 @@ public final class OwedRemovals {
     /**
      * @param isAllBack whether no more former writes are to be expected. Until then the fields that were set are left alone,
      *     since nothing says which value was shown there
-     * @param choosesShown false once that has been done, or the next value would go in its turn
+     * @param choosesShown false once that has been done, or if later writes' tombstones may have been reclaimed. A conflict
+     *     could then be taken for the value that was shown
      */
     public Removal in(StoredRecord record, FormerWrites former, boolean isAllBack, boolean choosesShown) {
+        if (record instanceof RecordState state && !hasAnyValueOf(former, state)) {
+            return new Removal(List.of(), false);
+        }
         var scan = new Scan(record, former, isAllBack);
         if (isAllBack && choosesShown && !set.isEmpty()) {
             scan.chooseShown();
@@ -94,6 +99,16 @@ public final class OwedRemovals {
                 .filter(i -> !values.get(i).isNone())
                 .mapToObj(names::get)
                 .toList();
+    }
+
+    /** Most records that are written blind are new. */
+    private static boolean hasAnyValueOf(FormerWrites former, RecordState state) {
+        for (var entry = new EntryScanner(state.bytes(), 0, state.bytes().length); entry.next(); ) {
+            if (!entry.isTombstone() && former.include(new Tag(entry.clock, entry.tick))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private boolean isRemoved(EntrySlice name) {
@@ -191,10 +206,10 @@ public final class OwedRemovals {
                                             && rank.tag().equals(tag))));
         }
 
-        /** What the edits' own writes took is known by its stamps. Any other may be that of a pass which a crash cut short. */
+        /** What the edits' own writes took is known by its stamps. Any later one may have, be it a peer's or a follow-up. */
         private boolean mayHaveTakenTheShown(Tombstone tombstone) {
             return former.includeSomeOf(tombstone.clock())
-                    && former.isOwnAndLater(new Tag(tombstone.removerClock(), tombstone.removerTick()))
+                    && !former.include(new Tag(tombstone.removerClock(), tombstone.removerTick()))
                     && tombstone.removerTick() > lastTicks.getOrDefault(tombstone.removerClock(), 0L);
         }
 

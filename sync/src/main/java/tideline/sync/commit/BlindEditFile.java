@@ -24,7 +24,7 @@ import tideline.record.origin.BlindEdit;
  *
  * <pre>
  * blind-ID-0, blind-ID-1   a frame with the map of the former writes, and then some for each commit
- * frame                    the commit's last tag | its stamp | edits
+ * frame                    the commit's last tag | its stamp | (hash of the id (4) | size | edit)...
  * blind-ID-settled         empty: see {@link #markSettled}
  * </pre>
  */
@@ -122,7 +122,10 @@ final class BlindEditFile {
             last.writeTo(frame);
             frame.fixedLong(stamp);
             while (next < edits.size() && frame.size() < FRAME_BYTES) {
-                edits.get(next++).writeTo(frame);
+                BlindEdit edit = edits.get(next++);
+                var bytes = new ByteWriter();
+                edit.writeTo(bytes);
+                frame.fixedInt(edit.key().id().hashCode()).sized(bytes.toBytes());
             }
             addFrame(frame, frames);
         }
@@ -151,8 +154,16 @@ final class BlindEditFile {
         disk.delete(name + SETTLED);
     }
 
+    /** For the records of one part in so many. It steps over the others without decoding them. */
     final class Reader {
+        private final int part;
+        private final int parts;
         private long offset;
+
+        Reader(int part, int parts) {
+            this.part = part;
+            this.parts = parts;
+        }
 
         /** @throws ReadRefusedException if it is worth asking again */
         @Nullable
@@ -160,7 +171,7 @@ final class BlindEditFile {
             while (frameAt(offset) instanceof byte[] bytes) {
                 boolean isMap = offset == 0;
                 offset = FramedFile.offsetAfter(offset, bytes);
-                if (!isMap && parse(bytes) instanceof Frame frame) {
+                if (!isMap && parse(bytes, part, parts) instanceof Frame frame) {
                     return frame;
                 }
             }
@@ -169,14 +180,18 @@ final class BlindEditFile {
     }
 
     /** Null if it makes no sense, which must not stop the replica at every start. */
-    private static @Nullable Frame parse(byte[] bytes) {
+    private static @Nullable Frame parse(byte[] bytes, int part, int parts) {
         try {
             var in = new ByteReader(bytes);
             Tag last = Tag.readFrom(in);
             long stamp = in.fixedLong();
             List<BlindEdit> edits = new ArrayList<>();
             while (in.remaining() > 0) {
-                edits.add(BlindEdit.readFrom(in));
+                if (Math.floorMod(in.fixedInt(), parts) == part) {
+                    edits.add(BlindEdit.readFrom(new ByteReader(in.sized())));
+                } else {
+                    in.skip(in.count(1));
+                }
             }
             return new Frame(last, stamp, edits, bytes.length);
         } catch (MalformedException _) {

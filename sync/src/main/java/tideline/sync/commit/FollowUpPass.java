@@ -75,6 +75,10 @@ final class FollowUpPass {
         startPart();
     }
 
+    boolean isLast() {
+        return isLast;
+    }
+
     long clock() {
         return clock;
     }
@@ -99,7 +103,7 @@ final class FollowUpPass {
             if (unread.element().next() instanceof BlindEditFile.Frame frame) {
                 bytes += frame.sizeBytes();
                 if (applied.covers(frame.last())) {
-                    take(frame, parts.element());
+                    take(frame);
                 }
             } else {
                 unread.remove();
@@ -112,6 +116,8 @@ final class FollowUpPass {
     List<Write> nextWrites(View view, long wallMillis) {
         Kind kind = parts.element().kind();
         var former = new FormerWrites(env.lineage(), env.name(), kind.former());
+        boolean choosesShown = !kind.isSettled()
+                && env.causalContext(kind.former()).covers(env.store().reclaimed());
         List<Write> writes = new ArrayList<>();
         taken.clear();
         long bytes = 0;
@@ -122,7 +128,7 @@ final class FollowUpPass {
             try {
                 StoredRecord record = view.find(owed.getKey());
                 bytes += record.sizeBytes();
-                add(owed.getKey(), owed.getValue().in(record, former, isLast, !kind.isSettled()), wallMillis, writes);
+                add(owed.getKey(), owed.getValue().in(record, former, isLast, choosesShown), wallMillis, writes);
             } catch (StoreDamagedException damage) {
                 env.storeHealth().note(damage);
                 hasMetDamage = true;
@@ -144,13 +150,12 @@ final class FollowUpPass {
 
     private void startPart() {
         if (parts.peek() instanceof Part part) {
-            part.files().forEach(file -> unread.add(file.new Reader()));
+            part.files().forEach(file -> unread.add(file.new Reader(part.number(), part.count())));
         }
     }
 
-    private void take(BlindEditFile.Frame frame, Part part) {
-        frame.edits().stream()
-                .filter(edit -> Math.floorMod(edit.key().id().hashCode(), part.count()) == part.number())
+    private void take(BlindEditFile.Frame frame) {
+        frame.edits()
                 .forEach(edit -> records.computeIfAbsent(edit.key(), _ -> new OwedRemovals())
                         .add(edit, frame.last(), frame.stamp()));
     }

@@ -43,7 +43,6 @@ public final class FollowUps {
     // On the loop.
     private boolean isWatching;
     private boolean hasEdits;
-    private boolean hasUnsettled;
     private @Nullable Stage reached;
     private @Nullable Stage underWay;
     private @Nullable Stage passed;
@@ -62,11 +61,11 @@ public final class FollowUps {
         former = ClockMap.of(named);
         files.addAll(BlindEditFile.allOn(env.storage().disk()));
         hasEdits = !files.isEmpty();
-        hasUnsettled = files.stream().anyMatch(file -> !file.isSettled());
     }
 
     /**
-     * Returns whether restoring must go on, for follow-ups that have yet to be made.
+     * Returns whether the replica must be restoring, for follow-ups that have yet to be made. It is so again if a former write
+     * comes after that has ended, and from when that is logged, so as to be ahead of any reader.
      *
      * @param isOtherwiseOver whether nothing else is waited for
      */
@@ -81,13 +80,12 @@ public final class FollowUps {
             reached = stage;
             env.changed();
         }
-        return isRestoring && hasUnsettled && !stage.equals(passed);
+        return !stage.equals(passed) || !stage.back().equals(env.newest().meet(env.causalContext(former)));
     }
 
     /** On the loop, for a commit or a draft that is about to read its records. */
     BlindEdits watch(boolean hasRequests) {
         hasEdits |= isWatching && hasRequests;
-        hasUnsettled |= isWatching && hasRequests;
         return new BlindEdits(env, isWatching ? former : ClockMap.EMPTY);
     }
 
@@ -101,7 +99,8 @@ public final class FollowUps {
     /** On the loop. What the next step is for, if one is due. */
     @Nullable
     Stage due() {
-        if (underWay == null
+        boolean givesWay = underWay != null && !underWay.isLast() && reached != null && reached.isLast();
+        if ((underWay == null || givesWay)
                 && hasEdits
                 && reached instanceof Stage stage
                 && !stage.equals(passed)
@@ -116,7 +115,7 @@ public final class FollowUps {
     void notePassOver(boolean hasFiles) {
         Stage stage = Objects.requireNonNull(underWay);
         passed = isOutdated ? null : stage;
-        hasEdits = hasFiles || isOutdated || !stage.isLast() || isWatching;
+        hasEdits = hasFiles || isOutdated || !stage.isLast();
         underWay = null;
         isOutdated = false;
         restUntilMillis =
@@ -149,7 +148,7 @@ public final class FollowUps {
         if (open != null) {
             open.dropUnlogged();
         }
-        if (pass == null) {
+        if (pass == null || pass.isLast() != stage.isLast()) {
             open = stage.isLast() ? null : open;
             passing = List.copyOf(files);
             pass = new FollowUpPass(env, passing, stage.isLast(), clock);
@@ -157,7 +156,7 @@ public final class FollowUps {
         return pass;
     }
 
-    /** Returns whether any files are left. A train may leave off restoring while a depot that is away has some former write. */
+    /** Returns whether any files are left. An operator may end restoring, and some former write come back all the same. */
     boolean endPass(Stage stage) {
         if (stage.isLast()
                 && !Objects.requireNonNull(pass).hasMetDamage()

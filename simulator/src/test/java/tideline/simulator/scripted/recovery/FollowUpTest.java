@@ -1,5 +1,6 @@
 package tideline.simulator.scripted.recovery;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
@@ -18,6 +19,7 @@ import tideline.record.Op;
 import tideline.record.Precondition;
 import tideline.simulator.scripted.Script;
 import tideline.simulator.world.Machine;
+import tideline.sync.host.Lane;
 import tideline.sync.model.ReplicaState;
 
 /** A train loses its store in a tunnel, and its clients go on writing to the records that it had shown. */
@@ -192,6 +194,76 @@ class FollowUpTest extends Script {
         writeBlind();
         train.disk().refuseReadsAt(blindFiles().getFirst(), 0);
         leaveTunnelAndCheck();
+    }
+
+    @RepeatedTest(SEEDS)
+    void aConflictStaysThoughTheValueThatHidItHasBeenDeletedElsewhere() {
+        for (boolean isReclaimed : List.of(false, true)) {
+            startAfresh();
+            fleet.reclaimAfter(isReclaimed ? 5_000 : 3_600_000);
+            loseStoreInTunnel();
+            leaveTunnel.run();
+            finish();
+            Machine other = fleet.at("witness");
+            Runnable back = fleet.network().isolate(other);
+            var hidden = Field.of("limit", "30");
+            save(other, Op.PUT, Merge.KEEP, "contested", hidden);
+            fleet.runFor(ofSeconds(1));
+            Machine deleter = fleet.addTrain("train-2", "depot-1");
+            fleet.runUntil(() -> deleter.isUp() && deleter.state() == ReplicaState.CURRENT);
+            save(deleter, Op.PUT, Merge.KEEP, "contested", Field.of("limit", "40"));
+            fleet.runUntil(() -> read(depot, "contested") != null);
+            Runnable deleterBack = fleet.network().isolate(deleter);
+            back.run();
+            runUntilCaughtUp(train);
+            leaveTunnel = fleet.network().isolate(train);
+            train.loseStore();
+            train.start();
+
+            save(train, Op.PATCH, Merge.KEEP, "contested", NEW);
+            save(deleter, Op.DELETE, Merge.KEEP, "contested");
+            deleterBack.run();
+            fleet.runFor(BEYOND_RETENTION);
+            leaveTunnel.run();
+            finish();
+            assertEquals(
+                    List.of(hidden),
+                    read(depot, "contested").conflicts().stream()
+                            .map(Merged.Conflict::field)
+                            .toList());
+        }
+    }
+
+    @RepeatedTest(SEEDS)
+    void aTrainRestoresAgainWhileItFollowsUpWhatADepotThatWasAwayBringsBack() {
+        startAfresh();
+        List<Machine> depots = addDepots(3);
+        Machine away = depots.getFirst();
+        train = fleet.addTrain("train-1", "depot-1", "depot-2");
+        fleet.converge();
+        Runnable rejoin = fleet.network().separate(train, depots.get(1));
+        depots.subList(1, 3).forEach(fellow -> fleet.network().separate(away, fellow));
+        fleet.runFor(ofSeconds(20));
+        save(away, Op.PUT, Merge.KEEP, "deleted", NEW);
+        runUntilCaughtUp(train);
+        fleet.runFor(BEYOND_RETENTION);
+        fleet.network().isolate(away);
+        train.loseStore();
+        rejoin.run();
+        train.start();
+        save(train, Op.DELETE, Merge.KEEP, "deleted");
+        fleet.runFor(ofSeconds(10));
+        train.acceptLoss();
+        fleet.runUntil(() -> train.state() != ReplicaState.RESTORING);
+
+        fleet.endFaults();
+        train.slowDown(Lane.COMMIT, 1_000, 1_100);
+        fleet.runUntil(() -> read(train, "deleted") != null);
+        fleet.runFor(ofMillis(500));
+        assertNotNull(read(train, "deleted"));
+        assertEquals(ReplicaState.RESTORING, train.state());
+        finish();
+        assertNull(read(away, "deleted"));
     }
 
     private void writeBlind() {
