@@ -209,6 +209,12 @@ public final class SalvagedLog {
                         name.number(), remainsAt(segments.indexOf(name)).blocks()));
     }
 
+    /** The writes before one of its segments. Empty if that cannot be read. */
+    public ClockMap checkpointOf(long segment) {
+        int index = segments.stream().map(SegmentName::number).toList().indexOf(segment);
+        return index >= 0 && checkpointAt(index) instanceof ClockMap before ? before : ClockMap.EMPTY;
+    }
+
     /**
      * Deletes its first segment, for a caller that is moving the blocks to the new log and has found the disk full.
      * Returns whether it did.

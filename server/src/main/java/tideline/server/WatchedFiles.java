@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,6 +19,9 @@ import org.slf4j.LoggerFactory;
 /** A value read from small files that an operator may replace under a running replica. One thread refreshes it. */
 final class WatchedFiles<T> implements Supplier<T> {
     private static final Logger LOG = LoggerFactory.getLogger(WatchedFiles.class);
+
+    /** A file that is rewritten in place is empty for a moment, and an empty file of tokens lets nobody in. */
+    private static final int EMPTY_POLLS_PASSED_OVER = 3;
 
     interface Reader<T> {
         T read() throws IOException, GeneralSecurityException;
@@ -27,6 +31,7 @@ final class WatchedFiles<T> implements Supplier<T> {
     private final List<Path> files;
     private final Reader<T> reader;
     private byte[][] contents;
+    private int emptyPolls;
     private volatile T value;
     private volatile @Nullable String warning;
 
@@ -46,7 +51,10 @@ final class WatchedFiles<T> implements Supplier<T> {
     /** Files that make no sense leave the last good value in force. */
     void refresh() {
         byte[][] latest = contents(files);
-        if (Arrays.deepEquals(latest, contents)) {
+        boolean isEmptied = IntStream.range(0, latest.length)
+                .anyMatch(i -> latest[i].length == 0 && contents[i].length > 0 && Files.isReadable(files.get(i)));
+        emptyPolls = isEmptied ? emptyPolls + 1 : 0;
+        if (Arrays.deepEquals(latest, contents) || (isEmptied && emptyPolls <= EMPTY_POLLS_PASSED_OVER)) {
             return;
         }
         contents = latest;

@@ -24,9 +24,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tideline.base.disk.FileDisk;
 import tideline.base.disk.FileTrees;
+import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.clock.Tag;
+import tideline.log.Log;
+import tideline.log.LogLimits;
+import tideline.log.LogRead;
 import tideline.log.SalvagedLog;
 import tideline.server.Config.Security;
 import tideline.server.offline.UnplacedWrites;
@@ -327,6 +331,58 @@ class RecoveryFromDamageTest {
                     "[{\"a\":2}, {\"a\":2}]",
                     depot.get("/v1/records/c").json().findValues("body").toString());
             depot.get("/v1/records/c/deleted").expect(404);
+        }
+    }
+
+    @Test
+    void evenIfTheNewerReadingIsNotYetInTheStore() throws Exception {
+        String asset = "/v1/records/assets/A1?merge=latest";
+        try (var train = train(NOBODY)) {
+            write(train, 11, "");
+            train.put(asset, "{\"wear\":100}").expect(200);
+        }
+        loseFlushes();
+        spoil(file(FIRST_SEGMENT), 50);
+        try (var train = train(NOBODY)) {
+            train.put(asset, "{\"wear\":900}").expect(200);
+        }
+        loseFlushes();
+
+        assertFalse(printed().contains("wear"));
+    }
+
+    @Test
+    void aStrandedWriteIsJudgedWithThoseBeforeItAndWithoutWhatArrivedAfterIt() throws Exception {
+        try (var depot = TestServer.depot(dir, "depot")) {
+            depot.put("/v1/records/c/concurrent", "{\"action\":\"stop\"}").expect(200);
+            String last = depot.put("/v1/records/c/deleted?merge=latest", "{\"wear\":100}")
+                    .tag();
+            try (var train = train(NOBODY)) {
+                write(train, 11, "");
+                train.put("/v1/records/c/concurrent", "{\"action\":\"watch\"}").expect(200);
+                train.put("/v1/records/c/deleted?merge=latest", "{\"wear\":200}")
+                        .expect(200);
+                train.call("DELETE", "/v1/records/c/deleted", "").expect(200);
+            }
+            // As if they had come over a link that carried nothing the other way.
+            var lineage = new Lineage();
+            try (var log = Log.open(new FileDisk(file("log")), lineage, LogLimits.of(Long.MAX_VALUE / 4, 1L << 30))) {
+                var nothing = new CausalContext(depot.storage().lineage(), ClockMap.EMPTY);
+                var all = (LogRead.Found) depot.storage().log().read(0, Long.MAX_VALUE, nothing, 1 << 20);
+                log.append(all.blocks(), log.resumeMillis(0));
+            }
+            loseFlushes();
+            spoil(file(FIRST_SEGMENT), 50);
+            try (var train = train(depot.listenAddress())) {
+                train.get("/v1/records/c/concurrent?allow_partial=true&timeout=60s&wait_for=" + last)
+                        .expect(200);
+            }
+
+            depot.call("POST", "/v1/batch", printed()).expect(200);
+
+            assertEquals(
+                    "[{\"action\":\"stop\"}]",
+                    depot.get("/v1/records/c").json().findValues("body").toString());
         }
     }
 

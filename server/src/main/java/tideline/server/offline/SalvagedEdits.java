@@ -45,7 +45,7 @@ final class SalvagedEdits {
     private final StoredRecord live;
 
     /**
-     * @param seen all that the replica held before the damage
+     * @param seen what the replica held when it logged the stranded write, or for a store, before the damage
      * @param live the record in the replica's own store
      */
     SalvagedEdits(CachedCausalContext seen, Key key, StoredRecord live) {
@@ -56,31 +56,31 @@ final class SalvagedEdits {
 
     /** @param old the record in a store that was set aside */
     List<Edit> ofStore(StoredRecord old, CachedCausalContext held) {
-        return changes(lacking(old, held), live, Set.of(), old.visible(key) == null);
+        Merged then = old.visible(key);
+        return changes(lacking(old, held), live, Set.of(), then == null, valuesOf(then));
     }
 
     /**
      * The write just as it was, unless that would undo something that it had not seen.
      *
-     * @param present the live record, with what has been printed from the stores
-     * @param printed the fields that the log's earlier writes have set
+     * @param present the live record, with all that has been printed for it so far
      */
-    List<Edit> ofWrite(Write write, StoredRecord present, Set<String> printed) {
+    List<Edit> ofWrite(Write write, StoredRecord present) {
         RecordState news = RecordState.of(write);
         RecordState others = unseenBy(write, present);
         boolean isPatch = write.op() == Op.PATCH;
         Set<String> touched = write.fields().stream().map(Field::name).collect(toCollection(HashSet::new));
-        Set<Field> left = valuesOf(merge(others, news).visible(key)).stream()
+        Merged after = merge(others, news).visible(key);
+        Set<Field> left = valuesOf(after).stream()
                 .filter(value -> !isPatch || touched.contains(value.name()))
                 .collect(toSet());
-        if (left.equals(new HashSet<>(valuesOf(news.visible(key))))) {
+        if (write.op() == Op.DELETE ? after == null : left.equals(new HashSet<>(valuesOf(news.visible(key))))) {
             return List.of(new Edit(write.op(), write.merge(), key, write.fields(), List.of()));
         }
         if (!isPatch) {
-            touched.addAll(printed);
             touched.addAll(bodyOf(present.visible(key)).keySet());
         }
-        return changes(news, others, touched, write.op() == Op.DELETE);
+        return changes(news, others, touched, write.op() == Op.DELETE, List.of());
     }
 
     /** A write need not name the values that it had seen: one before it, which may be destroyed, can have replaced them. */
@@ -105,8 +105,11 @@ final class SalvagedEdits {
     /**
      * A new write replaces the value that is shown, so an import cannot make a conflict. Of two concurrent values the
      * live one is therefore left, and the other comes in an edit before it, where a person can still find it.
+     *
+     * @param stoodBeside values that the news did not replace, though their author may have seen them
      */
-    private List<Edit> changes(RecordState news, StoredRecord present, Set<String> touched, boolean wasDeleted) {
+    private List<Edit> changes(
+            RecordState news, StoredRecord present, Set<String> touched, boolean wasDeleted, List<Field> stoodBeside) {
         Merged before = present.visible(key);
         if (!(merge(present, news).visible(key) instanceof Merged after)) {
             return before != null || wasDeleted ? List.of(edit(Op.DELETE, key, List.of())) : List.of();
@@ -114,6 +117,7 @@ final class SalvagedEdits {
         Set<Field> standing = new HashSet<>(valuesOf(after));
         Map<String, Field> shown = bodyOf(after);
         Set<Field> concurrent = new HashSet<>(valuesOf(lacking(live, seen).visible(key)));
+        concurrent.addAll(stoodBeside);
         bodyOf(live.visible(key)).forEach((name, field) -> {
             if (concurrent.contains(field) && standing.contains(field)) {
                 shown.put(name, field);

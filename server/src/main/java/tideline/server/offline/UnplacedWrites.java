@@ -9,13 +9,12 @@ import java.io.Writer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tideline.base.disk.Disk;
 import tideline.base.disk.FileDisk;
 import tideline.clock.CachedCausalContext;
 import tideline.clock.CausalContext;
@@ -36,6 +35,7 @@ import tideline.record.entry.StoredRecord;
 import tideline.record.merge.RecordState;
 import tideline.server.DataFolder;
 import tideline.server.api.json.RecordWriter;
+import tideline.store.StoreRemains;
 import tideline.store.rocks.TableRemains;
 import tideline.store.row.RowCursor;
 
@@ -53,8 +53,11 @@ public final class UnplacedWrites {
     private final CachedCausalContext seen;
     private final JsonGenerator json;
 
-    /** The fields that the logs' writes have set, in records that the replica has. */
-    private final Map<Key, Set<String>> printed = new HashMap<>();
+    /** What the replica's own log has and its store has not, as after a crash. */
+    private final Map<Key, RecordState> unflushed = new HashMap<>();
+
+    /** What the set-aside logs' writes so far add up to, in records that are also in some store. */
+    private final Map<Key, RecordState> printed = new HashMap<>();
 
     private long lines;
     private long leftOut;
@@ -100,13 +103,14 @@ public final class UnplacedWrites {
                         .setRootValueSeparator(null)) {
             var printer =
                     new UnplacedWrites(present, stores, new CausalContext(lineage, ClockMap.of(dealtWith)), seen, json);
+            ClockMap flushed =
+                    StoreRemains.byLabels(TableRemains.tablesIn(folder.store())).writes();
+            printer.readUnflushed(new FileDisk(folder.log()), new CausalContext(lineage, flushed));
             for (int i = 0; i < stores.size(); i++) {
                 printer.print(stores.get(i), paths.get(i));
             }
             for (SalvagedLog log : logs) {
-                for (var blocks = log.unplaced(held).iterator(); blocks.hasNext(); ) {
-                    printer.print(blocks.next(), held);
-                }
+                printer.print(log, held, new CausalContext(lineage, ClockMap.EMPTY));
             }
             if (printer.leftOut > 0) {
                 LOG.warn("{} writes are left out, since later ones have replaced all that they did", printer.leftOut);
@@ -128,7 +132,7 @@ public final class UnplacedWrites {
                 }
                 StoredRecord now =
                         hasPresent && presentRows.compareKeyTo(rows) == 0 ? presentRows.state() : RecordState.EMPTY;
-                print(new SalvagedEdits(seen, rows.key(), now).ofStore(stored, dealtWith));
+                print(new SalvagedEdits(seen, rows.key(), withUnflushed(rows.key(), now)).ofStore(stored, dealtWith));
             }
         }
         if (store.gaps() > 0) {
@@ -136,28 +140,47 @@ public final class UnplacedWrites {
         }
     }
 
-    private void print(Block block, CausalContext held) throws IOException {
-        for (Write write : block.writes()) {
-            if (!held.covers(write.tag())) {
-                print(write);
+    private void readUnflushed(Disk log, CausalContext flushed) {
+        new SalvagedLog(log)
+                .unplaced(flushed)
+                .flatMap(block -> block.writes().stream())
+                .filter(write -> !flushed.covers(write.tag()))
+                .forEach(write -> unflushed.merge(write.key(), RecordState.of(write), RecordState::merge));
+    }
+
+    private StoredRecord withUnflushed(Key key, StoredRecord stored) {
+        return SalvagedEdits.merge(stored, unflushed.getOrDefault(key, RecordState.EMPTY));
+    }
+
+    /** @param logged grows with the log, to what each write's author could have seen */
+    private void print(SalvagedLog log, CausalContext held, CausalContext logged) throws IOException {
+        for (var segments = log.lastSegments(1, before -> !held.covers(before)).iterator(); segments.hasNext(); ) {
+            SalvagedLog.Remains segment = segments.next();
+            logged.add(log.checkpointOf(segment.segment()));
+            for (Block block : segment.blocks()) {
+                for (Write write : held.covers(block.ranges()) ? List.<Write>of() : block.writes()) {
+                    logged.add(write.tag());
+                    if (!held.covers(write.tag())) {
+                        print(write, new CachedCausalContext(logged));
+                    }
+                }
+                logged.add(block.ranges());
             }
         }
     }
 
-    private void print(Write write) throws IOException {
+    private void print(Write write, CachedCausalContext seenByWrite) throws IOException {
         Key key = write.key();
-        StoredRecord live = present.find(key);
-        StoredRecord now = live;
+        StoredRecord live = withUnflushed(key, present.find(key));
+        StoredRecord now = SalvagedEdits.merge(live, printed.getOrDefault(key, RecordState.EMPTY));
         for (TableRemains store : stores) {
             now = SalvagedEdits.merge(now, SalvagedEdits.lacking(store.find(key), dealtWith));
         }
-        List<Edit> edits = new SalvagedEdits(seen, key, live).ofWrite(write, now, printed.getOrDefault(key, Set.of()));
+        List<Edit> edits = new SalvagedEdits(seenByWrite, key, live).ofWrite(write, now);
         leftOut += edits.isEmpty() ? 1 : 0;
         print(edits);
-        if (live.sizeBytes() > 0) {
-            write.fields()
-                    .forEach(field ->
-                            printed.computeIfAbsent(key, _ -> new HashSet<>()).add(field.name()));
+        if (now.sizeBytes() > 0) {
+            printed.merge(key, RecordState.of(write), RecordState::merge);
         }
     }
 
