@@ -23,7 +23,7 @@ public record Field(String name, byte @Nullable [] json) {
     }
 
     /** Whether its value is JSON's {@code null}, which is no removal. */
-    public boolean isNull() {
+    public boolean holdsNull() {
         return json != null && json[0] == 'n';
     }
 

@@ -31,6 +31,7 @@ import tideline.sync.Replica;
 import tideline.sync.host.DiskRoom;
 import tideline.sync.host.Host;
 import tideline.sync.host.Storage;
+import tideline.sync.metadata.Memo;
 import tideline.sync.metadata.ReplicaMetadata;
 import tideline.sync.model.ReplicaSettings;
 import tideline.sync.model.ReplicaState;
@@ -58,7 +59,7 @@ record StoredReplica(
     /** Makes a log that was copied into place start as restoring. */
     private static void doubt(Disk log) {
         LOG.warn("this folder was copied into place and may be old, so it must catch up before it answers");
-        if (ReplicaMetadata.load(log) instanceof ReplicaMetadata metadata
+        if (Memo.load(log) instanceof ReplicaMetadata metadata
                 && !DiskRoom.suffices(() -> metadata.forNewLog().save(log))) {
             // It holds no writes, and a replica that lacks it is restoring too.
             log.delete(ReplicaMetadata.FILE);

@@ -11,6 +11,7 @@ import tideline.log.LineageCopy;
 import tideline.log.SalvagedLog;
 import tideline.server.disk.Quarantine;
 import tideline.store.StoreRemains;
+import tideline.sync.metadata.Memo;
 import tideline.sync.metadata.ReplicaMetadata;
 import tideline.sync.metadata.SavedGaps.Doubt;
 
@@ -51,7 +52,7 @@ final class UnloggedWrites {
     }
 
     private static boolean mayBeOld(Disk log) {
-        return !(ReplicaMetadata.load(log) instanceof ReplicaMetadata saved)
+        return !(Memo.load(log) instanceof ReplicaMetadata saved)
                 || saved.gaps().doubt() == Doubt.UNKNOWN;
     }
 }

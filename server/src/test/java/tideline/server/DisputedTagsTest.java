@@ -39,6 +39,7 @@ import tideline.record.Write;
 import tideline.server.Config.Security;
 import tideline.server.certs.CertificateAuthority;
 import tideline.sync.metadata.LastContact;
+import tideline.sync.metadata.Memo;
 import tideline.sync.metadata.ReplicaMetadata;
 import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.Role;
@@ -487,7 +488,7 @@ class DisputedTagsTest {
         Tag saved = Lineage.parse(depot.put(note("crack"), "{}").tag());
         depot.close();
         var log = new FileDisk(dir.resolve("depot-1/log"));
-        ReplicaMetadata memo = ReplicaMetadata.load(log);
+        ReplicaMetadata memo = Memo.load(log);
         var contact = new LastContact(
                 ClockMap.of(List.of(saved)),
                 0,
@@ -522,7 +523,7 @@ class DisputedTagsTest {
         try (var _ = new Forger(depot, ClockMap.of(List.of(new Tag(saved.clock(), 400))))) {
             eventually(
                     "it is saved",
-                    () -> ReplicaMetadata.load(depot.storage().disk()).lastContact() instanceof LastContact contact
+                    () -> Memo.load(depot.storage().disk()).lastContact() instanceof LastContact contact
                             && contact.unfinished().firstDisputed().equals(List.of(saved)));
         }
     }

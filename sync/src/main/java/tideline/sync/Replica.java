@@ -35,6 +35,7 @@ import tideline.sync.host.Storage;
 import tideline.sync.link.SessionFactory;
 import tideline.sync.metadata.FleetMembership;
 import tideline.sync.metadata.KnownDepots;
+import tideline.sync.metadata.Memo;
 import tideline.sync.metadata.MetadataSaver;
 import tideline.sync.metadata.ReplicaMetadata;
 import tideline.sync.metadata.SavedGaps;
@@ -118,7 +119,7 @@ public final class Replica {
         env = new Environment(settings, host, storage, this::settleSoon);
         // Before the parts are made, since one may report a change at once, and the steady clock may read below zero.
         settledMillis = env.nowMillis();
-        ReplicaMetadata saved = ReplicaMetadata.load(storage.disk());
+        ReplicaMetadata saved = Memo.load(storage.disk());
         permit = new CatchUpPermit(env);
         var methodPolicy = new CatchUpMethodPolicy(env);
 

@@ -16,6 +16,7 @@ import tideline.clock.Tag;
 import tideline.log.Log;
 import tideline.log.SalvagedLog;
 import tideline.sync.commit.ReceiptFile;
+import tideline.sync.metadata.Memo;
 import tideline.sync.metadata.ReplicaMetadata;
 
 /**
@@ -126,7 +127,7 @@ public final class Quarantine {
         if (predecessors.isEmpty() || Log.exists(log)) {
             return;
         }
-        if (ReplicaMetadata.load(predecessors.getLast()) instanceof ReplicaMetadata metadata) {
+        if (Memo.load(predecessors.getLast()) instanceof ReplicaMetadata metadata) {
             metadata.afterDamage().save(log);
         }
         new SalvagedLog(predecessors.getLast()).passLineageTo(log);

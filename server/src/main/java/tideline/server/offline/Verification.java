@@ -18,6 +18,7 @@ import tideline.server.DataFolder;
 import tideline.server.disk.Quarantine;
 import tideline.store.StoreInspection;
 import tideline.store.api.StoreDamagedException;
+import tideline.sync.metadata.Memo;
 import tideline.sync.metadata.ReplicaMetadata;
 
 /**
@@ -38,7 +39,7 @@ public record Verification(long loggedWrites, long storedRecords, List<String> p
         if (log != null && store != null) {
             compare(log.extent().oldest(), store.map(), lineage, problems);
         }
-        if (disk.list().contains(ReplicaMetadata.FILE) && ReplicaMetadata.load(disk) == null) {
+        if (disk.list().contains(ReplicaMetadata.FILE) && Memo.load(disk) == null) {
             problems.add("log/" + ReplicaMetadata.FILE + " is damaged");
         }
         if (folder.isIdentityInDoubt()) {

@@ -8,6 +8,7 @@ import tideline.base.disk.Disk;
 import tideline.log.SalvagedLog;
 import tideline.simulator.audit.StoreImage;
 import tideline.simulator.model.WriteSet;
+import tideline.sync.metadata.Memo;
 import tideline.sync.metadata.ReplicaMetadata;
 import tideline.testkit.MemoryDisk;
 
@@ -62,7 +63,7 @@ public record DiskImage(
         MemoryDisk damaged = disk.copy();
         damage.accept(damaged);
         MemoryDisk successor = new MemoryDisk();
-        if (ReplicaMetadata.load(damaged) instanceof ReplicaMetadata metadata) {
+        if (Memo.load(damaged) instanceof ReplicaMetadata metadata) {
             metadata.afterDamage().save(successor);
         }
         new SalvagedLog(damaged).passLineageTo(successor);

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import tideline.simulator.model.WriteSet;
 import tideline.sync.metadata.Claim;
+import tideline.sync.metadata.Memo;
 import tideline.sync.metadata.ReplicaMetadata;
 import tideline.sync.metadata.SavedGaps;
 import tideline.sync.model.ReplicaState;
@@ -85,6 +86,6 @@ public final class Operator {
     }
 
     private static SavedGaps gapsOf(Machine machine) {
-        return ReplicaMetadata.load(machine.disk()) instanceof ReplicaMetadata saved ? saved.gaps() : SavedGaps.NONE;
+        return Memo.load(machine.disk()) instanceof ReplicaMetadata saved ? saved.gaps() : SavedGaps.NONE;
     }
 }

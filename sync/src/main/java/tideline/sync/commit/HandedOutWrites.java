@@ -11,6 +11,7 @@ import tideline.clock.Tag;
 import tideline.log.SalvagedLog;
 import tideline.sync.host.Environment;
 import tideline.sync.metadata.LastContact;
+import tideline.sync.metadata.Memo;
 import tideline.sync.metadata.ReplicaMetadata;
 
 /**
@@ -52,7 +53,7 @@ public final class HandedOutWrites {
      */
     static @Nullable ClockMap beforeDamage(Environment env, List<SalvagedLog> setAside) {
         return setAside.size() == 1
-                        && ReplicaMetadata.load(setAside.getFirst().disk()) instanceof ReplicaMetadata old
+                        && Memo.load(setAside.getFirst().disk()) instanceof ReplicaMetadata old
                         && old.accountForNewLog() instanceof LastContact account
                         && account.handedOut().heads().stream()
                                 .allMatch(head -> env.lineage().knows(head.clock()))

@@ -13,6 +13,7 @@ import tideline.record.block.Block;
 import tideline.record.block.Blocks;
 import tideline.sync.host.DiskRoom;
 import tideline.sync.host.Storage;
+import tideline.sync.metadata.Memo;
 import tideline.sync.metadata.ReplicaMetadata;
 
 /**
@@ -41,7 +42,7 @@ final class LogRefill {
         this.wallMillis = wallMillis;
         salvage = storage.salvage().getLast();
         stored = new CausalContext(storage.lineage(), storage.store().applied());
-        ReplicaMetadata saved = ReplicaMetadata.load(storage.disk());
+        ReplicaMetadata saved = Memo.load(storage.disk());
         confirmed = new CausalContext(storage.lineage(), saved == null ? ClockMap.EMPTY : saved.confirmed());
     }
 

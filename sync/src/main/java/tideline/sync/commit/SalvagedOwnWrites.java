@@ -30,6 +30,7 @@ import tideline.sync.host.DiskRoom;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
 import tideline.sync.metadata.LastContact;
+import tideline.sync.metadata.Memo;
 import tideline.sync.metadata.ReplicaMetadata;
 
 /**
@@ -68,7 +69,7 @@ final class SalvagedOwnWrites {
         this.env = env;
         this.disputes = disputes;
         this.log = log;
-        memo = log.isSpent() ? null : ReplicaMetadata.load(log.disk());
+        memo = log.isSpent() ? null : Memo.load(log.disk());
         own = ownAmong(log.known());
         if (memo == null) {
             return;

@@ -13,6 +13,7 @@ import tideline.record.block.Blocks;
 import tideline.store.api.Store;
 import tideline.sync.host.DiskRoom;
 import tideline.sync.host.Storage;
+import tideline.sync.metadata.Memo;
 import tideline.sync.metadata.ReplicaMetadata;
 
 /** Brings the log and the store into step at a start, before anything reads either. */
@@ -61,7 +62,7 @@ public final class StoreRecovery {
 
     /** As much as needs nothing from a peer. The rest is the {@link Salvager}'s. */
     private static void takeBack(SalvagedLog salvage, Storage storage, String writer, long wallMillis) {
-        ReplicaMetadata saved = ReplicaMetadata.load(storage.disk());
+        ReplicaMetadata saved = Memo.load(storage.disk());
         if (saved != null
                 && salvage.wasPrinted()
                 && isGivenUp(salvage, logged(storage), saved.gaps().forgiven())) {

@@ -68,32 +68,6 @@ public record ReplicaMetadata(
 
     public record Lease(String holder, long position) {}
 
-    /** Null if it is missing or damaged. */
-    public static @Nullable ReplicaMetadata load(Disk disk) {
-        byte[] memo = disk.readIfAble(FILE);
-        ReplicaMetadata saved =
-                memo == null || parse(memo) == null ? null : withMarks(parse(MemoRoom.latest(disk, memo)), disk);
-        return saved != null && saved.lastContact != null && !MemoSeal.isOn(disk)
-                ? saved.with(saved.lastContact.withLinks())
-                : saved;
-    }
-
-    private static @Nullable ReplicaMetadata withMarks(@Nullable ReplicaMetadata saved, Disk disk) {
-        return saved == null
-                ? null
-                : new ReplicaMetadata(
-                        saved.restoring,
-                        saved.membership,
-                        saved.contacts,
-                        saved.confirmed,
-                        saved.leases,
-                        saved.depots,
-                        saved.doubted,
-                        saved.confirmer,
-                        saved.gaps.with(BacklogMarks.claimsOn(disk, saved)),
-                        saved.lastContact);
-    }
-
     /** Null if the file's bytes are damaged. */
     public static @Nullable ReplicaMetadata parse(byte @Nullable [] bytes) {
         return ChecksummedFile.parse(bytes, ReplicaMetadata::readFrom).orElse(null);
@@ -190,7 +164,7 @@ public record ReplicaMetadata(
         return ChecksummedFile.toBytes(out);
     }
 
-    private ReplicaMetadata with(LastContact other) {
+    ReplicaMetadata with(LastContact other) {
         return new ReplicaMetadata(
                 restoring, membership, contacts, confirmed, leases, depots, doubted, confirmer, gaps, other);
     }

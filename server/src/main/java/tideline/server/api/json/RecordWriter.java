@@ -85,10 +85,10 @@ public record RecordWriter(JsonGenerator json, Lineage lineage, Function<Field, 
 
     /** The member of a batch's line which says that a patch sets these fields to null, and does not remove them. */
     public static void writeNulls(JsonGenerator json, Op op, List<Field> fields) throws IOException {
-        if (op == Op.PATCH && fields.stream().anyMatch(Field::isNull)) {
+        if (op == Op.PATCH && fields.stream().anyMatch(Field::holdsNull)) {
             json.writeArrayFieldStart("nulls");
             for (Field field : fields) {
-                if (field.isNull()) {
+                if (field.holdsNull()) {
                     json.writeString(field.name());
                 }
             }

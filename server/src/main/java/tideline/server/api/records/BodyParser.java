@@ -63,12 +63,13 @@ final class BodyParser {
 
     /** @param nulls the fields whose null is a value even in a patch */
     static List<Field> forOp(Op op, List<Field> fields, Set<String> nulls) {
-        Predicate<Field> isKept = field -> field.isNull() && nulls.contains(field.name());
+        Predicate<Field> isKept = field -> field.holdsNull() && nulls.contains(field.name());
         if (!nulls.isEmpty() && fields.stream().filter(isKept).count() != nulls.size()) {
             throw badRequest("Name in 'nulls' only fields that are null in the 'body'.");
         }
         if (op == Op.PATCH) {
-            fields.replaceAll(field -> field.isNull() && !isKept.test(field) ? Field.tombstone(field.name()) : field);
+            fields.replaceAll(
+                    field -> field.holdsNull() && !isKept.test(field) ? Field.tombstone(field.name()) : field);
         }
         return fields;
     }

@@ -17,7 +17,7 @@ import tideline.record.Op;
 import tideline.simulator.scripted.Yard;
 import tideline.simulator.world.Machine;
 import tideline.sync.host.Lane;
-import tideline.sync.metadata.ReplicaMetadata;
+import tideline.sync.metadata.Memo;
 import tideline.sync.model.ReplicaEvent;
 import tideline.sync.model.ReplicaState;
 
@@ -161,7 +161,7 @@ class HandedOutWritesTest extends Yard {
         if (isUncoupled) {
             Runnable couple = fleet.network().isolate(train);
             fleet.runFor(ofSeconds(90));
-            assertFalse(ReplicaMetadata.load(train.disk()).lastContact().hadLinks());
+            assertFalse(Memo.load(train.disk()).lastContact().hadLinks());
             couple.run();
         }
         train.cutPower();

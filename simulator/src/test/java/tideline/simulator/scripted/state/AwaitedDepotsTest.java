@@ -9,7 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
 import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Machine;
-import tideline.sync.metadata.ReplicaMetadata;
+import tideline.sync.metadata.Memo;
 import tideline.sync.model.ReplicaSettings;
 import tideline.sync.model.Wait;
 
@@ -59,7 +59,7 @@ class AwaitedDepotsTest extends StateScript {
         handWritesOnlyToTheSecond(depots);
 
         lost.restore(backup);
-        ReplicaMetadata.load(lost.disk()).forNewLog().save(lost.disk());
+        Memo.load(lost.disk()).forNewLog().save(lost.disk());
         lost.start();
 
         waitsForTheSecond(lost);

@@ -15,6 +15,7 @@ import tideline.base.bytes.ByteWriter;
 import tideline.base.disk.ChecksummedFile;
 import tideline.clock.ClockMap;
 import tideline.simulator.world.Machine;
+import tideline.sync.metadata.Memo;
 import tideline.sync.metadata.ReplicaMetadata;
 import tideline.sync.model.ReplicaSettings;
 import tideline.sync.model.Role;
@@ -184,7 +185,7 @@ class OfflineTest extends StateScript {
         fleet.runFor(ofSeconds(2));
         depot.kill();
         ByteWriter memo = new ByteWriter().varLong(4).bool(false);
-        ReplicaMetadata.load(depot.disk()).membership().writeTo(memo);
+        Memo.load(depot.disk()).membership().writeTo(memo);
         ClockMap.EMPTY.writeTo(memo.varLong(0));
         depot.disk().replace(ReplicaMetadata.FILE, ChecksummedFile.toBytes(memo.varLong(0)));
         depot.disk().delete("fleet");

@@ -12,7 +12,7 @@ import static tideline.sync.model.ReplicaState.RESTORING;
 import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
 import tideline.simulator.world.Machine;
-import tideline.sync.metadata.ReplicaMetadata;
+import tideline.sync.metadata.Memo;
 import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.ReplicaEvent;
 import tideline.sync.model.Wait;
@@ -97,7 +97,7 @@ class WaysOutTest extends StateScript {
         save(depot, 5);
         fleet.runFor(ofSeconds(1));
         depot.kill();
-        ReplicaMetadata.load(depot.disk()).forNewLog().save(depot.disk());
+        Memo.load(depot.disk()).forNewLog().save(depot.disk());
 
         depot.start();
 

@@ -1,0 +1,36 @@
+package tideline.sync.metadata;
+
+import org.jspecify.annotations.Nullable;
+import tideline.base.disk.Disk;
+
+/** Reads a replica's metadata, with what a disk that could not take it was told in other ways. */
+public final class Memo {
+    private Memo() {}
+
+    /** Null if it is missing or damaged. */
+    public static @Nullable ReplicaMetadata load(Disk disk) {
+        byte[] memo = disk.readIfAble(ReplicaMetadata.FILE);
+        ReplicaMetadata saved = memo == null || ReplicaMetadata.parse(memo) == null
+                ? null
+                : withMarks(ReplicaMetadata.parse(MemoRoom.latest(disk, memo)), disk);
+        return saved != null && saved.lastContact() != null && !MemoSeal.isOn(disk)
+                ? saved.with(saved.lastContact().withLinks())
+                : saved;
+    }
+
+    private static @Nullable ReplicaMetadata withMarks(@Nullable ReplicaMetadata saved, Disk disk) {
+        return saved == null
+                ? null
+                : new ReplicaMetadata(
+                        saved.restoring(),
+                        saved.membership(),
+                        saved.contacts(),
+                        saved.confirmed(),
+                        saved.leases(),
+                        saved.depots(),
+                        saved.doubted(),
+                        saved.confirmer(),
+                        saved.gaps().with(BacklogMarks.claimsOn(disk, saved)),
+                        saved.lastContact());
+    }
+}
