@@ -27,6 +27,7 @@ final class DepotReport {
     private @Nullable List<Sighting> notable;
     private long sequence;
     private long confirmedMillis = Long.MIN_VALUE;
+    private long reachedMillis = Long.MAX_VALUE;
 
     DepotReport(String depot, long instance) {
         this.depot = depot;
@@ -83,6 +84,15 @@ final class DepotReport {
     /** When its depot was last known to be running, and so to stand by it. */
     long confirmedMillis() {
         return confirmedMillis;
+    }
+
+    /** Since when it has been live without a break. */
+    long reachedMillis() {
+        return reachedMillis;
+    }
+
+    void noteReach(boolean isLive, long nowMillis) {
+        reachedMillis = isLive ? Math.min(reachedMillis, nowMillis) : Long.MAX_VALUE;
     }
 
     void confirm(long atMillis) {

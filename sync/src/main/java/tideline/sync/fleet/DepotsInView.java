@@ -69,7 +69,7 @@ public final class DepotsInView {
                 .collect(toMap(Sighting::name, seen -> seen.build().instance() != 0, Boolean::logicalOr, TreeMap::new));
         others.forEach(name -> mayReturn.putIfAbsent(name, true));
         return mayReturn.keySet().stream()
-                .filter(name -> mayReturn.getOrDefault(name, false) && !roster.isRetired(name))
+                .filter(name -> mayReturn.getOrDefault(name, false) && !roster.isNoLongerDepot(name))
                 .toList();
     }
 

@@ -35,6 +35,13 @@ public final class FleetTracker {
     /** How long a peer gets to send a report, before another that has offered it is asked. */
     private static final long ANSWER_MILLIS = 2_000;
 
+    /**
+     * @param round see {@link Sighting#isUploading}
+     * @param links from here to its depot
+     * @param reachedMillis since when that has been in reach
+     */
+    public record Upload(String train, long round, int links, long reachedMillis) {}
+
     private final Environment env;
     private final ReportTable table;
     private final DepotReport own;
@@ -64,7 +71,7 @@ public final class FleetTracker {
         if (roster.isRetired(session.link().name())) {
             // At once, or a crash would retire it again, and cancel whatever it is about to be owed.
             own.put(LinkObserver.sight(session, GONE, 0));
-            file.save(() -> {});
+            file.saveOrDelete();
         }
         if (isReporting(session)) {
             exchanges.put(
@@ -152,19 +159,19 @@ public final class FleetTracker {
                 && !depots.hasSoundFellow(instance);
     }
 
-    /**
-     * The trains that are uploading to other depots in reach, or were a moment ago and may be dialling again, each with the
-     * number of links to that depot.
-     */
-    public Map<String, Integer> uploadsElsewhere() {
+    /** To the other depots in reach. One whose link has just ended still counts, since its train may be dialling again. */
+    public List<Upload> uploadsElsewhere() {
         long sinceMillis = env.nowMillis() - Heartbeat.REPORTED_SILENCE_MILLIS;
-        Map<String, Integer> links = new HashMap<>();
-        table.all().stream()
+        return table.all().stream()
                 .filter(report -> table.linksTo(report) > 0)
-                .forEach(report -> report.uploading()
+                .flatMap(report -> report.uploading()
                         .filter(train -> train.isLinked() || train.heardMillis() > sinceMillis)
-                        .forEach(train -> links.merge(train.name(), table.linksTo(report), Math::max)));
-        return links;
+                        .map(train -> new Upload(
+                                train.name(),
+                                train.build().instance(),
+                                table.linksTo(report),
+                                Math.min(report.reachedMillis(), env.nowMillis()))))
+                .toList();
     }
 
     /** Whether any depot last saw it in another state than restoring. */
@@ -285,6 +292,7 @@ public final class FleetTracker {
         table.review(heardMillis.keySet());
         table.noteRevocations(env.host().revocations().digest(), env.nowMillis());
         for (DepotReport report : table.all()) {
+            report.noteReach(table.isLive(report), env.nowMillis());
             if (table.isLive(report)) {
                 report.confirm(heardMillis.getOrDefault(report.instance(), env.nowMillis()));
             }

@@ -18,8 +18,10 @@ final class LinkObserver {
 
     static Sighting sight(Session session, Sighting.Presence presence, long missingWrites) {
         Link link = session.link();
-        boolean namesRun = session.isDepot() || !session.heard().deadlines().hasMetAny();
-        var build = new Sighting.Build(link.role(), namesRun ? link.instance() : 0, link.version(), link.release());
+        boolean hasNeighbours = session.neighbouring().peerPlace() != null;
+        long instance =
+                session.isDepot() ? link.instance() : session.heard().uploadRound(hasNeighbours, link.heardMillis());
+        var build = new Sighting.Build(link.role(), instance, link.version(), link.release());
         String follows = session.neighbouring().peerPlace() instanceof TreePlace place ? place.parent() : null;
         Sighting.Progress progress = session.heard().heartbeat() instanceof Heartbeat beat
                 ? progress(beat.status().state(), missingWrites, beat.unsentWrites(), follows)

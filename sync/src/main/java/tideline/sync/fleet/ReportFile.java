@@ -89,6 +89,15 @@ final class ReportFile {
 
     /** @param then runs whether or not it could be written */
     void save(Runnable then) {
+        save(false, then);
+    }
+
+    /** For when the file says that a replica is retired, and that is no longer true. None at all is then better. */
+    void saveOrDelete() {
+        save(true, () -> {});
+    }
+
+    private void save(boolean mustNotStay, Runnable then) {
         underWay++;
         triedMillis = env.nowMillis();
         logEndSaved = env.log().extent().end();
@@ -101,7 +110,16 @@ final class ReportFile {
                 retirements.all());
         Supplier<Integer> write = () -> {
             byte[] bytes = ChecksummedFile.toBytes(contents.write());
-            return DiskRoom.suffices(() -> env.storage().disk().replace(NAME, bytes)) ? bytes.length : 0;
+            boolean isSaved = false;
+            try {
+                isSaved = DiskRoom.suffices(() -> env.storage().disk().replace(NAME, bytes));
+            } finally {
+                if (!isSaved && mustNotStay) {
+                    env.storage().disk().delete(NAME);
+                    env.storage().disk().syncFolder();
+                }
+            }
+            return isSaved ? bytes.length : 0;
         };
         env.offloadOptional(Lane.UPKEEP, "saving the view of the fleet", write, written -> {
             underWay--;

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -59,14 +60,27 @@ final class Roster {
         return entries().get(name);
     }
 
-    /** Without working out the whole list, since it is asked often. */
     boolean isRetired(String name) {
+        return bestOf(name)
+                .filter(seen -> seen.presence() == Sighting.Presence.RETIRED)
+                .isPresent();
+    }
+
+    /** Whether it is retired, or its name has been given to a train. */
+    boolean isNoLongerDepot(String name) {
+        return bestOf(name)
+                .filter(seen -> seen.presence() == Sighting.Presence.RETIRED
+                        || seen.build().role() == Role.TRAIN)
+                .isPresent();
+    }
+
+    /** Without working out the whole list, since it is asked often. */
+    private Optional<Sighting> bestOf(String name) {
         return table.all().stream()
                 .flatMap(report -> Stream.ofNullable(report.sightingOf(name))
                         .map(each -> new Entry(each, report, table.isLive(report))))
                 .max(WORTH)
-                .filter(entry -> entry.sighting().presence() == Sighting.Presence.RETIRED)
-                .isPresent();
+                .map(Entry::sighting);
     }
 
     List<String> depots() {

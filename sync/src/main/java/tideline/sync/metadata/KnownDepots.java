@@ -23,7 +23,7 @@ import tideline.sync.wire.Message.Resume;
  * <p>Others are known by hearsay: a train has them from its depot, and passes them on to a depot that has lost its disk.
  */
 public final class KnownDepots {
-    /** Stands for the depots that called this one while it ran 0.1.0, which saved no names. It ends when any depot links. */
+    /** Stands for the depots that called this one while it ran 0.1.0, which saved no names. */
     public static final String UNNAMED = "unnamed-depot";
 
     /** An absence is saved in so many steps of the retention, and a restart loses less than one. */
@@ -64,9 +64,13 @@ public final class KnownDepots {
 
     /** Called as a link comes up, and as it ends. */
     public void note(Claim.Holder depot, int version, boolean isLinked) {
+        put(depot.name(), new Sighting(version, env.nowMillis(), isLinked, depot.certificate()));
+    }
+
+    /** For when a depot that is not restoring is linked. Any other may have nothing to tell. */
+    public void forgetUnnamed() {
         byName.remove(UNNAMED);
         retired.remove(UNNAMED);
-        put(depot.name(), new Sighting(version, env.nowMillis(), isLinked, depot.certificate()));
     }
 
     public void hearOf(List<String> names, Claim.Holder teller) {

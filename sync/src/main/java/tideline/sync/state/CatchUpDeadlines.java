@@ -153,8 +153,12 @@ public final class CatchUpDeadlines {
         return metMillis != Long.MIN_VALUE;
     }
 
+    boolean isReadableThrough(long position) {
+        return readableThrough >= position;
+    }
+
     /** All that the peer had announced by this time is readable here. */
-    public long deliveredMillis(boolean countsPositions, long nowMillis) {
+    long deliveredMillis(boolean countsPositions, long nowMillis) {
         return maps.isEmpty() && (positions.isEmpty() || !countsPositions) ? nowMillis : metMillis;
     }
 

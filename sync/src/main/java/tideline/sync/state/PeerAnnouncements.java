@@ -56,6 +56,12 @@ public final class PeerAnnouncements {
     private long sharedSinceMillis = CatchUpDeadlines.NEVER;
 
     private boolean hasFreshLags;
+    private long uploadRounds;
+
+    /** The peer's position in the first heartbeat that left after this round began. */
+    private long roundEnd = Long.MAX_VALUE;
+
+    private long roundBeganMillis = Long.MIN_VALUE;
 
     /** When the last heartbeat left, by this replica's clock. */
     private long sentMillis;
@@ -258,6 +264,35 @@ public final class PeerAnnouncements {
             return Long.MIN_VALUE;
         }
         return Math.min(deadlines.dueMillis(), queuedDueMillis(heardMillis));
+    }
+
+    /**
+     * All that a train had announced by this time is readable here. What it has written since it linked can have gone
+     * nowhere else, and so does not count, unless it has neighbours.
+     */
+    public long deliveredMillis(boolean hasNeighbours, long heardMillis) {
+        boolean hidesNews =
+                hasNeighbours && heartbeat != null && queuedDueMillis(heardMillis) != CatchUpDeadlines.NEVER;
+        return hidesNews ? deadlines.metMillis() : deadlines.deliveredMillis(hasNeighbours, env.nowMillis());
+    }
+
+    /** See {@link tideline.sync.wire.Sighting#isUploading}. 0 while a train keeps up. */
+    public long uploadRound(boolean hasNeighbours, long heardMillis) {
+        long deliveredMillis = deliveredMillis(hasNeighbours, heardMillis);
+        if (deadlines.hasMetAny() && !(hasNeighbours && deliveredMillis <= env.nowMillis() - QUEUED_MILLIS)) {
+            roundBeganMillis = Long.MIN_VALUE;
+            return 0;
+        }
+        // The deadlines keep too few positions to follow a train that is far behind.
+        if (heartbeat != null && sentMillis >= roundBeganMillis) {
+            roundEnd = Math.min(roundEnd, heartbeat.logEnd());
+        }
+        if (deliveredMillis >= roundBeganMillis || deadlines.isReadableThrough(roundEnd)) {
+            roundBeganMillis = env.nowMillis();
+            roundEnd = Long.MAX_VALUE;
+            uploadRounds++;
+        }
+        return uploadRounds;
     }
 
     /** The peer's own backlog, if it is a depot and that is overdue. */

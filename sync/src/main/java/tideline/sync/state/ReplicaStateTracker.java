@@ -186,6 +186,9 @@ public final class ReplicaStateTracker {
         noteSalvage();
         gaps.dropRevoked();
         depots.review(around::isRetired);
+        if (around.linked().stream().anyMatch(Waits::isSoundDepot)) {
+            depots.forgetUnnamed();
+        }
         if (env.isDepot() && !gaps.needsRestoring()) {
             depots.forgetHearsay();
         }

@@ -102,6 +102,7 @@ final class Restoration {
         boolean isAnyAwaited =
                 !isFounding && (around.awaitsReports() || !awaitedDepots(around).isEmpty());
         if (isAnyAwaited) {
+            depotsWordMillis = CatchUpDeadlines.NEVER;
             // What the last of them brings needs as long to show as what a peer that dials late does.
             firstWordMillis = CatchUpDeadlines.NEVER;
         }
@@ -110,7 +111,8 @@ final class Restoration {
         }
         boolean hasDepotsWord = linked.stream().anyMatch(peer -> takesWordOf(peer, around)) || relayed.isGiven();
         hasCaughtUp |= hasDepotsWord || (hasHeardFromAll && radiusAmong(linked) > 0);
-        depotsWordMillis = hasDepotsWord ? Math.min(depotsWordMillis, env.nowMillis()) : depotsWordMillis;
+        depotsWordMillis =
+                hasDepotsWord && !isAnyAwaited ? Math.min(depotsWordMillis, env.nowMillis()) : depotsWordMillis;
         boolean sparesTrains = hasDepotsWord && !mayHaveLostWrites(around);
         // A relayed lag holds restoring up only while it is for a linked depot, and then it is not level.
         boolean holdsAll = gaps.open().stream()

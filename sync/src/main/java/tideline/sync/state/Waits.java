@@ -97,7 +97,7 @@ record Waits(Environment env, KnownGaps gaps, KnownDepots depots, Restoration re
         return gaps.open().stream().anyMatch(claim -> claim.kind() == Claim.Kind.LOST);
     }
 
-    private static boolean isSoundDepot(LinkedPeer peer) {
+    static boolean isSoundDepot(LinkedPeer peer) {
         return peer.isDepot()
                 && peer.heard().status() instanceof PeerStatus status
                 && status.state() != ReplicaState.RESTORING;

@@ -85,11 +85,10 @@ final class AwaitedUploads {
                                         && !train.name.equals(peer.link().name())));
     }
 
-    /** What a train has written since it linked here can have gone nowhere else, unless it has neighbours. */
     private void note(Session session) {
         Train train = trains.computeIfAbsent(session.link().name(), Train::new);
         boolean hasNeighbours = session.neighbouring().peerPlace() != null;
-        long deliveredMillis = session.heard().deadlines().deliveredMillis(hasNeighbours, env.nowMillis());
+        long deliveredMillis = session.heard().deliveredMillis(hasNeighbours, session.heardMillis());
         train.deliveredMillis = Math.max(train.deliveredMillis, deliveredMillis);
         train.linkedMillis = env.nowMillis();
     }

@@ -1,10 +1,13 @@
 package tideline.sync.topology;
 
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import tideline.sync.fleet.FleetTracker;
+import tideline.sync.fleet.FleetTracker.Upload;
 import tideline.sync.host.Environment;
 import tideline.sync.link.Session;
 import tideline.sync.state.PeerAnnouncements;
@@ -12,7 +15,7 @@ import tideline.sync.wire.Message.Heartbeat;
 
 /**
  * As {@link AwaitedUploads}, for the trains at other depots, which the view of the fleet tells of. In a large fleet some
- * train is always arriving, so an asker waits only for those that were uploading as it asked. No map comes with that news,
+ * train is always arriving, so an asker waits only for those that were uploading as it asked, or as their depot came into reach. No map comes with that news,
  * so it then waits until their writes must either be here, or have made some depot on the way say that it is behind.
  */
 final class DistantUploads {
@@ -22,19 +25,24 @@ final class DistantUploads {
     /** Without certificates a caller can make up names. An asker that is forgotten only waits once more. */
     private static final int MOST_ASKERS = 16_384;
 
+    /** The round that is under way as an asker asks may have begun before the train had the asker's writes. */
+    private static final int ROUNDS = 2;
+
     private static final class Asker {
         final String name;
+        final long askedMillis;
+        final boolean mayHaveLost;
 
-        /** Uploads that are first seen after this are not waited for. */
-        final long admitsUntilMillis;
+        /** For each train that it waits for, the round that this was in at first. */
+        final Map<String, Long> rounds = new HashMap<>();
 
-        final Set<String> trains = new HashSet<>();
         long heldUntilMillis = Long.MIN_VALUE;
         long linkedMillis;
 
-        Asker(String name, long admitsUntilMillis) {
+        Asker(String name, long askedMillis, boolean mayHaveLost) {
             this.name = name;
-            this.admitsUntilMillis = admitsUntilMillis;
+            this.askedMillis = askedMillis;
+            this.mayHaveLost = mayHaveLost;
         }
     }
 
@@ -61,7 +69,7 @@ final class DistantUploads {
             askers.computeIfAbsent(session.link().process(), _ -> newAsker(session)).linkedMillis = reviewedMillis;
         }
         if (askers.values().stream().anyMatch(this::isWatching)) {
-            Map<String, Integer> uploads = fleet.uploadsElsewhere();
+            List<Upload> uploads = fleet.uploadsElsewhere();
             askers.values().stream().filter(this::isWatching).forEach(asker -> follow(asker, uploads));
         }
     }
@@ -77,22 +85,28 @@ final class DistantUploads {
         boolean mayHaveLost = session.isDepot()
                 || fleet.hasSeenRestored(name)
                 || env.lineage().writers().contains(name);
-        return new Asker(name, mayHaveLost ? reviewedMillis + Heartbeat.REDIAL_MILLIS : Long.MIN_VALUE);
+        return new Asker(name, reviewedMillis, mayHaveLost);
     }
 
     private boolean isWatching(Asker asker) {
-        return reviewedMillis < asker.admitsUntilMillis || !asker.trains.isEmpty();
+        return asker.mayHaveLost
+                && (asker.linkedMillis > reviewedMillis - Heartbeat.REDIAL_MILLIS || !asker.rounds.isEmpty());
     }
 
-    private void follow(Asker asker, Map<String, Integer> uploads) {
-        if (reviewedMillis < asker.admitsUntilMillis) {
-            asker.trains.addAll(uploads.keySet());
-            asker.trains.remove(asker.name);
+    private void follow(Asker asker, List<Upload> uploads) {
+        Set<String> unfinished = new HashSet<>();
+        for (Upload upload : uploads) {
+            boolean isAdmitted =
+                    reviewedMillis < Math.max(asker.askedMillis, upload.reachedMillis()) + Heartbeat.REDIAL_MILLIS
+                            && !upload.train().equals(asker.name);
+            // A new link counts its rounds afresh.
+            if ((isAdmitted || asker.rounds.containsKey(upload.train()))
+                    && upload.round() - asker.rounds.merge(upload.train(), upload.round(), Math::min) < ROUNDS) {
+                unfinished.add(upload.train());
+                long arrivalMillis = reviewedMillis + upload.links() * PeerAnnouncements.HOP_MILLIS;
+                asker.heldUntilMillis = Math.max(asker.heldUntilMillis, arrivalMillis);
+            }
         }
-        asker.trains.retainAll(uploads.keySet());
-        for (String train : asker.trains) {
-            long arrivalMillis = reviewedMillis + uploads.getOrDefault(train, 0) * PeerAnnouncements.HOP_MILLIS;
-            asker.heldUntilMillis = Math.max(asker.heldUntilMillis, arrivalMillis);
-        }
+        asker.rounds.keySet().retainAll(unfinished);
     }
 }

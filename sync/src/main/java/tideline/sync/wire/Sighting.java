@@ -52,7 +52,10 @@ public record Sighting(String name, Presence presence, long heardMillis, Build b
         return presence == Presence.LINKED;
     }
 
-    /** Whether this is a train that has yet to deliver what it held as its link came up. */
+    /**
+     * Whether this is a train that has yet to deliver what it held as its link came up, or that has neighbours and is late.
+     * Its instance then counts <em>rounds</em>, each of which ends once all that it held at the round's start has come.
+     */
     public boolean isUploading() {
         return build.role == Role.TRAIN && build.instance != 0;
     }

@@ -11,6 +11,7 @@ import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Machine;
 import tideline.sync.metadata.Memo;
 import tideline.sync.model.ReplicaSettings;
+import tideline.sync.model.Role;
 import tideline.sync.model.Wait;
 
 /** A depot that may have lost writes waits for every other, since it may have handed them to any. A new one does not. */
@@ -140,6 +141,17 @@ class AwaitedDepotsTest extends StateScript {
         stay(RESTORING, ofSeconds(20), depots.getFirst());
 
         fleet.retire("depot-2", depots.getLast());
+
+        become(CURRENT, depots.getFirst());
+    }
+
+    @RepeatedTest(SEEDS)
+    void andStaysOverIfItsNameIsGivenToATrain() {
+        List<Machine> depots = addDepotsOfWhichTheSecondIsDead();
+        fleet.retire("depot-2", depots.getLast());
+        become(CURRENT, fleet.add(new ReplicaSettings("depot-2", Role.TRAIN, "yard", List.of("depot-3"), null)));
+
+        wipe(depots.getFirst());
 
         become(CURRENT, depots.getFirst());
     }

@@ -16,6 +16,7 @@ import tideline.log.LogLimits;
 import tideline.simulator.model.WriteSet;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
+import tideline.sync.model.SyncTuning;
 import tideline.sync.model.Wait;
 import tideline.sync.wire.Message.Heartbeat;
 import tideline.sync.wire.Message.Writes;
@@ -137,6 +138,45 @@ class AwaitedUploadsTest extends StateScript {
     }
 
     @RepeatedTest(SEEDS)
+    void evenIfThatComesIntoReachOnlyLater() {
+        leaveATrainWithTheOnlyCopies();
+        Runnable rejoin = fleet.network().separate(fellow, third);
+        fleet.runFor(ofSeconds(12));
+        wipe(lost);
+        mend.getLast().run();
+        beginUpload();
+        stay(RESTORING, ofSeconds(6), lost);
+
+        rejoin.run();
+
+        isRestoredWhole(lost);
+    }
+
+    @RepeatedTest(SEEDS)
+    void aTrainWaitsForWhatANeighbourTookOverALinkThatWasUpAlready() {
+        // With so wide a window its heartbeats queue behind the writes.
+        fleet.tune(new SyncTuning(10, 1 << 20, 1 << 20, 0, 8, 2, 45_000, 0));
+
+        isRestoredWhole(wipeATrainWhoseNeighbourIsUploading("depot-2"));
+    }
+
+    @RepeatedTest(SEEDS)
+    void evenIfThatLinkIsToAnotherDepot() {
+        isRestoredWhole(wipeATrainWhoseNeighbourIsUploading("depot-1"));
+    }
+
+    @RepeatedTest(SEEDS)
+    void butNotForEverIfThatLinkNeverKeepsUp() {
+        Machine wiped = wipeATrainWhoseNeighbourIsUploading("depot-1");
+        keepWriting(train);
+        writeEvery(ofMillis(100));
+
+        assertTrue(fleet.timeline().runUntil(() -> wiped.state() != RESTORING, 300_000), fleet::toString);
+
+        assertFalse(fellow.shown().containsAll(train.held()));
+    }
+
+    @RepeatedTest(SEEDS)
     void soDoesATrainOnANewDiskButNotOneThatIsNew() {
         leaveATrainWithTheOnlyCopies();
         Machine wiped = fleet.addTrain("train-2", "depot-3");
@@ -171,6 +211,29 @@ class AwaitedUploadsTest extends StateScript {
         assertTrue(lost.status().waitingFor().contains(Wait.forBacklog("train-1")), fleet::toString);
         fleet.network().heal();
         isRestoredWhole(lost);
+    }
+
+    @RepeatedTest(SEEDS)
+    void evenIfThatCameLateWhileADepotWasStillAwaited() {
+        leaveATrainWithTheOnlyCopies();
+        Machine away = fleet.addDepot("depot-4", "depot-2");
+        become(CURRENT, away);
+        fleet.runFor(ofSeconds(2));
+        wipe(lost);
+        fleet.network().heal();
+        Runnable back = fleet.network().isolate(away);
+        fleet.network().separate(train, fellow);
+        Runnable call = fleet.network().separate(train, lost);
+        stay(RESTORING, ofSeconds(15), lost);
+        fleet.network().setRoute(train, lost, NetworkRoute.slow(1));
+        call.run();
+        runUntilMidUpload(lost);
+        fleet.network().isolate(train);
+
+        back.run();
+
+        stay(RESTORING, ofSeconds(30), lost);
+        finish();
     }
 
     @RepeatedTest(SEEDS)
@@ -306,6 +369,29 @@ class AwaitedUploadsTest extends StateScript {
         fleet.network().setRoute(train, fellow, NetworkRoute.slow(1));
         arrive.run();
         runUntilMidDelta(fellow);
+    }
+
+    private Machine wipeATrainWhoseNeighbourIsUploading(String itsDepot) {
+        List<Machine> depots = addDepots(2);
+        fellow = depots.getLast();
+        fleet.neighbours(List.of("train-1", "train-2"));
+        Machine wiped = fleet.addTrain("train-1", itsDepot);
+        train = fleet.addTrain("train-2", "depot-2");
+        fleet.converge();
+        save(wiped, 5);
+        fleet.converge();
+        Runnable exit = fleet.cutOffFromDepots(List.of(wiped));
+        fleet.network().setRoute(train, fellow, NetworkRoute.slow(1));
+        fleet.runFor(ofSeconds(20));
+        saveBacklog(wiped);
+        saveBacklog(wiped);
+        runUntilCaughtUp(train);
+        once = fleet.clients().saved();
+        fleet.network().separate(wiped, train);
+        wipe(wiped);
+        fleet.runFor(ofSeconds(6));
+        exit.run();
+        return wiped;
     }
 
     private void runUntilMidUpload(Machine receiver) {

@@ -58,6 +58,15 @@ class OfflineTest extends StateScript {
 
     @RepeatedTest(SEEDS)
     void andOneThatWasRetiredAndLinkedAgainJustBeforeACrash() {
+        crashAsARetiredFellowReturns(false);
+    }
+
+    @RepeatedTest(SEEDS)
+    void evenWithItsDiskFull() {
+        crashAsARetiredFellowReturns(true);
+    }
+
+    private void crashAsARetiredFellowReturns(boolean isDiskFull) {
         Machine hub = fleet.addDepot("depot-1");
         Machine spoke = fleet.addDepot("depot-2", "depot-1");
         fleet.converge();
@@ -65,6 +74,9 @@ class OfflineTest extends StateScript {
         fleet.runFor(ofSeconds(12));
         fleet.retire("depot-2", hub);
         fleet.runFor(ofSeconds(5));
+        if (isDiskFull) {
+            hub.leaveRoomFor(0);
+        }
         exit.run();
         become(CURRENT, spoke);
         fleet.runFor(ofMillis(100));
@@ -91,6 +103,24 @@ class OfflineTest extends StateScript {
         stay(OFFLINE, ofSeconds(20), hub, train);
         finish();
         wipe(hub);
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void thatIsNotRestoring() {
+        Machine hub = fleet.addDepot("depot-1");
+        Machine spoke = fleet.addDepot("depot-2", "depot-1");
+        Machine empty = fleet.addDepot("depot-3", "depot-1");
+        fleet.converge();
+        fleet.network().isolate(spoke);
+        empty.kill();
+        upgradeFromTheFirstRelease(hub);
+
+        wipe(empty);
+        Machine train = fleet.addTrain("train-1", "depot-1");
+        fleet.runFor(ofSeconds(2));
+
+        stay(RESTORING, ofSeconds(30), empty, train);
         finish();
     }
 
