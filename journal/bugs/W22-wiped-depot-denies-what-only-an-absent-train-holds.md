@@ -32,11 +32,11 @@ The proof: take two runs that differ only in whether the depot, while cut off fr
 - A train counts for 2.5 s after its link ends, in case that was only reset. For the same reason a depot waits 2.5 s after the first word that it could take, so that its own trains and its other fellows have time to dial. It does not if it holds no write at all, or was given `--new-fleet`.
 - A train with neighbours waits those 2.5 s too, and then for what each neighbour held as their link came up.
 
-**So are trains at depots further off.** A depot's report now marks each train that has yet to deliver what it held as it linked. The giver holds an asker back for those that were so marked as it asked (`DistantUploads`),
+**So are trains at depots further off.** A depot's report now marks each train that has yet to deliver what it held as it linked, or that has neighbours and is 2.5 s late. The giver holds an asker back for those that were so marked as it asked, or as their depot came into reach (`DistantUploads`),
 and then for 6 s a link, by when their writes have come or some depot on the way says that it is behind. A train that nobody has seen restored, and that has never written, is new, and is spared this.
 
 **A train that has announced writes to the asker itself is waited for after it has left.** That is a saved claim, as a depot's backlog is, and lapses in the same ways. A new depot is spared it.
-Trains that first link more than 2.5 s after a depot's word was had are waited for only while they stay, or the wait might never end.
+Trains that first link more than 2.5 s after a depot's word was had, with no depot awaited, are waited for only while they stay, or the wait might never end.
 
 **A train with a damaged log** waits for all the writes that this names, as a depot does, and not only for its own.
 
@@ -65,6 +65,9 @@ The first tester also saw a wiped train wait rightly as a follower and when it r
 A second found that one reset of a neighbour's link ended the wait for good. A replica's own trains and neighbours now count for 2.5 s after their links end, as its depots' trains did. `RelayedWordTest.thoughTheirLinkIsReset…` and `AwaitedUploadsTest.andWaitsForThemThroughResets` failed on every seed before that, and the tester's script passes. A train that takes longer to come back to another depot, as after a slow restart, counts as out of reach.
 A third could not end the wait with 19 resets at a wiped train, or six at a wiped depot.
 
+A fourth got `current` and 404 in three ways from the later mends. An upload was at a depot that came into reach 6 s after the asker. A neighbour took the writes over a link that was up already, and its heartbeats queued behind them.
+And a train came and left while the asker was still waiting for a depot. All were mended, with four cases of `AwaitedUploadsTest` that failed before, one of them on only one seed of three. Those mends have not been attacked.
+A train that never keeps up is waited for at a distant depot only until it has delivered what it held then (`butNotForEverIfThatLinkNeverKeepsUp`).
 
 ## Cost
 

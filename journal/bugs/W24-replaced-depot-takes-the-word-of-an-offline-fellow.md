@@ -67,6 +67,8 @@ So the wait stays, as C39. `RestoringTest.aHubWaitsForAnAddressThatDoesNotAnswer
 
 A second tester passed the earlier scripts with a giver of 0b2edc2 or 85565ec, and through resets and kills, and got the wrong answer by starting a newcomer beside the stale depot, in two runs of two. That script now passes.
 
+A third gave a retired depot's name to a train. A depot that was replaced later waited for that name for good. It now goes by the name's latest role (`AwaitedDepotsTest.andStaysOverIfItsNameIsGivenToATrain`, which failed on every seed before).
+
 ## Cost
 
 A depot on a new or restored disk stays `restoring` until every other depot is back, retired or revoked. So does a new one that was restarted after its first link. Its trains stay `catching-up` meanwhile. The status names the missing depots, and `accept-loss` also ends the wait.

@@ -17,7 +17,7 @@ That release saves no names of the depots that have called it. So the hub took i
 ## Mend
 
 Its `memo` does have a hash of each depot's settings. If there are several, a depot that lists no peer starts with a fellow called `unnamed-depot` (`KnownDepots.UNNAMED`), and so says `offline`.
-That lasts across restarts, until any depot links or an operator retires that name, as the status says. Trains are not told the name.
+That lasts across restarts, until a depot that is not restoring links, or an operator retires that name, as the status says. Trains are not told the name.
 
 ## Test
 
@@ -25,8 +25,9 @@ That lasts across restarts, until any depot links or an operator retires that na
 
 ## Attack
 
-None yet.
+At first any depot ended the wait. A tester linked an empty one, and a wiped train again denied its own write. `OfflineTest.thatIsNotRestoring` failed on every seed before that was mended.
 
 ## Cost
 
 The hashes also count depots that are gone, and a depot's own former address or peers. So a lone depot of 0.1.0 with such a past says `offline` after its upgrade, until `tideline fleet --retire unnamed-depot`. Nothing in its folder tells the two apart.
+That command is also needed if all its fellows have lost their disks before they link again.

@@ -24,8 +24,8 @@ That file is saved at once when a replica that was retired links (`FleetTracker.
 
 ## Attack
 
-None yet.
+A tester filled the hub's disk, so that the file could not be saved, and got the same answer. It is now deleted in that case, since the other depots can give it back. `OfflineTest.evenWithItsDiskFull` failed on every seed before.
 
 ## Cost
 
-One more save of `log/fleet` when a retired replica returns.
+One more save of `log/fleet` when a retired replica returns. If that fails and the depot then restarts out of reach of the others, it has forgotten its view and its retirements.
