@@ -22,9 +22,10 @@ No write is refused. The logs that were set aside name all that the replica held
 to a file beside the log (`BlindEditFile`). As former writes come back, it goes through that file, and logs ordinary *follow-up* writes that remove the former values which each edit would have replaced (`FollowUps`, `OwedRemovals`).
 Restoring ends only after the last of those, also across a crash or a second fault. Nothing has to be read from what was damaged, so this holds for a destroyed write, a bad block, and a store that was deleted for room.
 
-- A follow-up names only former writes, so it never removes a value that the replica had not held when the client wrote.
-- Where the edit set a field, it would have replaced the value that was shown, and left any conflict. That is worked out once, when all is back. If it cannot be told, the old value stays as a conflict:
-  so it is if any later write has set that field or may have removed a value from it, if such writes' tombstones have been reclaimed, or if the record was over 512 KB in the store when the edit was made.
+- **The invariant: a follow-up removes only values that the client's write would have replaced on an undamaged replica, and in doubt nothing.** So it names only former writes.
+- Where the edit set a field, it would have replaced the value that was shown, and left any conflict. `OwedRemovals` takes the field's highest value for that one only if all the former writes are back, it is one of theirs and outranks what the edit found,
+  and no later tombstone, whoever wrote it, reaches a value that could be higher and that the edit had not found. Otherwise the old value stays as a conflict.
+  So it does if tombstones of later writes have been reclaimed, if a conditional write had set the field first, or if the record was over 512 KB in the store when the edit was made.
 - An edit with `If-Match` of an entity tag, or with `If-None-Match`, is not followed up, since its client meant to replace only what it was shown.
 - If an operator ends restoring while some former write is away, the replica keeps the file. Should that write come, it is `restoring` again until it has followed up. A read in the instant before that can show the old values.
 
@@ -53,6 +54,14 @@ And one refused read of the outlines was taken for their end. Each is mended, an
 The same attacker found three more. A conflict was taken for the shown value, and removed, after a peer had deleted the one that hid it. A train that had stopped restoring showed a record that came back late, for seconds. Both have a case in `FollowUpTest`.
 And 1.8 million edits kept a train restoring for over a minute, since a pass decoded the whole file for each part of it. It now steps over other parts' edits, and the attacker's script passes. A pass still reads the file once for each part, and every record that was written.
 In 3 of 6 random runs with kills or second damage, one or two of 442 records kept a replaced value as a conflict, with no peer writing. That is the safe side of the doubt above, and was not looked into.
+
+The attacker's third round found **lost data**: a follow-up erased a confirmed conflict after a conditional write, and after an edit of another field (`follow-up-erases-a-conflict-after-a-conditional-write`, `…-after-an-edit-of-another-field`; the scripts are lost).
+A tombstone had been taken to be harmless if its tick was below that of the record's last outlined edit, which let through those of conditional writes and of edits that had never looked at the field. Now it does not matter who wrote one, but only what it reaches.
+The developer, on stating the invariant, found one more: after `accept-loss` the value that was shown might still be away, and the conflict under it went in its place. Nothing is chosen now until all is back, which also did away with the marker `blind-ID-settled`.
+
+`FollowUpTwinTest` holds the invariant over 10,000 random histories, in which a damaged train and its undamaged twin take the same plain, conditional and `latest` edits and the same later writes of three peers, while the former writes come back in any causal order. It failed at seed 36 before the mend, and 150,000 pass.
+In its first form the twin gave a conditional write a higher stamp than the train had, and one history in 19,000 then differed, with a slow clock. Conditional writes are not followed up, so the twin now takes them as they are.
+`FollowUpTest.aConflictStaysThatOnlyAConditionalWriteHasCovered` and `andSoDoesOneWhileTheValueThatHidItIsAway…` each failed without the mend.
 
 ## Cost
 

@@ -1,16 +1,18 @@
 package tideline.record.origin;
 
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.function.BinaryOperator;
+import java.util.function.ToLongFunction;
 import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
 import tideline.clock.Tag;
 import tideline.record.Edit;
 import tideline.record.Key;
 import tideline.record.Op;
+import tideline.record.entry.EntryScanner;
 import tideline.record.entry.EntrySlice;
 import tideline.record.entry.RecordVersion;
 import tideline.record.entry.StoredRecord;
@@ -19,33 +21,32 @@ import tideline.record.merge.RecordState;
 /**
  * The outline of a {@code keep} edit that was made while its replica lacked writes which it had held before some damage.
  * Its write could not list their values, so this says enough to remove them once they are back: see {@link OwedRemovals}.
+ *
+ * @param found for some clocks, how far the record's entries reached as the edit found them. The fewer, the more doubt
  */
-public record BlindEdit(Op op, Key key, List<Touch> fields, List<Tag> resolves) {
+public record BlindEdit(Op op, Key key, List<Touch> fields, List<Tag> resolves, List<Tag> found) {
+    private static final long ABOVE_ALL = Long.MAX_VALUE;
+    private static final int MOST_FOUND = 16;
+
     /**
      * @param isSet or else it is removed
-     * @param replacedStamp the highest among the values that the write did replace there, or 0
+     * @param shownStamp only a value above this can have been shown in place of the one that the edit found. 0 if it found none
      */
-    public record Touch(String name, boolean isSet, long replacedStamp) {}
+    public record Touch(String name, boolean isSet, long shownStamp) {}
 
     /** @param held as the edit's write finds it */
     public static BlindEdit of(Edit edit, StoredRecord held, FormerWrites former) {
-        // A large record is not read a second time. Any value may then have been the one that was replaced.
-        long unknown = held instanceof RecordState ? 0 : Long.MAX_VALUE;
-        Map<EntrySlice, Long> replaced =
-                held instanceof RecordState state && !edit.fields().isEmpty()
-                        ? replacedStamps(edit, state, former)
-                        : Map.of();
-        List<Touch> fields = edit.fields().stream()
-                .map(field -> new Touch(
-                        field.name(),
-                        field.json() != null,
-                        replaced.getOrDefault(EntrySlice.of(field.name()), unknown)))
-                .toList();
-        return new BlindEdit(
-                edit.op(),
-                edit.key(),
-                fields,
-                edit.resolves().stream().filter(former::include).toList());
+        // A large record is not read a second time.
+        if (!(held instanceof RecordState state) || edit.fields().isEmpty()) {
+            return inDoubt(edit, former);
+        }
+        Map<EntrySlice, Long> shownStamps = shownStamps(state, former);
+        return of(edit, former, name -> shownStamps.getOrDefault(EntrySlice.of(name), 0L), foundIn(state, former));
+    }
+
+    /** For an edit of which it is not known what values it found. */
+    public static BlindEdit inDoubt(Edit edit, FormerWrites former) {
+        return of(edit, former, _ -> ABOVE_ALL, List.of());
     }
 
     public static BlindEdit readFrom(ByteReader in) {
@@ -57,6 +58,7 @@ public record BlindEdit(Op op, Key key, List<Touch> fields, List<Tag> resolves) 
                 },
                 new Key(in.string(), in.string()),
                 in.list(_ -> new Touch(in.string(), in.bool(), in.varLong())),
+                in.list(Tag::readFrom),
                 in.list(Tag::readFrom));
     }
 
@@ -70,22 +72,36 @@ public record BlindEdit(Op op, Key key, List<Touch> fields, List<Tag> resolves) 
         out.string(key.collection()).string(key.id());
         out.list(
                 fields,
-                (field, _) -> out.string(field.name()).bool(field.isSet()).varLong(field.replacedStamp()));
+                (field, _) -> out.string(field.name()).bool(field.isSet()).varLong(field.shownStamp()));
         out.list(resolves, Tag::writeTo);
+        out.list(found, Tag::writeTo);
     }
 
-    /** As {@link LiveValueIndex} has it: the value that is shown, the writer's own, and those that the edit resolves. */
-    private static Map<EntrySlice, Long> replacedStamps(Edit edit, RecordState held, FormerWrites former) {
+    private static BlindEdit of(Edit edit, FormerWrites former, ToLongFunction<String> shownStamps, List<Tag> found) {
+        List<Touch> fields = edit.fields().stream()
+                .map(field -> new Touch(field.name(), field.json() != null, shownStamps.applyAsLong(field.name())))
+                .toList();
+        List<Tag> resolves = edit.resolves().stream().filter(former::include).toList();
+        return new BlindEdit(edit.op(), edit.key(), fields, resolves, found);
+    }
+
+    /** A value that the replica has written since would have outranked all the former ones, whatever its stamp is now. */
+    private static Map<EntrySlice, Long> shownStamps(RecordState held, FormerWrites former) {
         Map<EntrySlice, Long> stamps = new HashMap<>();
-        Set<EntrySlice> shown = new HashSet<>();
         for (RecordVersion version : held.survivors()) {
-            boolean goesAnyway = former.isOwn(version.tag()) || edit.resolves().contains(version.tag());
-            for (EntrySlice name : OwedRemovals.namesWithValues(version)) {
-                if ((shown.add(name) || goesAnyway) && !former.isOwnAndLater(version.tag())) {
-                    stamps.putIfAbsent(name, version.stamp());
-                }
-            }
+            long stamp = former.isOwnAndLater(version.tag()) ? ABOVE_ALL : version.stamp();
+            OwedRemovals.namesWithValues(version).forEach(name -> stamps.merge(name, stamp, Math::max));
         }
         return stamps;
+    }
+
+    private static List<Tag> foundIn(RecordState held, FormerWrites former) {
+        Map<Long, Tag> lasts = new LinkedHashMap<>();
+        for (var entry = new EntryScanner(held.bytes(), 0, held.bytes().length); entry.next(); ) {
+            if ((lasts.size() < MOST_FOUND || lasts.containsKey(entry.clock)) && former.includeSomeOf(entry.clock)) {
+                lasts.merge(entry.clock, new Tag(entry.clock, entry.tick), BinaryOperator.maxBy(Tag::compareTo));
+            }
+        }
+        return List.copyOf(lasts.values());
     }
 }

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -26,8 +27,17 @@ import tideline.record.merge.RecordState;
  * What the {@link BlindEdit}s of one record would have replaced, had the {@link FormerWrites} been there. The edits may be
  * added in any order, and more than once. No value of any other write is ever named.
  *
- * <p>Where an edit removed a field, all the former values go. Where it set one, the writer's own go, and those that it
- * resolves, and the one that would have been shown. If that cannot be told it stays, as a conflict under the edit's value.
+ * <p><b>It names only values that the same edits would have replaced on an undamaged replica, and in doubt none.</b> Where an
+ * edit removed a field, those are all the former values. Where it set one, they are the writer's own, those that it
+ * resolves, and the one that would have been shown to the first such edit. That is the field's highest value now, if
+ *
+ * <ol>
+ *   <li>all the former writes are back, and it is one of theirs,
+ *   <li>it outranks what that edit found there, and
+ *   <li>no later write can have removed a higher one that the edit did not find.
+ * </ol>
+ *
+ * Otherwise it stays, as a conflict under the edit's value. {@code FollowUpTwinTest} holds this to such a replica.
  */
 public final class OwedRemovals {
     private static final int STEP_BYTES = 256 << 10;
@@ -38,22 +48,32 @@ public final class OwedRemovals {
     /** @param isGone whether the record has no value left after it */
     public record Removal(List<Replaced> replaces, boolean isGone) {}
 
+    /** What the first edit to set a field found there, as {@link BlindEdit} has it. */
+    private record Finding(long editStamp, long shownStamp, List<Tag> found) {
+        /** Then each value that it reaches was either gone before the edit, or no higher than the one that was shown. */
+        boolean covers(Tombstone tombstone) {
+            return found.stream().anyMatch(tag -> tag.clock() == tombstone.clock() && tag.tick() >= tombstone.tick());
+        }
+    }
+
     /** A field that some edits set, and that none removed. */
     private static final class Setting {
-        long replacedStamp;
         final Set<Tag> resolves = new HashSet<>(0);
+        Finding first;
+
+        Setting(Finding first) {
+            this.first = first;
+        }
     }
 
     private final Map<EntrySlice, Setting> set = new HashMap<>();
     private final Set<EntrySlice> removed = new HashSet<>(0);
-    private final Map<Long, Long> lastTicks = new HashMap<>(2);
     private boolean removesOthers;
     private boolean isDeleted;
     private long lowestStamp = Long.MAX_VALUE;
 
-    /** @param last the last write of the edit's commit, whose stamp is given too */
-    public void add(BlindEdit edit, Tag last, long stamp) {
-        lastTicks.merge(last.clock(), last.tick(), Math::max);
+    /** @param stamp of the edit's commit */
+    public void add(BlindEdit edit, long stamp) {
         lowestStamp = Math.min(lowestStamp, stamp);
         Set<EntrySlice> named = new HashSet<>();
         for (BlindEdit.Touch field : edit.fields()) {
@@ -63,8 +83,9 @@ public final class OwedRemovals {
                 set.remove(name);
                 removed.add(name);
             } else if (!isRemoved(name)) {
-                Setting setting = set.computeIfAbsent(name, _ -> new Setting());
-                setting.replacedStamp = Math.max(setting.replacedStamp, field.replacedStamp());
+                var finding = new Finding(stamp, field.shownStamp(), edit.found());
+                Setting setting = set.computeIfAbsent(name, _ -> new Setting(finding));
+                setting.first = stamp < setting.first.editStamp() ? finding : setting.first;
                 setting.resolves.addAll(edit.resolves());
             }
         }
@@ -76,17 +97,15 @@ public final class OwedRemovals {
     }
 
     /**
-     * @param isAllBack whether no more former writes are to be expected. Until then the fields that were set are left alone,
-     *     since nothing says which value was shown there
-     * @param choosesShown false once that has been done, or if later writes' tombstones may have been reclaimed. A conflict
-     *     could then be taken for the value that was shown
+     * @param isLast whether no more former writes are waited for. Until then the fields that were set are left alone
+     * @param choosesShown only if all the former writes are back, and no later write's tombstone may have been reclaimed
      */
-    public Removal in(StoredRecord record, FormerWrites former, boolean isAllBack, boolean choosesShown) {
+    public Removal in(StoredRecord record, FormerWrites former, boolean isLast, boolean choosesShown) {
         if (record instanceof RecordState state && !hasAnyValueOf(former, state)) {
             return new Removal(List.of(), false);
         }
-        var scan = new Scan(record, former, isAllBack);
-        if (isAllBack && choosesShown && !set.isEmpty()) {
+        var scan = new Scan(record, former, isLast);
+        if (isLast && choosesShown && !set.isEmpty()) {
             scan.chooseShown();
         }
         return scan.removal();
@@ -125,23 +144,23 @@ public final class OwedRemovals {
 
         private final StoredRecord record;
         private final FormerWrites former;
-        private final boolean isAllBack;
+        private final boolean isLast;
         private final Map<EntrySlice, Rank> shown = new HashMap<>();
         private final Map<Long, Long> firstKeptTicks = new HashMap<>();
         private long owedValues;
         private boolean keepsAny;
 
-        Scan(StoredRecord record, FormerWrites former, boolean isAllBack) {
+        Scan(StoredRecord record, FormerWrites former, boolean isLast) {
             this.record = record;
             this.former = former;
-            this.isAllBack = isAllBack;
+            this.isLast = isLast;
         }
 
         /** What the record would show, were it not for the edits. A peer's later value may have replaced the one that it did. */
         void chooseShown() {
             forEachValue((version, name) -> {
                 if (set.get(name) instanceof Setting setting
-                        && version.stamp() > setting.replacedStamp
+                        && version.stamp() > setting.first.shownStamp()
                         && !former.isOwnAndLater(version.tag())) {
                     shown.merge(
                             name.copy(),
@@ -150,9 +169,13 @@ public final class OwedRemovals {
                 }
             });
             forEachEntry(entry -> {
-                if (entry.isTombstone() && mayHaveTakenTheShown(entry.tombstone())) {
-                    EntrySlice field = entry.tombstone().field();
-                    shown.keySet().removeAll(field.isNone() ? set.keySet() : Set.of(field));
+                if (entry.isTombstone() && isLaterAndReachesFormer(entry.tombstone())) {
+                    Tombstone tombstone = entry.tombstone();
+                    List<EntrySlice> reached =
+                            tombstone.field().isNone() ? List.copyOf(shown.keySet()) : List.of(tombstone.field());
+                    reached.stream()
+                            .filter(name -> mayHaveTakenHigher(tombstone, name))
+                            .forEach(shown::remove);
                 }
             });
         }
@@ -167,7 +190,7 @@ public final class OwedRemovals {
                 }
             });
             boolean isShortened = isDeleted || owedValues > MOST_LISTED;
-            if (owedValues == 0 || (isShortened && !isDeleted && !isAllBack)) {
+            if (owedValues == 0 || (isShortened && !isDeleted && !isLast)) {
                 return new Removal(List.of(), !keepsAny);
             }
             Map<Long, Long> wholeTicks = new TreeMap<>();
@@ -198,7 +221,7 @@ public final class OwedRemovals {
                 return false;
             }
             return isRemoved(name)
-                    || (isAllBack
+                    || (isLast
                             && set.get(name) instanceof Setting setting
                             && (former.isOwn(tag)
                                     || setting.resolves.contains(tag)
@@ -206,11 +229,17 @@ public final class OwedRemovals {
                                             && rank.tag().equals(tag))));
         }
 
-        /** What the edits' own writes took is known by its stamps. Any later one may have, be it a peer's or a follow-up. */
-        private boolean mayHaveTakenTheShown(Tombstone tombstone) {
+        /** Whose it is makes no difference: a peer's, a client's here, or that of a pass which a crash cut short. */
+        private boolean isLaterAndReachesFormer(Tombstone tombstone) {
             return former.includeSomeOf(tombstone.clock())
-                    && !former.include(new Tag(tombstone.removerClock(), tombstone.removerTick()))
-                    && tombstone.removerTick() > lastTicks.getOrDefault(tombstone.removerClock(), 0L);
+                    && !former.include(new Tag(tombstone.removerClock(), tombstone.removerTick()));
+        }
+
+        /** Of the highest value's own clock it can have reached only earlier ones, whose stamps are lower. */
+        private boolean mayHaveTakenHigher(Tombstone tombstone, EntrySlice name) {
+            return shown.get(name) instanceof Rank highest
+                    && highest.tag().clock() != tombstone.clock()
+                    && !Objects.requireNonNull(set.get(name)).first.covers(tombstone);
         }
 
         private void forEachValue(BiConsumer<RecordVersion, EntrySlice> action) {

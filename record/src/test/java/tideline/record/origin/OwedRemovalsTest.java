@@ -71,10 +71,28 @@ class OwedRemovalsTest {
         former.add(write(edit(Op.PUT, Field.of("a", "1")), RecordState.EMPTY, new Tag(2, 1)));
         Write unseen = write(edit(Op.PATCH, Field.of("b", "2")), stateOf(former), new Tag(2, 2));
         var owed = new OwedRemovals();
-        owed.add(BlindEdit.of(edit(Op.DELETE), RecordState.EMPTY, formerWrites()), new Tag(BLIND_CLOCK, 1), 1);
+        owed.add(BlindEdit.of(edit(Op.DELETE), RecordState.EMPTY, formerWrites()), 1);
 
         RecordState record = stateOf(former).merge(RecordState.of(unseen));
         assertEquals(Set.of("b=2"), valuesOf(followUp(owed, record, true)));
+    }
+
+    @Test
+    void editsThatFoundOnlyAnOlderValueStillReplaceTheNewest() {
+        Edit setBoth = edit(Op.PUT, Field.of("a", "1"), Field.of("b", "1"));
+        former.add(write(setBoth, RecordState.EMPTY, new Tag(2, 1)));
+        RecordState here = stateOf(former);
+        former.add(write(edit(Op.PATCH, Field.of("a", "2")), here, new Tag(3, 1)));
+        var owed = new OwedRemovals();
+        int tick = 0;
+        for (String name : List.of("a", "b")) {
+            Edit edit = edit(Op.PATCH, Field.of(name, "3"));
+            Write made = write(edit, here, new Tag(BLIND_CLOCK, ++tick));
+            owed.add(BlindEdit.of(edit, here, formerWrites()), made.stamp());
+            here = here.merge(RecordState.of(made));
+        }
+
+        assertEquals(Set.of("a=3", "b=3"), valuesOf(followUp(owed, here.merge(stateOf(former)), true)));
     }
 
     @Test
@@ -83,7 +101,7 @@ class OwedRemovalsTest {
                 IntStream.range(0, 5_000).mapToObj(i -> Field.of("f" + i, "1")).toArray(Field[]::new);
         former.add(write(edit(Op.PUT, fields), RecordState.EMPTY, new Tag(2, 1)));
         var owed = new OwedRemovals();
-        owed.add(BlindEdit.of(edit(Op.PUT, fields[0]), RecordState.EMPTY, formerWrites()), new Tag(BLIND_CLOCK, 1), 1);
+        owed.add(BlindEdit.of(edit(Op.PUT, fields[0]), RecordState.EMPTY, formerWrites()), 1);
 
         assertEquals(
                 List.of(new Replaced(new Tag(2, 1), List.of(), true)),
@@ -107,7 +125,7 @@ class OwedRemovalsTest {
             var tag = new Tag(BLIND_CLOCK, tick);
             Write made = write(edit, here, tag);
             BlindEdit outline = BlindEdit.of(edit, here, formerWrites());
-            owed.add(reread(outline), tag, made.stamp());
+            owed.add(reread(outline), made.stamp());
             RecordState added = RecordState.of(made);
             here = here.merge(added);
             blindOnly = blindOnly.merge(added);

@@ -25,12 +25,10 @@ import tideline.record.origin.BlindEdit;
  * <pre>
  * blind-ID-0, blind-ID-1   a frame with the map of the former writes, and then some for each commit
  * frame                    the commit's last tag | its stamp | (hash of the id (4) | size | edit)...
- * blind-ID-settled         empty: see {@link #markSettled}
  * </pre>
  */
 final class BlindEditFile {
     private static final String PREFIX = "blind-";
-    private static final String SETTLED = "-settled";
     private static final int FRAME_BYTES = 256 << 10;
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
@@ -46,7 +44,6 @@ final class BlindEditFile {
     /** Null until it has been read. */
     private @Nullable ClockMap former;
 
-    private boolean isSettled;
     private int refusals;
 
     // Where the edits end whose writes were logged, and those that were written.
@@ -55,24 +52,22 @@ final class BlindEditFile {
 
     /** The files are made by the first edits. */
     BlindEditFile(Disk disk, long id, ClockMap former) {
-        this(disk, PREFIX + "%016x".formatted(id), false);
+        this(disk, PREFIX + "%016x".formatted(id));
         this.former = former;
     }
 
-    private BlindEditFile(Disk disk, String name, boolean isSettled) {
+    private BlindEditFile(Disk disk, String name) {
         this.disk = disk;
         this.name = name;
-        this.isSettled = isSettled;
     }
 
     /** Those of earlier runs, which take no more edits. */
     static List<BlindEditFile> allOn(Disk disk) {
-        List<String> files = disk.list();
-        return files.stream()
+        return disk.list().stream()
                 .filter(file -> file.startsWith(PREFIX))
                 .map(file -> file.substring(0, file.lastIndexOf('-')))
                 .distinct()
-                .map(name -> new BlindEditFile(disk, name, files.contains(name + SETTLED)))
+                .map(name -> new BlindEditFile(disk, name))
                 .toList();
     }
 
@@ -84,21 +79,9 @@ final class BlindEditFile {
         return former;
     }
 
-    boolean isSettled() {
-        return isSettled;
-    }
-
     /** Whether some of it may have gone unread. */
     boolean isRefused() {
         return refusals > MOST_REFUSALS;
-    }
-
-    /** The values that its edits replaced as the ones shown have been removed, which must not be done twice. */
-    void markSettled() {
-        if (!isSettled) {
-            isSettled = true;
-            disk.replace(name + SETTLED, new byte[0]);
-        }
     }
 
     long sizeBytes() {
@@ -148,10 +131,8 @@ final class BlindEditFile {
         }
     }
 
-    /** The marker goes last, in case of a crash. */
     void delete() {
         copies().forEach(disk::delete);
-        disk.delete(name + SETTLED);
     }
 
     /** For the records of one part in so many. It steps over the others without decoding them. */

@@ -1,8 +1,12 @@
 package tideline.sync.commit;
 
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import tideline.clock.ClockMap;
 import tideline.record.Edit;
+import tideline.record.Key;
 import tideline.record.Merge;
 import tideline.record.Precondition;
 import tideline.record.origin.BlindEdit;
@@ -26,10 +30,20 @@ final class BlindEdits {
     List<Edit> look(List<Edit> edits, View view) {
         if (!former.isEmpty() && !env.causalContext(view.applied()).covers(former)) {
             var writes = new FormerWrites(env.lineage(), env.name(), former);
-            blind = edits.stream()
-                    .filter(BlindEdits::mayReplaceUnseen)
-                    .map(edit -> BlindEdit.of(edit, view.find(edit.key()), writes))
-                    .toList();
+            // The view does not show what a conditional edit of this commit has set, and that has no outline to say so.
+            Set<Key> conditional = new HashSet<>();
+            List<BlindEdit> made = new ArrayList<>();
+            for (Edit edit : edits) {
+                if (isConditional(edit)) {
+                    conditional.add(edit.key());
+                } else if (edit.merge() == Merge.KEEP) {
+                    made.add(
+                            conditional.contains(edit.key())
+                                    ? BlindEdit.inDoubt(edit, writes)
+                                    : BlindEdit.of(edit, view.find(edit.key()), writes));
+                }
+            }
+            blind = made;
         }
         return edits;
     }
@@ -39,9 +53,8 @@ final class BlindEdits {
     }
 
     /** A client that names the state which it expects means to replace that, and nothing that it was not shown. */
-    private static boolean mayReplaceUnseen(Edit edit) {
-        return edit.merge() == Merge.KEEP
-                && (edit.precondition() instanceof Precondition.None
-                        || edit.precondition() instanceof Precondition.Present);
+    private static boolean isConditional(Edit edit) {
+        return edit.precondition() instanceof Precondition.Absent
+                || edit.precondition() instanceof Precondition.Unchanged;
     }
 }

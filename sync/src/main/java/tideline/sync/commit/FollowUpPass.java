@@ -35,10 +35,8 @@ final class FollowUpPass {
     /** Of the files. Edits take some twenty times as much on the heap, so more are read in several parts. */
     private static final long PART_BYTES = HeapShare.REPLACED.bytes() / 40;
 
-    private record Kind(ClockMap former, boolean isSettled) {}
-
-    /** The records whose keys hash to one number, in the files of one kind. */
-    private record Part(Kind kind, List<BlindEditFile> files, int number, int count) {}
+    /** The records whose keys hash to one number, in the files that name the same former writes. */
+    private record Part(ClockMap former, List<BlindEditFile> files, int number, int count) {}
 
     private final Environment env;
     private final boolean isLast;
@@ -62,14 +60,14 @@ final class FollowUpPass {
         this.env = env;
         this.isLast = isLast;
         this.clock = clock;
-        Map<Kind, List<BlindEditFile>> byKind = new LinkedHashMap<>();
-        files.forEach(file -> byKind.computeIfAbsent(new Kind(file.former(), file.isSettled()), _ -> new ArrayList<>())
-                .add(file));
-        byKind.forEach((kind, alike) -> {
+        Map<ClockMap, List<BlindEditFile>> byFormer = new LinkedHashMap<>();
+        files.forEach(file ->
+                byFormer.computeIfAbsent(file.former(), _ -> new ArrayList<>()).add(file));
+        byFormer.forEach((former, alike) -> {
             int count =
                     (int) (alike.stream().mapToLong(BlindEditFile::sizeBytes).sum() / PART_BYTES) + 1;
             for (int number = 0; number < count; number++) {
-                parts.add(new Part(kind, alike, number, count));
+                parts.add(new Part(former, alike, number, count));
             }
         });
         startPart();
@@ -114,10 +112,10 @@ final class FollowUpPass {
 
     /** The same records come again, until {@link #noteLogged}. */
     List<Write> nextWrites(View view, long wallMillis) {
-        Kind kind = parts.element().kind();
-        var former = new FormerWrites(env.lineage(), env.name(), kind.former());
-        boolean choosesShown = !kind.isSettled()
-                && env.causalContext(kind.former()).covers(env.store().reclaimed());
+        ClockMap map = parts.element().former();
+        var former = new FormerWrites(env.lineage(), env.name(), map);
+        boolean choosesShown = env.causalContext(view.applied()).covers(map)
+                && env.causalContext(map).covers(env.store().reclaimed());
         List<Write> writes = new ArrayList<>();
         taken.clear();
         long bytes = 0;
@@ -157,7 +155,7 @@ final class FollowUpPass {
     private void take(BlindEditFile.Frame frame) {
         frame.edits()
                 .forEach(edit -> records.computeIfAbsent(edit.key(), _ -> new OwedRemovals())
-                        .add(edit, frame.last(), frame.stamp()));
+                        .add(edit, frame.stamp()));
     }
 
     /**

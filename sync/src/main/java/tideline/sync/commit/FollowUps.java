@@ -6,7 +6,6 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
 import tideline.clock.Tag;
-import tideline.sync.host.DiskRoom;
 import tideline.sync.host.Environment;
 
 /**
@@ -159,14 +158,11 @@ public final class FollowUps {
     /** Returns whether any files are left. An operator may end restoring, and some former write come back all the same. */
     boolean endPass(Stage stage) {
         if (stage.isLast()
+                && isAllIn(stage.back())
                 && !Objects.requireNonNull(pass).hasMetDamage()
                 && passing.stream().noneMatch(BlindEditFile::isRefused)) {
-            if (isAllIn(stage.back())) {
-                passing.forEach(BlindEditFile::delete);
-                files.removeAll(passing);
-            } else {
-                passing.forEach(file -> DiskRoom.suffices(file::markSettled));
-            }
+            passing.forEach(BlindEditFile::delete);
+            files.removeAll(passing);
         }
         pass = null;
         return !files.isEmpty();

@@ -266,6 +266,65 @@ class FollowUpTest extends Script {
         assertNull(read(away, "deleted"));
     }
 
+    @RepeatedTest(SEEDS)
+    void aConflictStaysThatOnlyAConditionalWriteHasCovered() {
+        for (boolean isOneBatch : List.of(false, true)) {
+            startAfresh();
+            loseStoreInTunnel();
+            var key = new Key("notes", "put");
+            var create = new Edit(Op.PUT, Merge.KEEP, key, List.of(NEW), List.of(), new Precondition.Absent());
+            var change = new Edit(Op.PATCH, Merge.KEEP, key, List.of(Field.of("limit", "90")), List.of());
+            for (List<Edit> batch :
+                    isOneBatch ? List.of(List.of(create, change)) : List.of(List.of(create), List.of(change))) {
+                fleet.clients().write(train, batch);
+                fleet.runUntil(fleet.clients()::allAnswered);
+            }
+            leaveTunnel.run();
+            finish();
+
+            assertEquals(List.of(Field.of("limit", "20")), conflictsOf(depot, "put"));
+        }
+    }
+
+    @RepeatedTest(SEEDS)
+    void andSoDoesOneWhileTheValueThatHidItIsAwayThoughAnOperatorEndsRestoring() {
+        startAfresh();
+        List<Machine> depots = addDepots(3);
+        Machine away = depots.getFirst();
+        train = fleet.addTrain("train-1", "depot-1", "depot-2");
+        fleet.converge();
+        Runnable rejoin = fleet.network().separate(train, depots.get(1));
+        depots.subList(1, 3).forEach(fellow -> fleet.network().separate(away, fellow));
+        fleet.runFor(ofSeconds(20));
+        var hidden = Field.of("limit", "30");
+        save(depots.get(1), Op.PUT, Merge.KEEP, "contested", hidden);
+        fleet.runFor(ofSeconds(5));
+        save(away, Op.PUT, Merge.KEEP, "contested", Field.of("limit", "40"));
+        fleet.runUntil(() -> read(train, "contested") != null);
+        fleet.network().isolate(away);
+        rejoin.run();
+        fleet.runUntil(() -> !read(train, "contested").conflicts().isEmpty());
+        leaveTunnel = fleet.network().isolate(train);
+        fleet.runFor(BEYOND_RETENTION);
+        train.loseStore();
+        train.start();
+        save(train, Op.PATCH, Merge.KEEP, "contested", NEW);
+        leaveTunnel.run();
+        fleet.runFor(ofSeconds(30));
+        train.acceptLoss();
+        fleet.runUntil(() -> train.state() != ReplicaState.RESTORING);
+
+        fleet.endFaults();
+        finish();
+        assertEquals(List.of(hidden), conflictsOf(away, "contested"));
+    }
+
+    private List<Field> conflictsOf(Machine machine, String id) {
+        return read(machine, id).conflicts().stream()
+                .map(Merged.Conflict::field)
+                .toList();
+    }
+
     private void writeBlind() {
         save(train, Op.DELETE, Merge.KEEP, "deleted");
         save(train, Op.PUT, Merge.KEEP, "put", NEW);
