@@ -64,6 +64,7 @@ Since then, an index reads each block by a system call (W40).
 | After a refused read of the store has passed, each link that was up is made again. | L30 |
 | A feed sends a needless `reset` if its replica's last own write was on no peer when the subscriber left, and has since been cut from the log. | W37 |
 | Under TLS and HTTP/1.0, an export is read twice, and is silent for the first pass. | W19 |
+| In the Java client, `after` and `whenCurrent` throw on a view that already waits. | W49 |
 | Salvaged writes that were printed and given up come back only by `import`. | W33 |
 | A replica whose set-aside store has own writes that no log has stays `restoring` until an operator comes. If its log is lost too, the start reads all of that store. | L5 |
 | A crowd that overruns a router's queue is paced, and gets a half to three quarters of the link. A crowd of radios that lose over 15% may get half their rate. | C33 |

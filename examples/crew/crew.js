@@ -1,6 +1,6 @@
 // A line's open defects. Every read and write goes to the replica on this train, so a tunnel changes nothing here.
 
-import { completed, contentOf, dangerOf, disputesOf, jsonOf, severityOf, tagsToSettle, valuesOf } from "./disputes.js";
+import { completed, contentOf, dangerOf, disputesOf, isDisputed, jsonOf, severityOf, tagsToSettle, valuesOf } from "./disputes.js";
 import { call, DOUBT_MILLIS, evenIfPartial, Refusal, send, watch } from "./replica.js";
 
 const COLLECTION = "line-defects";
@@ -155,8 +155,9 @@ function set(seen, fields) {
     const answer = await send("GET", evenIfPartial(`records/${COLLECTION}/${encodeURIComponent(seen.id)}`));
     if (contentOf(await answer.json()) !== contentOf(seen)) throw new Refusal("", 412);
     const chosen = completed(seen, fields);
-    // With its line, a defect that the office deletes meanwhile still comes back on the list.
-    const body = { line: seen.body.line, ...chosen };
+    // With its line, a defect that the office deletes meanwhile still comes back on the list. But that would
+    // settle a dispute about the line, which is a question of its own.
+    const body = isDisputed(seen, "line") ? chosen : { line: seen.body.line, ...chosen };
     // A patch would otherwise remove a field whose chosen value is null.
     const nulls = Object.keys(body).filter((field) => body[field] === null);
     await save({

@@ -32,12 +32,13 @@ export const tagsToSettle = (record, fields) => [
   ...new Set(fields.flatMap((field) => rivalsOf(record, field).map(({ tag }) => tag))),
 ];
 
+export const isDisputed = (record, field) => new Set(valuesOf(record, field).map(jsonOf)).size > 1;
+
 /** The questions that a person must answer. Each is a list of writes, as `{ tag, written_at_millis, fields }`. */
 export function disputesOf(record) {
   const others = Object.keys(record.conflicts).filter((field) => !VERDICT.includes(field));
-  const differs = (field) => new Set(valuesOf(record, field).map(jsonOf)).size > 1;
   return [VERDICT, ...others.map((field) => [field])]
-    .filter((group) => group.some(differs))
+    .filter((group) => group.some((field) => isDisputed(record, field)))
     .map((group) => writesTo(record, group));
 }
 

@@ -39,14 +39,17 @@ public final class Tideline implements AutoCloseable {
     /**
      * A view whose reads wait until this replica shows a write, wherever it was made. A replica always shows its own
      * writes, so this is for carrying on at another one. Views share their client's connections, and its closing.
+     * {@link #changes} and {@link #status} never wait.
+     *
+     * @throws IllegalStateException if this view waits already, since a read can wait for only one thing
      */
     public Tideline after(Tag write, Duration timeout) {
-        return new Tideline(http, reads.condition().until(write.text(), timeout));
+        return waitingFor(write.text(), timeout);
     }
 
-    /** A view whose reads wait until this replica has caught up with its peers. */
+    /** A view whose reads wait until this replica has caught up with its peers. Otherwise as {@link #after}. */
     public Tideline whenCurrent(Duration timeout) {
-        return new Tideline(http, reads.condition().until("current", timeout));
+        return waitingFor("current", timeout);
     }
 
     /**
@@ -142,6 +145,14 @@ public final class Tideline implements AutoCloseable {
     @Override
     public void close() {
         http.close();
+    }
+
+    private Tideline waitingFor(String condition, Duration timeout) {
+        if (reads.condition().condition() instanceof String first) {
+            throw new IllegalStateException(
+                    "This view already waits for " + first + ". Make the next from the client itself.");
+        }
+        return new Tideline(http, reads.condition().until(condition, timeout));
     }
 
     private Saved save(List<Edit> batch, Wait wait) {

@@ -43,6 +43,15 @@ class TidelineTest {
     }
 
     @Test
+    void aViewThatWaitsIsNotGivenAnotherWaitInItsPlace() {
+        Duration second = Duration.ofSeconds(1);
+        Tideline waiting = replica.client.after(new Tag("train-1:0a:1"), second).allowingPartial();
+
+        assertThrows(IllegalStateException.class, () -> waiting.after(new Tag("train-2:0b:1"), second));
+        assertThrows(IllegalStateException.class, () -> waiting.whenCurrent(second));
+    }
+
+    @Test
     void halfASurrogatePairSurvivesAsAnEscape() {
         String text = "[\"\\uD800x\",\"\\uDC00\",\"\uD83D\uDE86\"]";
         assertEquals(text, Json.parse(text).toString());

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import tideline.base.budget.Limit;
+import tideline.record.column.ValueSyntax;
 
 /**
  * A part of a client's JSON that knows where it lies, so that a complaint about it can say so.
@@ -20,9 +21,14 @@ import tideline.base.budget.Limit;
 public record InputNode(
         String place, String name, JsonToken token, String text, JsonValue value, List<InputNode> children) {
     private static final int MAX_PLACE_CHARS = 256;
+    private static final String NOT_UTF_8 = "this is not valid UTF-8.";
 
     /** @param what names the whole in a complaint */
     public static InputNode parse(byte[] json, String what) {
+        // Jackson would put U+FFFD for the bad bytes, and so ask another question.
+        if (!ValueSyntax.isUtf8(json, 0, json.length)) {
+            throw new BadQueryException(what, NOT_UTF_8);
+        }
         try (JsonParser parser = JsonValue.JSON.createParser(json)) {
             if (parser.nextToken() != JsonToken.START_OBJECT) {
                 throw new BadQueryException(what, "send a JSON object, in braces.");
@@ -39,7 +45,7 @@ public record InputNode(
                             : what + ", column " + e.getLocation().getColumnNr(),
                     "this is not valid JSON.");
         } catch (IOException _) {
-            throw new BadQueryException(what, "this is not valid UTF-8.");
+            throw new BadQueryException(what, NOT_UTF_8);
         }
     }
 

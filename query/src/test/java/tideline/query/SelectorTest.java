@@ -1,5 +1,6 @@
 package tideline.query;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -8,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tideline.clock.Tag;
@@ -83,6 +85,16 @@ class SelectorTest {
         String detail =
                 assertThrows(BadQueryException.class, () -> parse(members)).getMessage();
         assertTrue(detail.startsWith(place), detail);
+    }
+
+    @Test
+    void soIsOneThatIsNotUtf8() {
+        byte[] query = "{\"collection\":\"defects\",\"selector\":{\"site\":\"Zürich\"}}".getBytes(ISO_8859_1);
+
+        String detail =
+                assertThrows(BadQueryException.class, () -> Query.parse(query)).getMessage();
+
+        assertTrue(detail.contains("not valid UTF-8"), detail);
     }
 
     private static Query parse(String members) {

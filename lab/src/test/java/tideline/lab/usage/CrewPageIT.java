@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -14,6 +15,7 @@ import tideline.client.Edit;
 import tideline.client.Json;
 import tideline.client.Query;
 import tideline.client.Records;
+import tideline.client.Stored;
 import tideline.client.Tag;
 import tideline.lab.demo.CrewSite;
 import tideline.lab.fleet.SmallFleet;
@@ -117,6 +119,30 @@ class CrewPageIT {
         browser.awaitNone(".conflict");
         awaitDepot();
         assertEquals(Json.parse(crack), office.get("D1").orElseThrow().body());
+    }
+
+    @Test
+    void choosingARatingDoesNotChooseALine() {
+        enterTunnel();
+        Tag moved = office.patch("D1", Map.of("line", 7, "severity", 5));
+        Tag rated = train.client()
+                .records(DEFECTS, Json.class)
+                .patch("D1", Map.of("line", 12, "status", "open", "severity", 1));
+        train.link().heal();
+        browser.awaitText("#conflicts", "Which line is right");
+
+        browser.run(
+                "[...document.querySelectorAll('.choices button')].find((b) => b.textContent.includes('stop trains')).click()");
+
+        browser.awaitText("#conflicts:not(:has(.conflict + .conflict))", "Which line is right");
+        awaitDepot();
+        Stored<Json> crack = office.get("D1").orElseThrow();
+        assertEquals(Set.of("line"), crack.conflicts().keySet());
+        assertEquals(
+                Set.of(moved, rated),
+                Set.of(
+                        crack.winners().get("line").tag(),
+                        crack.conflicts().get("line").getFirst().tag()));
     }
 
     @Test

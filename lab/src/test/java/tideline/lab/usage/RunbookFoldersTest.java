@@ -27,11 +27,22 @@ class RunbookFoldersTest {
     /** {@link BusyFleet#stopAndWipe} follows it. A replica that has crashed logs nothing when it is stopped. */
     @Test
     void aFolderIsWipedOnlyOnWhatIsLoggedOnceItsStopHasBegun() throws IOException {
-        String rule = Files.readAllLines(Path.of("../docs/runbook.md")).stream()
-                .filter(line -> line.startsWith("**Before you wipe a disk**"))
-                .findFirst()
-                .orElseThrow();
+        String rule = paragraph("**Before you wipe a disk**");
 
         assertTrue(rule.matches(".*`journalctl -u tideline -f -n 0`.*then stop the replica.*"), rule);
+    }
+
+    @Test
+    void aReplicaGoesBackOnlyWithTheRevocationsInItsTlsFolder() throws IOException {
+        String rule = paragraph("**Going back**");
+
+        assertTrue(rule.matches(".*First copy .*`revoked.pem` into its `tls` folder.*"), rule);
+    }
+
+    private static String paragraph(String start) throws IOException {
+        return Files.readAllLines(Path.of("../docs/runbook.md")).stream()
+                .filter(line -> line.startsWith(start))
+                .findFirst()
+                .orElseThrow();
     }
 }

@@ -1,0 +1,31 @@
+# S30. Going back to 0.1.0 undoes a revocation
+
+Status: mended
+
+Found by: the tester of the operator's tools.
+
+Scripts: `going-back-undoes-a-revocation`
+
+## How it showed
+
+A depot had learnt over a link that a train was revoked. It went back to 0.1.0 as the runbook said, the train linked again, and its write reached the fleet.
+
+## Cause
+
+A list that is learnt is saved in the data folder, and 0.1.0 reads only the one in the `tls` folder. The runbook did not say so.
+
+## Mend
+
+The runbook's first step in going back copies the authority's list there. The replica cannot do that itself, since it may not write to that folder, and 0.1.0 cannot be changed.
+
+## Test
+
+`RunbookFoldersTest.aReplicaGoesBackOnlyWith…` checks only the runbook's words, since the suite has no program of 0.1.0. The script's `control` is the new procedure, and passed for the tester. Its other mode is the old procedure, and still fails.
+
+## Attack
+
+None yet.
+
+## Cost
+
+None.
