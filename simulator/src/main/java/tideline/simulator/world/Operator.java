@@ -10,6 +10,7 @@ import tideline.sync.metadata.SavedGaps;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.Role;
 import tideline.sync.model.Wait;
+import tideline.sync.wire.UpstreamLag;
 
 /**
  * Runs {@code accept-loss} on a healed fleet, but only where it can be shown that no wait would help: a replica knows of
@@ -50,7 +51,9 @@ public final class Operator {
     }
 
     private boolean isHopeless(Claim claim, WriteSet surviving) {
-        WriteSet heads = WriteSet.of(claim.writes().heads().stream().mapToInt(fleet.ledger()::numberOf));
+        WriteSet heads = WriteSet.of(claim.writes().heads().stream()
+                .filter(head -> !head.equals(UpstreamLag.UNNAMED))
+                .mapToInt(fleet.ledger()::numberOf));
         return !surviving.containsAll(heads) && !mustLapse(claim);
     }
 

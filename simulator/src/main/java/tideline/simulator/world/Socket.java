@@ -278,6 +278,7 @@ public final class Socket implements Connection {
         loop = machine.loop();
         tap = machine.process().tap(remote);
         remoteCertificate = remote.certificate();
+        other.remoteCertificate = machine.certificate();
         machine.sockets().add(this);
         loop.run(() -> listener = machine.replica().accept(this));
     }

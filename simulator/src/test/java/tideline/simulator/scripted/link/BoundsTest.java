@@ -120,6 +120,12 @@ class BoundsTest extends Script {
             assertEquals(depots.contains(machine) ? 2 : 4, marks.size(), "two empty files for each other depot");
             marks.forEach(
                     name -> assertTrue(files.remove(name) && machine.disk().sizeOf(name) == 0));
+            List<String> spares = files.stream()
+                    .filter(name -> name.startsWith("spare-mark-"))
+                    .toList();
+            assertEquals(26, spares.size());
+            spares.forEach(
+                    name -> assertTrue(files.remove(name) && machine.disk().sizeOf(name) == 0));
             assertTrue(files.size() <= 4, files::toString);
         }
     }
