@@ -17,18 +17,31 @@ Nothing in a folder said where it had been written.
 
 `log/place` holds its own inode and time of birth, and is made anew at each start, stop and minute. A folder in which it does not fit starts as `restoring`. Only file systems that are known to keep these stable are judged.
 
-**No fix is possible for an image that is rolled back.** Its every byte, inode and time is what a replica would find that had been switched off since the image was taken. That one must answer in a tunnel (promise 3), and so this one does.
-Only a counter outside the image, such as a TPM's, could tell the two apart, and trains are not known to have one.
+A folder with no `place`, as an older release's is, counts as copied if its `memo` was last changed before its file was born. `cp -a`, `rsync -a` and `tar` all leave that.
+
+## What is left, and why
+
+In each case an honest restart leaves the very same folder, and a replica that is out of reach has nothing else to go by.
+
+| the old folder | is the same as that of a replica which |
+|---|---|
+| an image that was rolled back | has been switched off since the image was taken |
+| a copy from the last minute before a crash, written over the same files | crashed as the copy was taken, and whose files were then given to another owner or touched |
+| one of an older release, copied without its times | made those files just now, as far as their inodes and births show |
+| on a file system that keeps neither stable | was mounted again |
+
+So the old folder can be refused only by making that replica `restoring` too, which gives a crew 503 after every restart in a tunnel, against promise 3. The owner's rule therefore asks only for what inodes and times of birth show.
+Only a counter outside the disk, such as a TPM's, could tell them all apart, and trains are not known to have one.
 
 ## Test
 
-Two cases of `CopyDetectorTest` failed with the detector switched off. `rolled-back-image-answers-with-replaced-values` shows what is left.
+Two cases of `CopyDetectorTest` failed with the detector switched off, and `aFolderWithNoSuchRecord…` before the memo was looked at. `rolled-back-image-answers-with-replaced-values` shows what is left.
 
 ## Attack
 
 A copy that was taken during a replica's last run, and written back over the same files, was not noticed, and the train answered with a replaced value. That was mended, and rechecked with real processes and a clean stop. A copy from the last minute before a crash still passes, as the limits say.
 
-A later attack: Folders that were put back by `cp -a`, `cp -r` or `tar`, also from a copy of a running replica, started as `restoring`, across a restart too. One that lacked `log/place` answered with the replaced value.
+A later attack: Folders that were put back by `cp -a`, `cp -r` or `tar`, also from a copy of a running replica, started as `restoring`, across a restart too. One that lacked `log/place` answered with the replaced value. That is now mended for copies that keep their times, which nobody has attacked.
 
 ## Cost
 

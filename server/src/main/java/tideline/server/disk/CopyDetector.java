@@ -13,6 +13,7 @@ import java.util.concurrent.TimeUnit;
 import tideline.base.bytes.ByteWriter;
 import tideline.base.disk.ChecksummedFile;
 import tideline.base.disk.Disk;
+import tideline.sync.metadata.ReplicaMetadata;
 
 /**
  * Tells a log that was copied into place, and so may be old, from one that has only been restarted. The file {@code place}
@@ -28,6 +29,9 @@ public record CopyDetector(Path log) {
 
     private static final long NO_BIRTH = 0;
 
+    /** Time daemons step the wall clock by fractions of a second. */
+    private static final long CLOCK_STEP_MILLIS = 2_000;
+
     record Place(long inode, long birthNanos) {
         /** A copy is often given the inode that its original has just freed, so the birth counts where there is one. */
         boolean differsFrom(Place saved, String fileSystem) {
@@ -39,14 +43,16 @@ public record CopyDetector(Path log) {
         }
     }
 
-    /** False if that cannot be told, as in a folder of an older release. */
+    /** False if that cannot be told. */
     public boolean wasCopied() {
         Path file = log.resolve(FILE);
         Optional<Place> saved = ChecksummedFile.load(file, in -> new Place(in.fixedLong(), in.fixedLong()));
         try {
+            String fileSystem = Files.getFileStore(log).type();
             return saved.isPresent()
-                    && placeOf(file)
-                            .differsFrom(saved.get(), Files.getFileStore(file).type());
+                    ? placeOf(file).differsFrom(saved.get(), fileSystem)
+                    : STABLE_FILE_SYSTEMS.contains(fileSystem)
+                            && isOlderThanItsBirth(log.resolve(ReplicaMetadata.FILE));
         } catch (IOException _) {
             return false;
         }
@@ -67,6 +73,14 @@ public record CopyDetector(Path log) {
         } catch (IOException _) {
             // The file before it still says what it said.
         }
+    }
+
+    /** For a folder of an older release. Its memo is written once and renamed, but most ways of copying set its time back. */
+    private static boolean isOlderThanItsBirth(Path file) throws IOException {
+        BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
+        return attributes.creationTime().toMillis()
+                        - attributes.lastModifiedTime().toMillis()
+                > CLOCK_STEP_MILLIS;
     }
 
     private static Place placeOf(Path file) throws IOException {

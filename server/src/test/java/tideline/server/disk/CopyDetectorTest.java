@@ -3,9 +3,13 @@ package tideline.server.disk;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tideline.base.disk.FileTrees;
@@ -72,6 +76,17 @@ class CopyDetectorTest {
         Files.write(place, whileRunning);
 
         assertTrue(new CopyDetector(place.getParent()).wasCopied());
+    }
+
+    @Test
+    void aFolderWithNoSuchRecordIsToldByAMemoThatIsOlderThanItsFile() throws Exception {
+        Path memo = Files.write(dir.resolve("memo"), new byte[1]);
+        assertFalse(new CopyDetector(dir).wasCopied());
+
+        Files.setLastModifiedTime(memo, FileTime.from(Instant.now().minus(Duration.ofHours(1))));
+
+        assumeFalse(Files.getAttribute(memo, "creationTime").equals(Files.getLastModifiedTime(memo)), "no births");
+        assertTrue(new CopyDetector(dir).wasCopied());
     }
 
     @Test
