@@ -60,7 +60,7 @@ Since then, an index reads each block by a system call (W40).
 | While a store is replaced, new requests wait up to 10 s for those under way, and then for the start. | W2 |
 | Until all is back from a damaged store or log, a commit with a `keep` write takes two more fsyncs. Each record that had old values then gets one more write, and restoring lasts until those are logged. | W34 |
 | Each table's filter and index are written and kept twice. | W2 |
-| A replica that could only mark a backlog, on a full disk, waits after a restart until that depot is heard of, even if it has the writes. | W3 |
+| A replica that could only mark a backlog, on a full disk, waits after a restart until that depot is heard of, even if it has the writes. If it had met two new depots meanwhile, it waits for `accept-loss`. | W3 |
 | After a refused read of the store has passed, each link that was up is made again. | L30 |
 | A feed sends a needless `reset` if its replica's last own write was on no peer when the subscriber left, and has since been cut from the log. | W37 |
 | Under TLS and HTTP/1.0, an export is read twice, and is silent for the first pass. | W19 |
@@ -84,7 +84,7 @@ Since then, an index reads each block by a system call (W40).
 | Version 5 of the links has `DiskDoubted`, and `log/memo` keeps its time. | W14 |
 | Version 5 of the links has `HoldReclaiming` and `ResumeHints`, and snapshots between neighbours. `log/reclaim` has more at its end. | C12, C22, C31 |
 | Version 5 also has `Fingerprints`, `Ancestors` and `Lacking`, and takes maps of 450,000 heads. `log/lineage` may name a clock again, with no parents, after a theft; earlier releases then cannot open it. | S15, S19 |
-| A new file `log/memo-room`, of about 72 bytes for each writer, which earlier releases ignore. | W3 |
+| A new file `log/memo-room`, of about 72 bytes for each writer, and empty files: two for each depot and 26 more. Earlier releases ignore them. | W3 |
 | Heartbeats give new meanings to a lag with no hops left, and to the radius between neighbours, and reports to the run that a sighting names. `log/memo` has one more byte, and an empty `log/memo-seal` beside it. | W22, W24, C31, W28 |
 | New files, which earlier releases ignore: `checked` in a set-aside log, `log/incoming-caller` and `log/incoming-parked`. | S1, S24, L12 |
 | A name's certificates share the upper half of their serial numbers. Earlier releases refuse only the very numbers in a list. | S25 |

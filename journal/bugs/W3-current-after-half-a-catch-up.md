@@ -2,9 +2,9 @@
 
 Status: partly mended
 
-Found by: the search for bugs at the start of the round. The full Btrfs by an attacker of its mend.
+Found by: the search for bugs at the start of the round. The full Btrfs by an attacker of its mend, and a memo that fails with an IO error by its author, in review.
 
-Scripts: `current-after-half-a-catch-up`, `full-btrfs-forgets-a-backlog`, `full-btrfs-forgets-a-new-depots-backlog`
+Scripts: `current-after-half-a-catch-up`, `full-btrfs-forgets-a-backlog`, `full-btrfs-with-no-marks-forgets-a-backlog`
 
 ## How it showed
 
@@ -19,8 +19,6 @@ What a peer had announced was kept in its session, and went with the link.
 
 A depot's map at the handshake, and any later one that fell due while it was heard, is saved in [the account of gaps](../known-gaps.md). A late train is told what a position stood for. A depot goes on announcing such a backlog, and whoever shares that lag for 2 s saves it too. A claim at second hand outlasts its teller's next handshake, until a heartbeat says that the lag is over. A map goes ahead of each burst of writes, since those behind it may never arrive.
 A new claim is on the commit lane before its backlog's first block. On a full disk it goes into room that was set aside (`MemoRoom`); `BacklogTest.norDoesATrainForgetOne…` failed without that.
-What can still be forgotten is in [limits.md](../../docs/limits.md): writes whose map never arrived, all but one write of a backlog that a train heard of at second hand.
-Those were never announced to that replica by a depot that held them, so they are no backlog in the rule's sense, and it cannot name them.
 
 A full Btrfs refuses even to overwrite, so the room was of no use there. Each run now makes it anew, and asks Btrfs not to copy it on write (`Disk.reserve`). With that the script's first form passes, and so does `DiskFaultsIT.theRoomForTheMemo…`, which failed without.
 An attacker showed that a start in a tunnel saved nothing, and so kept a room that an earlier snapshot shared. Every start now saves the memo once (`BacklogTest.theRoomForThatIsMadeAnew…` failed without).
@@ -30,7 +28,22 @@ Some file systems copy the room all the same: a Btrfs of which a snapshot has be
 With a snapshot and both data and metadata full, overwriting and renaming were refused, and only deleting a file still worked. So the replica keeps two empty files for each depot that it knows of, and deletes one to say "this one has a backlog" (`BacklogMarks`).
 Such a claim names no write. After a restart it lasts until that depot is heard or retired, or a linked depot has met it and is owed nothing. `full-btrfs-forgets-a-backlog` passes now.
 
-**What is left** is a depot whose name the replica first learns while such a disk is full. There is no file for it, and no way to write its name. One more file could say "somebody", but nothing short of an operator could end that wait, so it was not built.
+A depot that is first met while such a disk is full has no files. Its name is spelt instead, by deleting 12 of 24 spare ones (`NameCode`), and the claim goes to the first depot heard of whose name fits. Two names in 2.7 million fit alike.
+Two that are spelt over each other fit no name, so that wait takes an operator, and is never ended by the wrong depot.
+A memo that fails with an IO error goes into the room too, or else leaves marks. Marks alone were tried first, and left random fleet 556572691380 waiting, at a depot too old to let a train off.
+
+A mark lapses with the certificate that the memo has for that depot, unless the depot had shown another. One more spare file says so. An [earlier retirement](W45-old-retirement-lets-a-train-off-a-depot-that-is-back.md) of the name does not end it.
+
+## What is left, and why
+
+**A disk that can be told nothing.** It has hung or turned read-only, or it copies on write and has been full since before this release first ran, so that there is no file to delete. No fix is possible.
+Take a run in which the replica hears of a backlog and restarts, and one in which it restarts without having linked. Its disk is the same, and so is all that it hears from the next depot, which knows of no backlog in either.
+The second must become `current`, or every restart would have to wait for every depot, against the rule that one dead depot leaves the others `current`. So the first does too.
+
+Two lines of [limits.md](../../docs/limits.md) read like more of the same. Neither is a backlog by the owner's rule, which is what a depot *held* as it linked, or what fell overdue while it was heard.
+
+- **Writes whose map was still queued when the link ended** were never announced, and so never fell due. The replica has received the same bytes as if the depot had made no more writes, and had died. That must leave it `current` once it has the rest.
+- **What a train's depot was itself waiting for** was not held by that depot. The rule asks nothing of the train then, and the one write that it remembers is more than is asked. At its next depot it is as `current` as any other train there.
 
 ## Test
 
@@ -38,6 +51,7 @@ Three cases of `BacklogTest` failed on the code before the mend. The four for re
 `norWhenThatOneIsBackForAMoment` and `aBacklogOfOneLargeWriteOutlivesItsLinkToo` failed before the last two of those were added, and `evenWhatFellDueInTheLastSecond…` failed on half its seeds while a late train was sent only every other map.
 
 `BacklogTest.norIfNotEvenTheRoom…` and the two after it failed with the marks taken out. They also show the ways out, for a train and for a depot.
+Seven cases of `BacklogMarksTest` failed on every seed before names were spelt, and revocations and IO errors heeded. The script passes with `--control`, which is the case of a new depot on a real Btrfs.
 
 ## Attack
 
@@ -46,9 +60,10 @@ Later attacks showed that a link which came back for a second wiped out a relaye
 
 A later attack: Over 40 random fleets of three to six depots had a stalled backlog, with kills, pauses and broken links. A relayed backlog was forgotten when its link came back for under 2 s, and a backlog behind one large block was never named; both gave `current` and 404, and were mended and rechecked. A depot that died under load, in four ways, left the others `current`. On a disk that was kept full, a train and a depot remembered a backlog across a kill and a stop; an upgraded folder had no room for that yet, which was mended and rechecked.
 
-An attack on the room: It held through an upgrade from 85565ec, a restart on the full disk, and forced compression. A snapshot from before a start in a tunnel defeated it, which was mended and rechecked. A Btrfs with a snapshot that was already full at the start still forgot, which the marks mend. Nobody else has attacked those yet.
+An attack on the room: It held through an upgrade from 85565ec, a restart on the full disk, and forced compression. A snapshot from before a start in a tunnel defeated it, which was mended and rechecked. A Btrfs with a snapshot that was already full at the start still forgot, which the marks mend. A tester saw by reading that a revocation did not end one, which is mended. Nobody else has attacked the marks yet.
 
 ## Cost
 
 A depot that dies while it sends a backlog that nobody else has keeps its taker, and those behind that, `catching-up` until it is back or retired. Two small saves of `memo` for a link that brings a backlog, and up to two a second on a train whose depot is behind. A map each second to a late train, one every 2 s to any peer that is sent over 32 KB a second, and one before each message of over 256 KB. Protocol version 4, and more fields at the end of `memo`.
-Two empty files for each depot. A replica that restarts with a mark waits for that depot even if its writes have come by another way, and a depot that does so holds up its fellows.
+Two empty files for each depot, and 26 more. A replica that restarts with a mark waits for that depot even if its writes have come by another way, and a depot that does so holds up its fellows.
+If it had met two new depots meanwhile, that takes `accept-loss`. A mark outlasts the revocation of a depot whose certificate the memo does not have, and then the name must be retired. It never keeps a replica from answering.

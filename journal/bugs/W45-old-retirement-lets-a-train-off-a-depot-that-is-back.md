@@ -26,8 +26,10 @@ A run that was retired while it was only cut off stays covered, since the operat
 
 ## Attack
 
-None yet.
+A tester had the returned depot catch up from a third meanwhile. The train then also waited for that relayed lag, which names no run and so is covered by any retirement, and being let off it ended *all* claims of that name: `current` and 404 again.
+A replica is now let off only the run that it asked about (`KnownGaps.letOff`). Retiring the name again was refused at any depot but the train's own, and now works at all.
+`WaysOutTest.norIfThatRunWasItselfCatchingUp…` failed on every seed before, and the tester's script passes. A backlog that a full disk could only mark had the same hole (`BacklogMarksTest.anEarlierRetirement…`).
 
 ## Cost
 
-If a depot restarted while it was cut off, served a train, and was then retired while that train was away, it must be retired once more. The train's status says so.
+If a depot restarted while it was cut off, served a train, and was then retired while that train was away, it must be retired once more. So it must if the train restarted with only a mark of its backlog. The train's status says so.

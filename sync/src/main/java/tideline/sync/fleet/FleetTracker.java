@@ -140,7 +140,7 @@ public final class FleetTracker {
      * It is covered only by a retirement that is made after the given time, and so while somebody is known to wait for it.
      */
     public boolean retirementCovers(Run run, long sinceMillis) {
-        return run.instance() == 0
+        return run.instance() == Run.ANY
                 || table.knowsOf(run.instance())
                 || table.all().stream()
                         .flatMap(report -> Stream.ofNullable(report.sightingOf(run.name())))
@@ -202,6 +202,12 @@ public final class FleetTracker {
      */
     public Retirement retire(String name, boolean isAwaited) {
         if (!(roster.latestOf(name) instanceof Roster.Entry entry)) {
+            if (roster.bestOf(name).orElse(null) instanceof Sighting before
+                    && before.build().role() == Role.DEPOT) {
+                // Somebody at another depot may be waiting for a run that began since.
+                own.put(before.as(RETIRED, env.nowMillis()));
+                return Retirement.RETIRED;
+            }
             if (!isAwaited || !Clock.isWriterName(name)) {
                 return Retirement.NOT_LISTED;
             }

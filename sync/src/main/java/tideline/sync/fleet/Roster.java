@@ -75,7 +75,7 @@ final class Roster {
     }
 
     /** Without working out the whole list, since it is asked often. */
-    private Optional<Sighting> bestOf(String name) {
+    Optional<Sighting> bestOf(String name) {
         return table.all().stream()
                 .flatMap(report -> Stream.ofNullable(report.sightingOf(name))
                         .map(each -> new Entry(each, report, table.isLive(report))))

@@ -126,7 +126,7 @@ public final class GapExchange {
      * lag, which names no run, or two depots that had each relayed one to the other would wait for ever.
      */
     private boolean isBeyondDoubt(Run run) {
-        return toldAbsent.isEmpty() || run.instance() == 0;
+        return toldAbsent.isEmpty() || !run.isNamed();
     }
 
     private boolean send(Message news) {

@@ -1,20 +1,24 @@
 package tideline.sync.metadata;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static tideline.sync.metadata.SpareMarks.NEW_CERTIFICATE;
 
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tideline.base.disk.Disk;
 import tideline.clock.ClockMap;
 import tideline.sync.host.DiskRoom;
+import tideline.sync.wire.Message.Awaiting.Run;
 import tideline.sync.wire.UpstreamLag;
 
 /**
  * Remembers that a depot has a backlog, where not even the {@link MemoRoom} can be written. A full file system that copies on
- * write still deletes. So each known depot has two empty files, and deleting the second says so. For one thread at a time.
+ * write still deletes. So each known depot has two empty files, and deleting the second says so. The name
+ * of any other is {@linkplain NameCode spelt} by deleting spare ones. For one thread at a time.
  *
  * <p>That names no write. So it comes back as a relayed claim that no write meets, which lasts until that depot has been
  * heard, here or by a linked depot.
@@ -25,42 +29,63 @@ final class BacklogMarks {
 
     private final Disk disk;
 
-    /** The depots whose files this run has seen to. */
-    private Set<String> inPlace = new TreeSet<>();
+    /** The depots whose files this run has seen to. Null until it has, and once any may have been deleted. */
+    private @Nullable Set<String> inPlace;
 
     BacklogMarks(Disk disk) {
         this.disk = disk;
     }
 
-    /** For those that the memo knows of. */
     static List<Claim> claimsOn(Disk disk, ReplicaMetadata saved) {
         List<String> files = disk.list();
-        return depotsIn(saved).stream()
+        int spare = new SpareMarks(disk).read();
+        boolean areCertificatesTrue = (spare & NEW_CERTIFICATE) == 0;
+        var unknown = new NameCode(spare & ~NEW_CERTIFICATE);
+        Stream<Claim> ofKnown = depotsIn(saved).stream()
                 .filter(name -> files.contains(file(KNOWN, name)) && !files.contains(file(LEVEL, name)))
-                .map(name -> new Claim(
-                        Claim.Kind.RELAYED, new Claim.Holder(name, 0, ""), ClockMap.of(List.of(UpstreamLag.UNNAMED))))
+                .map(name -> claimBy(name, areCertificatesTrue ? certificateIn(saved, name) : ""));
+        return Stream.concat(ofKnown, unknown.bits() == 0 ? Stream.of() : Stream.of(claimBy(unknown.standIn(), "")))
                 .toList();
     }
 
-    /** These could not be saved. */
-    void mark(List<Claim> claims) {
-        List<String> names = claims.stream()
+    /** These could not be saved, so the disk still says that. */
+    void mark(List<Claim> claims, ReplicaMetadata saved) {
+        List<Claim.Holder> holders = claims.stream()
                 .filter(claim -> claim.kind().isOfDepot())
-                .map(claim -> claim.holder().name())
+                .map(Claim::holder)
                 .toList();
-        if (!names.isEmpty()) {
-            names.forEach(inPlace::remove);
-            DiskRoom.suffices(() -> {
-                names.forEach(name -> disk.delete(file(LEVEL, name)));
-                disk.syncFolder();
-            });
+        if (holders.isEmpty()) {
+            return;
+        }
+        inPlace = null;
+        List<String> files = disk.list();
+        Set<String> known = depotsIn(saved);
+        known.removeIf(name -> !files.contains(file(KNOWN, name)));
+        DiskRoom.suffices(() -> {
+            holders.forEach(holder -> mark(holder, known.contains(holder.name()), saved));
+            disk.syncFolder();
+        });
+    }
+
+    private void mark(Claim.Holder holder, boolean hasFiles, ReplicaMetadata saved) {
+        var spare = new SpareMarks(disk);
+        if (hasFiles) {
+            // The revocation of a certificate that this depot has left behind must not end the claim.
+            spare.set(holder.certificate().equals(certificateIn(saved, holder.name())) ? 0 : NEW_CERTIFICATE);
+            disk.delete(file(LEVEL, holder.name()));
+        } else {
+            spare.set(NameCode.of(holder.name()).bits());
         }
     }
 
     /** This has been saved, and says all that any mark did. */
     void clear(ReplicaMetadata saved) {
         Set<String> names = depotsIn(saved);
-        if (!names.equals(inPlace) && DiskRoom.suffices(() -> makeFilesFor(names))) {
+        if (!names.equals(inPlace)
+                && DiskRoom.suffices(() -> {
+                    makeFilesFor(names);
+                    new SpareMarks(disk).clear();
+                })) {
             inPlace = names;
         }
     }
@@ -91,6 +116,21 @@ final class BacklogMarks {
                         metadata.depots().stream().map(ReplicaMetadata.KnownDepot::name),
                         metadata.contacts().stream().map(ReplicaMetadata.Contact::name))
                 .toList());
+    }
+
+    private static String certificateIn(ReplicaMetadata metadata, String name) {
+        return metadata.depots().stream()
+                .filter(depot -> depot.name().equals(name))
+                .map(ReplicaMetadata.KnownDepot::certificate)
+                .findFirst()
+                .orElse("");
+    }
+
+    private static Claim claimBy(String depot, String certificate) {
+        return new Claim(
+                Claim.Kind.RELAYED,
+                new Claim.Holder(depot, Run.FORGOTTEN, certificate),
+                ClockMap.of(List.of(UpstreamLag.UNNAMED)));
     }
 
     /** A name comes from a peer, and may be anything. */

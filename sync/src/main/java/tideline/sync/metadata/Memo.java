@@ -9,10 +9,7 @@ public final class Memo {
 
     /** Null if it is missing or damaged. */
     public static @Nullable ReplicaMetadata load(Disk disk) {
-        byte[] memo = disk.readIfAble(ReplicaMetadata.FILE);
-        ReplicaMetadata saved = memo == null || ReplicaMetadata.parse(memo) == null
-                ? null
-                : withMarks(ReplicaMetadata.parse(MemoRoom.latest(disk, memo)), disk);
+        ReplicaMetadata saved = withMarks(MemoRoom.load(disk), disk);
         return saved != null && saved.lastContact() != null && !MemoSeal.isOn(disk)
                 ? saved.with(saved.lastContact().withLinks())
                 : saved;

@@ -1,7 +1,9 @@
 package tideline.sync.metadata;
 
+import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -44,13 +46,26 @@ final class MemoRoom {
         return newest(disk.readIfAble(NAME), memo).map(Kept::memo).orElse(memo);
     }
 
+    /** Null if the memo is missing or damaged. */
+    static @Nullable ReplicaMetadata load(Disk disk) {
+        byte[] memo = disk.readIfAble(ReplicaMetadata.FILE);
+        return memo == null || ReplicaMetadata.parse(memo) == null ? null : ReplicaMetadata.parse(latest(disk, memo));
+    }
+
     /** @param spareBytes how much larger a later one may be */
     void save(ReplicaMetadata metadata, int spareBytes) {
+        List<Claim> claims = metadata.gaps().claims();
         try {
             save(metadata.toBytes(), spareBytes);
         } catch (DiskFullException full) {
-            marks.mark(metadata.gaps().claims());
+            mark(claims);
             throw full;
+        } catch (UncheckedIOException failure) {
+            // The save still counts as failed, since an fsync that follows a failed one proves little.
+            if (!claims.isEmpty() && !keepsAfterFailure(metadata.toBytes())) {
+                mark(claims);
+            }
+            throw failure;
         }
         marks.clear(metadata);
     }
@@ -67,6 +82,22 @@ final class MemoRoom {
         int wantedBytes = 2 * Math.ceilDiv(memo.length + spareBytes, SECTOR_BYTES) * SECTOR_BYTES;
         if (mayBeInUse || reservedBytes < wantedBytes) {
             mayBeInUse = !DiskRoom.suffices(() -> clear(wantedBytes));
+        }
+    }
+
+    private void mark(List<Claim> claims) {
+        if (!claims.isEmpty() && load(disk) instanceof ReplicaMetadata saved) {
+            marks.mark(claims, saved);
+        }
+    }
+
+    private boolean keepsAfterFailure(byte[] memo) {
+        try {
+            // The room counts only beside the memo that it was written for.
+            disk.syncFolder();
+            return keep(memo);
+        } catch (UncheckedIOException | DiskFullException _) {
+            return false;
         }
     }
 

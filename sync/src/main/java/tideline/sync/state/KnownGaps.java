@@ -3,6 +3,7 @@ package tideline.sync.state;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import tideline.clock.ClockMap;
 import tideline.clock.Tag;
@@ -11,8 +12,10 @@ import tideline.sync.host.Environment;
 import tideline.sync.metadata.Claim;
 import tideline.sync.metadata.Claim.Holder;
 import tideline.sync.metadata.Claim.Kind;
+import tideline.sync.metadata.NameCode;
 import tideline.sync.metadata.SavedGaps;
 import tideline.sync.metadata.SavedGaps.Doubt;
+import tideline.sync.wire.Message.Awaiting.Run;
 import tideline.sync.wire.UpstreamLag;
 
 /**
@@ -137,14 +140,36 @@ public final class KnownGaps {
         return isOld;
     }
 
+    /** A claim whose holder a full disk could only {@linkplain NameCode spell} becomes that of the depot which fits. */
+    void identifyAmong(Supplier<Stream<String>> depots) {
+        for (Entry entry : List.copyOf(entries)) {
+            String holder = entry.claim.holder().name();
+            if (NameCode.isStandIn(holder)) {
+                depots.get()
+                        .filter(name -> !name.equals(env.name()))
+                        .filter(NameCode.of(holder)::fits)
+                        .findFirst()
+                        .ifPresent(name -> {
+                            remove(entry::equals);
+                            put(new Claim(Kind.RELAYED, new Holder(name, Run.FORGOTTEN, ""), entry.claim.writes()));
+                        });
+            }
+        }
+    }
+
     /** The claims of this peer lapse. That the disk was old stays true. */
     public void letOff(String name) {
         letOff(name, _ -> true);
     }
 
+    /** What is known of one run says nothing of the claims that another made. */
+    public void letOff(Run run) {
+        letOff(run.name(), entry -> entry.claim.holder().instance() == run.instance());
+    }
+
     private void letOff(String name, Predicate<Entry> lapses) {
         for (Entry entry : List.copyOf(entries)) {
-            if (entry.isBy(name) && entry.is(Kind.OWN)) {
+            if (entry.isBy(name) && entry.is(Kind.OWN) && lapses.test(entry)) {
                 put(new Claim(Kind.OWN, entry.claim.holder(), ClockMap.EMPTY));
             }
         }
@@ -199,7 +224,7 @@ public final class KnownGaps {
             remove(entry -> entry.is(Kind.RELAYED) && entry.isBy(depot.name()));
         } else {
             // Any run of that depot can lift this, since it need not lose its disk to stop waiting.
-            onBacklog(Kind.RELAYED, new Holder(depot.name(), 0, depot.certificate()), lacked);
+            onBacklog(Kind.RELAYED, new Holder(depot.name(), Run.ANY, depot.certificate()), lacked);
         }
     }
 

@@ -2,6 +2,7 @@ package tideline.sync.state;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
 import tideline.clock.Tag;
@@ -138,6 +139,7 @@ public final class ReplicaStateTracker {
 
     /** @param own this replica's writes that the peer holds */
     public void onLinkUp(LinkedPeer peer, ClockMap own) {
+        gaps.identifyAmong(() -> peer.isDepot() ? Stream.of(peer.holder().name()) : Stream.of());
         boolean wasOwing = gaps.open().stream()
                 .anyMatch(claim -> claim.kind() == Kind.TRAINS_BACKLOG
                         && claim.holder().name().equals(peer.holder().name()));
@@ -185,6 +187,7 @@ public final class ReplicaStateTracker {
         }
         noteSalvage();
         gaps.dropRevoked();
+        gaps.identifyAmong(() -> Stream.concat(depots.names().stream(), around.depotsInView().stream()));
         depots.review(around::isRetired);
         if (around.linked().stream().anyMatch(Waits::isSoundDepot)) {
             depots.forgetUnnamed();

@@ -63,7 +63,7 @@ record GapAnnouncer(Environment env, ReplicaStateTracker stateTracker, KnownDepo
                 .map(Claim::holder)
                 .anyMatch(holder -> letOff.run().equals(new Awaiting.Run(holder.name(), holder.instance())));
         if (isAwaited && depot.isDepot() && !around.isLinked(letOff.run().name())) {
-            stateTracker.gaps().letOff(letOff.run().name());
+            stateTracker.gaps().letOff(letOff.run());
         }
     }
 

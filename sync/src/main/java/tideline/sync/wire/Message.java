@@ -137,8 +137,18 @@ public sealed interface Message {
     record Awaiting(List<Run> runs) implements GapNews {
         public static final int MOST_RUNS = 64;
 
-        /** @param instance as in its {@link Hello} */
-        public record Run(String name, long instance) {}
+        /** @param instance as in its {@link Hello}, or one of these two */
+        public record Run(String name, long instance) {
+            /** For a lag that the depot only relayed, which any run of it can lift. */
+            public static final long ANY = 0;
+
+            /** For a backlog that a full disk could only mark. No report has seen such a run. */
+            public static final long FORGOTTEN = 1;
+
+            public boolean isNamed() {
+                return instance != ANY && instance != FORGOTTEN;
+            }
+        }
     }
 
     /** To a peer that is restoring, as the link comes up: the sender may have lost what it held before this time. */

@@ -192,6 +192,42 @@ class WaysOutTest extends StateScript {
     }
 
     @RepeatedTest(SEEDS)
+    void norIfThatRunWasItselfCatchingUpAndAnyDepotCanRetireItAgain() {
+        List<Machine> depots = addDepots(4);
+        Machine returned = depots.getFirst();
+        Machine source = depots.getLast();
+        Machine train = fleet.addTrain("train-1", "depot-1", "depot-2");
+        fleet.converge();
+        returned.kill();
+        fleet.runFor(ofSeconds(12));
+        fleet.retire("depot-1", depots.get(2));
+        fleet.runFor(ofSeconds(3));
+        for (Machine other : depots.subList(1, 3)) {
+            List.of(returned, source).forEach(each -> fleet.network().separate(each, other));
+        }
+        Runnable arrive = fleet.network().separate(train, depots.get(1));
+        Runnable meet = fleet.network().separate(train, returned);
+        Runnable join = fleet.network().separate(source, returned);
+        returned.start();
+        fleet.runFor(ofSeconds(12));
+        List.of(returned, source).forEach(this::saveBacklog);
+        List.of(returned, train).forEach(each -> each.leaveRoomFor(0));
+        join.run();
+        meet.run();
+        fleet.runFor(ofSeconds(15));
+
+        fleet.network().separate(train, returned);
+        train.freeDisk();
+        arrive.run();
+        fleet.runUntil(() -> sourceOf(train).equals("depot-2"));
+        fleet.runFor(ofSeconds(3));
+
+        stay(CATCHING_UP, ofSeconds(30), train);
+        fleet.retire("depot-1", depots.get(2));
+        become(CURRENT, train);
+    }
+
+    @RepeatedTest(SEEDS)
     void evenOfTwoDepotsThatToldEachOtherOfItAndHaveSinceLostTheirLink() {
         List<Machine> depots = addDepots(5);
         fleet.converge();

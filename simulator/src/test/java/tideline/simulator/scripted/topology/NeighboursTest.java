@@ -205,6 +205,20 @@ class NeighboursTest extends Yard {
     }
 
     @RepeatedTest(SEEDS)
+    void theirLogsAreCutThoughOnlyADepotCouldConfirmTheirWrites() {
+        depot = addDepotWithWitness();
+        Machine coach = addYard(2, "depot-1").getLast();
+        takeDepotsOffItsList(coach);
+        save(coach, 5);
+
+        fleet.runFor(BEYOND_RETENTION);
+
+        assertTrue(depot.shown().containsAll(fleet.clients().saved()), fleet::toString);
+        assertEquals(0, coach.status().log().writes());
+        assertEquals(5, coach.status().unsentWrites());
+    }
+
+    @RepeatedTest(SEEDS)
     void theyReclaimTombstonesOnceADepotHasThem() {
         fleet.reclaimAfter(20_000);
         depot = addDepotWithWitness();
