@@ -59,6 +59,9 @@ The simulated disk makes durable only the bytes that were written, so it never s
 
 **Choosing a conflicting value of `null` removes the field.** True: [L24](bugs/L24-choosing-a-null-removes-the-field.md).
 
+**A train that lists no depot never counts its writes as sent.** True, as it was at 0b2edc2, and [meant](../docs/limits.md#neighbours). The count errs on the safe side: 0 says that the disk may be wiped, and a neighbour goes on vouching for a depot that has lost its own.
+The writes do arrive, and the log is cut (`NeighboursTest.theirLogsAreCutThoughOnlyADepotCouldConfirmTheirWrites`).
+
 ## Not settled yet
 
 From 0b2edc2:

@@ -24,6 +24,7 @@ It names only the first depot, so the empty ones left `restoring` on its word, w
 
 **No rule can do both.** Take that run, and one in which the listed depot was never started, and nothing was written meanwhile. The empty depots have the same settings in both, the train has the same disk, and the address is as silent.
 So whatever ends the wait in the second gives a wrong answer in the first. It would not help to tell trains more, since the train was away when the depot was added. Only an operator knows which it is.
+The wait costs time and the alternative a right answer, and the owner's rule for an empty depot is that its peers must all have answered.
 
 **For a hub beside its sound spokes,** a second attempt had each depot tell its fellows which of its addresses had never answered, and let its successor do without those. On all three seeds of the case below, the hub then said `current` without writes that it had confirmed.
 The news can be out of date, since the address may first answer while the hub is cut off from all its spokes. The spokes then have the same disks, and hear the same, as if it had stayed dead.

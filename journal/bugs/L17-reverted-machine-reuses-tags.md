@@ -22,8 +22,19 @@ The new id has both clocks' readings mixed into it, since a reverted machine dra
 A machine that keeps its old wall time, and writes before it links, has no sign of the revert and does use tags twice. It finds that out at its next link, by [comparing the writes](../disputed-tags.md), and writes both sets again.
 If the earlier set has left the depot's log, it writes its own again and then replaces its store.
 
-**What is left** needs a depot that cannot compare: one of an older release, or one that has reclaimed beyond those ticks. A machine that made more writes before it linked than it lost then still loses that many, and never gets the earlier set.
-It hears just what a replica hears whose running disk was copied, and writing again there was tried, and failed the random fleets. A hub that dials nobody also does not replace its store, and differs until the scrub raises its alarm.
+## What is left, and why
+
+**A depot that cannot compare:** one of an older release, or one that has reclaimed beyond those ticks. A machine that made more writes before it linked than it lost then still loses that many, and never gets the earlier set.
+Writing again there was tried, and failed within 300 random fleets, since a replica whose running disk was copied hears just the same.
+
+No fix is possible. Let a train in a tunnel have made ticks 1 to 30, and the depot hold 1 to 20, whose records have all been deleted and reclaimed. The machine's snapshot was taken after some tick k, from 0 to 20.
+The writes up to k are the very ones that the depot had, and must not be written again, or deleted records come back. Those after k are new, and are lost unless they are. But the train's memory and disk, and the depot's store, are the same for every k.
+
+A running hash of each clock, kept at the depot, would show that k is under 20, and not what it is. To find the first difference from writes that it has yet to see, the depot must keep something of every write for as long as a machine may be reverted.
+It does just that for `--reclaim-after`, so raising that flag is the fix, and no finite value covers every revert.
+
+**A hub that dials nobody,** and is reverted by more than its peers' logs hold, writes its own set again but does not fetch the earlier one, which takes a new store. It differs until the scrub raises its alarm.
+All that it has is a caller's word that it holds other writes and cannot show them, and a stolen train can send the same bytes. Believing that would let a thief take a hub's store from it at will, on its own claim to hold a copy.
 
 ## Test
 

@@ -32,7 +32,10 @@ and tells its trains (`FleetTime`, [the protocol](../../docs/protocol.md#heartbe
 **What is left cannot be mended.** Take a depot and one train, both started afresh, whose clocks differ by an hour. If the train is slow it must follow, or it loses to older readings. If the depot is ahead it must not.
 Every clock reading, message and file is the same in the two cases, but for a shift of true time that neither can see, so any rule is wrong in one. A jump of the wall clock decides nothing, since a clock that is put right jumps too. Nor does the time of the last save.
 The same holds if most clocks are wrong alike. The rule chosen bounds the harm: on one depot's word a train moves by at most a day, so nothing is spoilt for longer, and beyond that only a wrong clock's own writes can lose.
-In the records that a wrong clock wrote to, ranking is as good as above and no better. A write that was made before its writer had seen a stamp from far ahead also loses to it, as it must if stamps are to rank writes the same everywhere.
+
+Nor can ranking be made exact in the records that a wrong clock wrote to. Take a writer that has restarted and heard no clock, and finds a stamp an hour ahead. It sees the same if it is itself an hour slow, and then a step puts every sound clock's later writes behind its own, which the history check caught when it was tried.
+And with a witness, a step must stay bounded for the same reason, so there are only so many stamps to choose from, and no bound on the times to be ranked. Two writers that have not heard from each other must therefore sometimes choose in the wrong order. A coarser unit would only move that from writes that are days apart to ones that are close.
+A write that was made before its writer had seen a stamp from far ahead also loses to it, as it must if stamps are to rank writes the same everywhere.
 
 ## Test
 

@@ -24,6 +24,7 @@ Where it was in reach, the depot held its word back only for the asker's *own* w
 
 **For trains out of reach** none is possible while the word of one sound depot ends restoring. The only other way is to wait for every train that it might have served, and so for any length of time, giving 503 meanwhile.
 The proof: take two runs that differ only in whether the depot, while cut off from its fellows, saved a write that a train then took away. After the wipe every replica in reach has the same disk and hears the same in both. A fellow could tell it which trains it used to serve, but not which took anything, and one of 39 is always parked.
+A depot that waited for that train would give 503 for weeks with every link up, against promise 3. The only other way is to send a train nothing that no fellow has, and the owner's rule is that writes still flow both ways at a depot that is cut off.
 
 **Trains in reach are now waited for.** A depot tells each restoring peer, depot or train, while any of its trains has yet to deliver what it has announced (`AwaitedUploads`). The asker does not leave `restoring` while any linked depot says so.
 

@@ -42,6 +42,7 @@ It was not kept, since a mistyped address would then keep every replaced depot `
 
 **The wait for a fellow behind such a depot stays.** That release passes on only writes and memberships, and a fellow that dials it and has nothing new changes neither. So the sound depot hears the same whether that fellow is there and empty, or is away with writes.
 Nor can the choice be left to the asker, since 0.1.0 takes any word that it is given. A depot of 0.1.0 that is itself linked to one in reach does now count as in reach.
+Ending the wait in the first of those runs gives a wrong answer in the second, and the owner's rule is that a failing node may cost time but never a right answer. In a healed fleet it takes a fellow that once had a link of its own to the sound depot, and can make none now: one is a clone, or their peers have been changed.
 
 **A train** still takes the word of any depot that has a sound fellow. See [W22](W22-wiped-depot-denies-what-only-an-absent-train-holds.md).
 

@@ -27,8 +27,17 @@ No stream starts until that save is on the disk (`HandedOutWrites.mayHandOut`).
 Streams go on all the same if the save fails, or hangs for 30 s, since a failing disk must not keep the only copies from leaving. A crash before any later save then left the false account.
 So the account now counts only beside an empty file, `memo-seal`, which is deleted when such a save fails, before any stream starts. That needs no room, and no write to any file.
 
-**What is left** is a disk that takes no change at all, because it has hung or turned read-only, and that is later used again. It is then just as it would be had the train never linked, so no rule at the next start can tell.
-Holding the streams would lose the only copies with a disk that is about to die, and believing no account after a crash would lose the writes that S1's mend saves.
+## What is left, and why
+
+A disk that takes no change at all, because it has hung or turned read-only, and that is later used again. No fix is possible. Take a train with unsent writes in a tunnel, and two runs:
+
+1. Its disk hangs. It hands the writes to a neighbour, and crashes. The neighbour delivers them in a snapshot, they are deleted and reclaimed, and the neighbour is scrapped and revoked.
+2. It crashes where in the first its disk hung. The neighbour is stolen, forges a snapshot with those tags, and is revoked. The same records are deleted and reclaimed.
+
+When the train is back, its disk is the same in both, and so is all that any depot holds or was ever sent. Writing again is wrong in the first, and not doing so loses the writes in the second. Of the two, the loss is the worse.
+The first run can be ruled out only by sending nothing from such a disk, and then the only copies die with it, against the rule that whatever is still readable reaches the fleet.
+
+If the train uploaded straight to a depot, as in the script, that depot could remember who had brought each clock's writes, and so narrow the case. That was not built. It would have to be kept for ever, and known at every depot, where a thief can forge it.
 
 ## Test
 

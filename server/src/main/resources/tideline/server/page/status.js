@@ -137,7 +137,7 @@ function showFigures({ role, unsent_writes, received, sent, log, clock_map_entri
   const traffic = ({ writes, snapshots, compacted }) =>
     `${counted(writes, "write")}, ${counted(snapshots, "snapshot")}${compacted ? `, ${count(compacted)} compacted` : ""}`;
   byId("figures").replaceChildren(
-    figure("Not yet safe", count(unsent_writes), `own writes that no ${role === "train" ? "depot" : "peer"} has`),
+    figure("Not yet safe", count(unsent_writes), `own writes that no ${role === "train" ? "depot" : "peer"} has confirmed`),
     figure("Received since start", bytes(received.bytes), traffic(received)),
     figure("Sent since start", bytes(sent.bytes), traffic(sent)),
     ...(uplink ? [figure("This depot's link", rate(uplink.bytes_per_second), queue(uplink))] : []),
