@@ -66,6 +66,10 @@ Since then, an index reads each block by a system call (W40).
 | Under TLS and HTTP/1.0, an export is read twice, and is silent for the first pass. | W19 |
 | In the Java client, `after` and `whenCurrent` throw on a view that already waits. | W49 |
 | Salvaged writes that were printed and given up come back only by `import`. | W33 |
+| Under TLS and HTTP/1.0, an export is read twice, and is silent for the first pass: 1.7 s for 192 MB. A proxy that waits 60 s ends one of some 7 GB. | W19 |
+| Salvaged writes that were printed and given up come back only by `import`. That needs an admin token, and gets 409 at a replica which lacks a value that they replace. | W33, L29 |
+| An empty `wait_for` gets 400. | W50 |
+| Choosing a `null` in a conflict gets 400 from a replica of an earlier release, which does not know `nulls`. | L24 |
 | A replica whose set-aside store has own writes that no log has stays `restoring` until an operator comes. If its log is lost too, the start reads all of that store. | L5 |
 | A crowd that overruns a router's queue is paced, and gets a half to three quarters of the link. A crowd of radios that lose over 15% may get half their rate. | C33 |
 | The store has 573 MB of the default heap, where it had 819. The lineage stays in memory. | C1, W1 |
@@ -91,5 +95,6 @@ Since then, an index reads each block by a system call (W40).
 | An authority's folder has a file `.lock~`. | S28 |
 | Without TLS, each frame between two replicas of this release has four or six bytes of checksum. | W38 |
 | Batch lines and change events have `nulls`, which earlier releases refuse. A feed's ids carry a fingerprint, and an earlier release answers them with `reset`. | L24, W37 |
+| A batch line may have `salvaged`, which earlier releases refuse. Each batch of those adds up to two clocks to the lineage. | L29 |
 | The log's times of arrival count running time. | C34 |
 | The API has `allow_partial`, `Idempotency-Key`, `POST /v1/accept-loss` and more fields in the status. The clients believe no answer without `Tideline-State`. | L6, W11, W18 |

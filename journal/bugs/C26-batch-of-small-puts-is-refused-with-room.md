@@ -20,7 +20,7 @@ store files a slice at a time (`StagedWrites`). It logs the blocks in one commit
 **What is left.** The *packed* blocks are one commit of the log, which is written, and recovered, from the heap. A request still gets 413 if they exceed the `REPLACED` share, 255 MB by default. That takes names which do not pack, since those that records share are stored once a block.
 So does one edit that names fields with 16 million conflicting values in one record.
 
-Five ways to mend the first were weighed, and none was kept. The refusal changes nothing, and the client can send smaller requests or `merge=latest`, while each of these risks more. Only the first was run. A later look found no sixth.
+Seven ways to mend the first were weighed, and none was kept. The refusal changes nothing, and the client can send smaller requests or `merge=latest`, while each of these risks more. Only the first was run. The last two were weighed once follow-ups and copies had been built for other bugs.
 
 | way | why it lost |
 |---|---|
@@ -29,6 +29,8 @@ Five ways to mend the first were weighed, and none was kept. The refusal changes
 | Log the lists in several commits, and the new values last. | A crash between two would leave values removed by a request that was never saved. |
 | Name the fields that stay, in place of those that go. | That is a new kind of tombstone, in blocks, stores and snapshots. Every replica of an earlier release would stop at that write, and at all that follow it. |
 | Ingest first, and raise the log's cutoff, as for a snapshot. | One request would cost every replica in the fleet a snapshot. |
+| Save the new values at once, and remove the old ones by [follow-ups](W34-delete-during-a-store-refill-is-undone.md). | Readers and peers would see a confirmed put beside the fields that it removed, and for good if its replica were lost. That is a wrong answer in place of a refusal. |
+| Remove each clock's values with one tombstone, and [copy](L29-imported-salvage-undoes-a-later-write.md) the few that must stay. | A copy has another tag. Whoever rejects or deletes that value elsewhere meanwhile would name the original, and the copy would bring it back. |
 
 ## Test
 

@@ -16,7 +16,7 @@ A store keeps no writes, and `salvage` guessed that there had been a put if it f
 
 ## Mend
 
-It never prints a put from a store. It merges the entries that the replica lacks into the record as the replica has it now, and prints what that changes, as a patch or a delete (`SalvagedEdits`).
+It guesses no more. It first printed what the entries would change in the record, as a patch or a delete. Since [L29](L29-imported-salvage-undoes-a-later-write.md) it prints the values and tombstones themselves (`SalvagedEdits`).
 
 ## Test
 
@@ -28,4 +28,4 @@ Not yet attacked.
 
 ## Cost
 
-`salvage` also reads the replica's own store, as it was last flushed. A put's removal of a field that is not in that store may be left out, so let the replica catch up first, and stop it cleanly, as the runbook says.
+That of L29.

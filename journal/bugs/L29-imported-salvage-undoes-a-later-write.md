@@ -1,10 +1,10 @@
 # L29. An imported write from `salvage` undoes a later or a concurrent one
 
-Status: partly mended
+Status: mended
 
-Found by: the tester of the operator's tools, and for the third case another tester.
+Found by: the tester of the operator's tools, and for the third case another tester. The holes in the first mend, by three more.
 
-Scripts: `salvaged-value-is-not-imported-as-a-conflict`
+Scripts: none
 
 ## How it showed
 
@@ -16,27 +16,49 @@ All three follow the runbook's `salvage`, `accept-loss` and `import`:
 
 ## Cause
 
-A log's writes were printed just as they were made. Made again, each is a new write, which outranks and replaces whatever is there.
+Each imported line was an ordinary write, which outranks and replaces whatever its replica has.
+
+## The first mend, which was taken out
+
+`salvage` merged each write with the replica's record on paper, and printed ordinary edits that would lead to the result. No ordinary edit can make a conflict, or know where and when it will be imported, so each attack found more:
+
+| what the import did | why |
+|---|---|
+| It erased the depot's own conflicting value, if it was made at that depot. | A write replaces its own writer's values. |
+| It hid a newer reading. | A bad block of the live store passed for no record. |
+| It brought back a value that a stranded write had rejected. | `resolves` was not printed. |
+| It brought back what the crew had deleted since the damage. | Such a delete leaves nothing in the store ([W34](W34-delete-during-a-store-refill-is-undone.md)). |
+| It brought back, empty, a record that a `latest` delete had hidden. | Two empty sets of values were compared. |
+| A train's delete, stranded in a depot's log, erased values that the train had never seen. | All that was earlier in that log was taken for seen. |
 
 ## Mend
 
-Each write is first merged, on paper, with the record in the replica's store and in the stores that were set aside (`SalvagedEdits.ofWrite`). If it meets nothing that it had not seen, it is printed as it was.
-Otherwise only what would stand of it is printed, as a patch. Where its value conflicts with one that the replica has got since the damage, it is printed first, the live value after it, and a warning names the record and the field. So the import leaves the live value.
+**The invariant.** Importing what `salvage` prints leaves each record as if the stranded writes had arrived, on whichever replica and whenever that is done. So it replaces no value that they had not replaced, and brings back none that was. What it leaves out, it reports.
 
-**What is left.** In that last case the stranded value is only in the file, where without the damage it would be a conflict. No edit can make that conflict. A write replaces the value that its replica shows, and even one that named nothing would replace its own clock's value, which on the depot that wrote the live one is that very value.
-Elsewhere it would be shown in place of the live one, since it has the newer stamp. So an edit that replaces nothing was not built.
+`salvage` adds up the stranded writes of each record, from all logs and stores, and prints what is left of each write (`SalvagedEdits`). The line has a member `salvaged`, with the original's tag, its stamp, and the values that it replaces.
+The replica saves such a line with that stamp and that list, and reads no record (`SalvagedCopies`). Each batch gets a clock of its own, since a clock's value replaces its last one unasked. Two values of one field therefore go in two batches, which `import` sees to.
 
-The file also knows nothing of what is written after it was printed. An import is a set of new writes, and replaces that.
+- A line whose original has arrived meanwhile is not saved.
+- A line removes only values that its replica holds, since a tombstone must not come before its value ([W33](W33-imported-salvage-is-applied-a-second-time.md) shows why). It gets 409 if that replica lacks one that the damaged replica had.
+- What the replica's own clients have replaced since the damage is left out, by the outlines that W34 keeps (`SavedBlindEdits`).
+- The live store now only spares lines, so damage to it cannot make one harmful. That is reported all the same.
+- Tables are first given back [the copies of their ends](W2-one-bad-block-empties-a-train-in-a-tunnel.md), as at a start. A tester had found a set-aside table with a bad end left out whole, though its copy lay beside it.
+
+**What a destroyed write did is not known,** so a value that only such a write had replaced can stay. `salvage` infers one case, and warns of it: the replica's own write removes a field, names a write that is not held, and does not name a value that was logged before the gap (`StrandedLogs`).
+An edit that is made after `salvage` has run has not seen the stranded values, and is concurrent with them. The copies count as the importing replica's own values. A file that is imported twice gives each value a twin, and brings back what was deleted in between.
 
 ## Test
 
-Three cases of `RecoveryFromDamageTest` failed first: `aReadingThatIsPrinted…` and `norDoesAWriteOfALog…` without the mend, and `andItLeavesAConcurrentValue…` on its first form, which looked only at newer values.
-`butItReplacesWhatItsWriterHadSeen…` failed on its second, which took a value for concurrent if the write that had replaced it was destroyed. The scripts of the first two cases pass. That of the third demands both values, and still fails.
+`SalvageModelTest` has three real replicas edit 300 records at random, before the damage, before the print and after it. It damages the log, the store or both, imports at the train or at the depot, and demands the body and the conflicts that all the writes add up to. All six of its seeds failed on the first mend, and 60 passed on this one.
+Nine cases of `RecoveryFromDamageTest` failed on the first mend too, among them `anImportAtADepotLeaves…`, `orIsInATableThatCannotBeRead`, `aConflictThatAStrandedWriteSettled…`, `whatTheReplicaHasReplacedSince…` and `whichADepotsLogDoesNotTell…`. `SalvagedLinesTest` has the refusals.
+
+With real processes, the script of the third case and a tester's five pass, and that tester's twin fleets agreed in 1,500 random records. So did 200,000 records, with an index, a record of 5 MB and a put over 160,000 fields, from a log and from a store, while a client wrote on.
 
 ## Attack
 
-Not yet attacked.
+The second mend has not been attacked yet.
 
 ## Cost
 
-`salvage` looks each stranded write up in the stores, and keeps the names of their fields in memory. Writes that later ones have wholly replaced are only counted, and not printed.
+A batch line may have `salvaged`, which earlier releases refuse with 400, so import on a replica of this one. Peers of any release take the copies. Such a batch needs an admin token, and adds two clocks to the lineage at most.
+`salvage` holds the logs' stranded writes in memory, and reads the logs once for each eighth of the heap that those take. Its lines are no longer in the order of the log, and a `keep` put is printed as a patch with a list of what it replaces.

@@ -34,15 +34,18 @@ But its first form kept the fact only in `memo`, so the bug came back if that ro
 A last attack found that a *store* which had been printed and given up was printed again after later damage. The writes that a given-up log names are now left out of the stores too, and later losses get a stand-in log of their own (`RecoveryFromDamageTest.whatWasGivenUpOfAStore…`, which fails without the mend, as the attacker's script did).
 That attack also showed that the file `given-up` had made a worse bug: a later loss was added to a stand-in log that had it, so a saved write was denied and never printed. The separate stand-in mends that, and the attacker's script passes.
 
-**What is left.** `salvage` on a copy of the folder, followed by `accept-loss --force`, leaves the log unmarked, and the bug is as it was.
-Two ways to mend that were weighed, and the first was built:
+**A print from a copy of the folder** leaves the log unmarked, and after `accept-loss --force` the bug was as before. Since [L29](L29-imported-salvage-undoes-a-later-write.md) each line names its original. A replica that is given one now marks the log that names it as printed, if that has been given up, before it saves the copy (`Salvager.noteImported`).
+`RecoveryFromDamageTest.anImportShowsThatWhatWasForced…` failed without that, and the script passes if it imports at the damaged replica. No replica copies a write that it holds, either.
+
+**What is left.** The originals still arrive after their copies if an absent peer holds them. So they do if the print was from a copy, the loss was forced, *and* the import was at another replica, as the script now has it.
+Two more mends were built, and neither was kept:
 
 | way | why it lost |
 |---|---|
-| Take nothing back that was given up, printed or not. | The script passed, and so did 300 random fleets. But `SalvageTest.butThoseThatNobodyHasPrintedComeBack` failed: an operator who only forces `accept-loss`, to get a train answering again, strands its saved writes though their gap is filled later. That takes one wrong step where the bug takes two, so it was not kept. |
-| Let each imported write carry a tombstone for its original. | Any client could then remove writes that have yet to arrive, as in [S16](S16-thiefs-delete-kills-later-writes.md), and the original would come back all the same once that tombstone was reclaimed. |
+| Take nothing back that was given up, printed or not. | The script passed, and so did 300 random fleets. But `SalvageTest.butThoseThatNobodyHasPrintedComeBack` failed: an operator who only forces `accept-loss`, to get a train answering again, strands its saved writes though their gap is filled later. That takes one wrong step where the bug takes three. Nor does it help against an absent peer. |
+| Let each copy carry a tombstone for its original. | The script passed. With `--reclaim-after 10s`, and the train away for 40 s, the deleted record was back on two replicas and gone on the third, and all three said `current` for the minute that was waited. The two had reclaimed the tombstone before its value came, and the third had not. That is worse than the bug. |
 
-The replica cannot tell the two cases apart by itself. Its folder is the same whether or not a copy was printed, and the import may have been made on a replica that it has not heard from since. So run `salvage` on the folder itself.
+Until they are linked, the damaged replica cannot tell this case from one with no import, in which it must take its writes back. From then on they are saved writes which the delete had not seen. Only a tombstone that is never reclaimed could hold them off, and earlier releases would reclaim it all the same.
 
 ## Cost
 

@@ -142,6 +142,16 @@ public final class Tideline implements AutoCloseable {
                 JsonNode.class);
     }
 
+    /**
+     * Saves lines that {@code tideline salvage} printed, all or nothing, and returns a tag for each whose original the replica
+     * lacks. No two may have the same field of a record. Needs admin access.
+     */
+    public List<Tag> writeSalvaged(List<String> lines) {
+        var answer =
+                http.post(Target.of("batch"), reads.condition().until(null, Duration.ZERO), String.join("\n", lines));
+        return http.receipt(answer, Tags.class).tags();
+    }
+
     @Override
     public void close() {
         http.close();

@@ -1,6 +1,7 @@
 package tideline.record;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tideline.clock.Tag;
 
 /**
@@ -8,15 +9,31 @@ import tideline.clock.Tag;
  *
  * @param fields each name at most once
  * @param resolves other writers' conflicting values that this edit settles
+ * @param salvaged null unless it is the copy of a stranded write
  */
-public record Edit(Op op, Merge merge, Key key, List<Field> fields, List<Tag> resolves, Precondition precondition) {
+public record Edit(
+        Op op,
+        Merge merge,
+        Key key,
+        List<Field> fields,
+        List<Tag> resolves,
+        Precondition precondition,
+        @Nullable Salvaged salvaged) {
+    public Edit(Op op, Merge merge, Key key, List<Field> fields, List<Tag> resolves, Precondition precondition) {
+        this(op, merge, key, fields, resolves, precondition, null);
+    }
+
+    public Edit(Op op, Merge merge, Key key, List<Field> fields, Salvaged salvaged) {
+        this(op, merge, key, fields, List.of(), Precondition.NONE, salvaged);
+    }
+
     public Edit(Op op, Merge merge, Key key, List<Field> fields, List<Tag> resolves) {
         this(op, merge, key, fields, resolves, Precondition.NONE);
     }
 
-    /** Roughly, of its fields. */
+    /** Roughly. */
     public long heapBytes() {
-        long bytes = 0;
+        long bytes = salvaged == null ? 0 : salvaged.heapBytes();
         for (Field field : fields) {
             bytes += field.heapBytes();
         }

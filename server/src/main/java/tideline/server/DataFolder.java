@@ -91,6 +91,10 @@ public final class DataFolder implements Closeable {
         }
     }
 
+    public String name() {
+        return Objects.requireNonNull(identity).name();
+    }
+
     /** False for a folder from an older release, whose fleet may have replicas that cannot take a whole snapshot. */
     boolean reclaimsByDefault() {
         return Objects.requireNonNull(identity).reclaimsByDefault();

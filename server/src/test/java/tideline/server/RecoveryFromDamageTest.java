@@ -35,6 +35,7 @@ import tideline.log.SalvagedLog;
 import tideline.server.Config.Security;
 import tideline.server.offline.UnplacedWrites;
 import tideline.server.offline.Verification;
+import tideline.store.rocks.TableEnds;
 import tideline.sync.model.ReplicaSettings;
 import tideline.sync.model.Role;
 
@@ -352,6 +353,142 @@ class RecoveryFromDamageTest {
     }
 
     @Test
+    void orIsInATableThatCannotBeRead() throws Exception {
+        String asset = "/v1/records/assets/A1";
+        try (var depot = TestServer.depot(dir, "depot")) {
+            try (var train = train(NOBODY)) {
+                write(train, 11, "");
+                train.put(asset + "?merge=latest", "{\"wear\":100}").expect(200);
+            }
+            loseFlushes();
+            spoil(file(FIRST_SEGMENT), 50);
+            try (var train = train(depot.listenAddress())) {
+                train.put(asset + "?merge=latest&wait_for=peer&timeout=60s", "{\"wear\":900}")
+                        .expect(200);
+            }
+            try (FileChannel table = FileChannel.open(largestTable(file("store")), WRITE)) {
+                table.write(ByteBuffer.allocate(50), 100);
+            }
+
+            depot.call("POST", "/v1/batch", printed()).expect(200);
+
+            assertEquals(900, depot.get(asset).json().at("/body/wear").asInt());
+        }
+    }
+
+    @Test
+    void whatTheReplicaHasReplacedSinceTheDamageIsNotPrinted() throws Exception {
+        try (var train = train(NOBODY)) {
+            write(train, 11, "");
+            train.put("/v1/records/c/deleted", "{\"a\":1}").expect(200);
+            train.put("/v1/records/c/patched", "{\"a\":1,\"b\":1}").expect(200);
+        }
+        loseFlushes();
+        spoil(file(FIRST_SEGMENT), 50);
+        try (var train = train(NOBODY)) {
+            train.call("DELETE", "/v1/records/c/deleted", "").expect(200);
+            train.call("PATCH", "/v1/records/c/patched", "{\"a\":2}").expect(200);
+        }
+
+        String printed = printed();
+        try (var train = train(NOBODY)) {
+            train.call("POST", "/v1/batch", printed).expect(200);
+            assertEquals(List.of("{\"a\":2,\"b\":1} []"), valuesIn(train));
+        }
+    }
+
+    @Test
+    void anImportAtADepotLeavesThatDepotsOwnValues() throws Exception {
+        String path = "/v1/records/c/1";
+        try (var depot = TestServer.depot(dir, "depot")) {
+            depot.put(path, "{\"a\":1}").expect(200);
+            try (var train = train(NOBODY)) {
+                train.put(path, "{\"a\":2}").expect(200);
+            }
+            try (var train = train(depot.listenAddress())) {
+                train.get("/v1/status?wait_for=current&timeout=60s").expect(200);
+                train.put("/v1/records/notes/sent?wait_for=peer&timeout=60s", "{}")
+                        .expect(200);
+            }
+            try (var train = train(NOBODY)) {
+                write(train, 11, "");
+                train.call("PATCH", path, "{\"a\":3}").expect(200);
+            }
+            loseFlushes();
+            spoil(file(FIRST_SEGMENT), 50);
+            train(NOBODY).close();
+
+            depot.call("POST", "/v1/batch", printed()).expect(200);
+
+            assertEquals(List.of("{\"a\":3} [1]"), valuesIn(depot));
+        }
+    }
+
+    @Test
+    void anImportShowsThatWhatWasForcedHadBeenPrintedFromACopy() throws Exception {
+        Path log = file("salvage/0001-log");
+        try (var train = train(NOBODY)) {
+            write(train, 11, "");
+        }
+        loseFlushes();
+        spoil(file(FIRST_SEGMENT), 50);
+        train(NOBODY).close();
+        String printed = printed();
+
+        try (var train = train(NOBODY)) {
+            train.call("POST", "/v1/accept-loss?force=true", "").expect(200);
+            assertFalse(new SalvagedLog(new FileDisk(log)).wasPrinted());
+            train.call("POST", "/v1/batch", printed).expect(200);
+            assertTrue(new SalvagedLog(new FileDisk(log)).wasPrinted());
+            eventually("it is left to the operator", () -> Files.exists(log.resolve("given-up")));
+        }
+    }
+
+    @Test
+    void aTableThatWasSetAsideIsReadWithTheCopyOfItsEnd() throws Exception {
+        try (var train = train(NOBODY)) {
+            write(train, 1, "");
+        }
+        new TableEnds(file("store")).review();
+        FileTrees.delete(file("log"));
+        Files.writeString(file("store/CURRENT"), "MANIFEST-999999\n");
+        train(NOBODY).close();
+        try (FileChannel table = FileChannel.open(largestTable(file("salvage/0001-store")), WRITE)) {
+            table.write(ByteBuffer.allocate(20), table.size() - 20);
+        }
+
+        assertEquals(40, printed().lines().count());
+    }
+
+    @Test
+    void aConflictThatAStrandedWriteSettledStaysSettled() throws Exception {
+        String path = "/v1/records/c/1";
+        try (var depot = TestServer.depot(dir, "depot")) {
+            String rejected = depot.put(path, "{\"a\":1}").tag();
+            try (var train = train(NOBODY)) {
+                train.put(path, "{\"a\":2}").expect(200);
+            }
+            try (var train = train(depot.listenAddress())) {
+                train.get("/v1/status?wait_for=current&timeout=60s").expect(200);
+            }
+            try (var train = train(NOBODY)) {
+                write(train, 11, "");
+                train.call("PATCH", path + "?resolves=" + rejected, "{\"a\":3}").expect(200);
+            }
+            loseFlushes();
+            spoil(file(FIRST_SEGMENT), 50);
+            train(NOBODY).close();
+
+            String printed = printed();
+            try (var train = train(NOBODY)) {
+                train.call("POST", "/v1/batch?allow_partial=true", printed).expect(200);
+                var record = train.get(path + "?allow_partial=true").json();
+                assertEquals("{\"a\":3} {}", record.get("body") + " " + record.get("conflicts"));
+            }
+        }
+    }
+
+    @Test
     void aStrandedWriteIsJudgedWithThoseBeforeItAndWithoutWhatArrivedAfterIt() throws Exception {
         try (var depot = TestServer.depot(dir, "depot")) {
             depot.put("/v1/records/c/concurrent", "{\"action\":\"stop\"}").expect(200);
@@ -414,6 +551,37 @@ class RecoveryFromDamageTest {
             assertEquals(
                     "[{\"a\":2}]",
                     depot.get("/v1/records/c").json().findValues("body").toString());
+        }
+    }
+
+    @Test
+    void whichADepotsLogDoesNotTellOfATrainsWrite() throws Exception {
+        String path = "/v1/records/c/1";
+        try (var depot = TestServer.depot(dir, "depot")) {
+            depot.put(path, "{\"b\":1}").expect(200);
+            String last;
+            try (var train = train(NOBODY)) {
+                train.put(path, "{\"a\":1}").expect(200);
+                last = train.call("DELETE", path, "").tag();
+            }
+            String noise = random.longs(20_000).mapToObj(Long::toHexString).collect(joining());
+            depot.put("/v1/records/notes/1", "{\"a\":\"" + noise + "\"}").expect(200);
+            depot.put("/v1/records/notes/2", "{}").expect(200);
+            try (var _ = train(depot.listenAddress())) {
+                depot.get(path + "?timeout=60s&wait_for=" + last).expect(200);
+            }
+        }
+        FileTrees.delete(dir.resolve("depot/store"));
+        spoil(dir.resolve("depot/" + FIRST_SEGMENT), 50);
+        TestServer.depot(dir, "depot").close();
+
+        var lines = new StringWriter();
+        try (DataFolder folder = DataFolder.open(dir.resolve("depot"), "depot")) {
+            assertEquals(2, UnplacedWrites.print(folder, lines));
+        }
+        try (var depot = TestServer.depot(dir, "depot")) {
+            depot.call("POST", "/v1/batch", lines.toString()).expect(200);
+            assertEquals(List.of("{\"b\":1} []"), valuesIn(depot));
         }
     }
 
@@ -591,6 +759,17 @@ class RecoveryFromDamageTest {
             UnplacedWrites.print(folder, lines);
         }
         return lines.toString();
+    }
+
+    /** The body and the conflicting values of each record in one collection. */
+    private static List<String> valuesIn(TestServer replica) throws Exception {
+        return replica.get("/v1/records/c?allow_partial=true")
+                .json()
+                .get("records")
+                .valueStream()
+                .map(record ->
+                        record.get("body") + " " + record.get("conflicts").findValues("value"))
+                .toList();
     }
 
     private List<String> problems() throws Exception {

@@ -1,6 +1,7 @@
 package tideline.sync;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -234,7 +235,14 @@ public final class Replica {
     /** @param key what the tags are to be kept under in the {@link tideline.sync.commit.ReceiptFile}, if anything */
     public void write(List<Edit> edits, @Nullable String key, Consumer<WriteOutcome> done) {
         env.loop().requireCurrent();
-        committer.write(edits, key, done);
+        if (edits.isEmpty() || edits.getFirst().salvaged() == null) {
+            committer.write(edits, key, done);
+        } else {
+            List<Tag> originals = edits.stream()
+                    .map(edit -> Objects.requireNonNull(edit.salvaged()).tag())
+                    .toList();
+            salvager.noteImported(originals, () -> committer.write(edits, key, done));
+        }
     }
 
     /** Returns the way to stop waiting, as do the next two. */

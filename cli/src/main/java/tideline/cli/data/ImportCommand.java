@@ -8,8 +8,10 @@ import java.io.InputStreamReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -27,7 +29,8 @@ import tideline.client.TidelineException;
             "Loads an export, or batch lines, from NDJSON of any length.",
             "They become new writes of this replica's, saved a few thousand at a time.",
             "A record over 1 MiB becomes a put and patches.",
-            "An export's indexes are defined again, which takes an admin token, or else skipped."
+            "An export's indexes are defined again, which takes an admin token, or else skipped.",
+            "What 'tideline salvage' printed takes an admin token, and replaces only what its originals did."
         })
 public final class ImportCommand extends DataCommand {
     private static final int USUAL_BATCH_BYTES = 4 << 20;
@@ -44,11 +47,18 @@ public final class ImportCommand extends DataCommand {
     private final PartialOption partial = new PartialOption();
 
     private final List<Edit> batch = new ArrayList<>();
+
+    /** The batch, if it is of salvaged lines, and the collection, id and name of each of their fields. */
+    private final List<String> salvaged = new ArrayList<>();
+
+    private final Set<List<String>> salvagedFields = new HashSet<>();
+
     private long batchBytes;
     private long linesRead;
     private long linesSaved;
     private long writes;
     private long withConflicts;
+    private long heldAlready;
 
     @Override
     ExitCode run(Tideline connected) throws IOException {
@@ -74,6 +84,9 @@ public final class ImportCommand extends DataCommand {
         if (withConflicts > 0) {
             System.err.printf("tideline: %d records had conflicts; only their bodies were imported%n", withConflicts);
         }
+        if (heldAlready > 0) {
+            System.err.printf("tideline: %d lines were left out, since the replica has their originals%n", heldAlready);
+        }
         printSaved(Map.of("writes", writes), "imported " + HumanText.count(writes) + " writes");
         return ExitCode.DONE;
     }
@@ -92,6 +105,13 @@ public final class ImportCommand extends DataCommand {
     private void add(String text, Tideline replica) {
         ImportLine line = parse(text);
         Edit edit = line.edit();
+        if (line.isSalvaged()) {
+            addSalvaged(text, edit, replica);
+            return;
+        }
+        if (!salvaged.isEmpty()) {
+            save(replica, linesRead - 1);
+        }
         if (edit.collection().equals(ImportLine.INDEXES)) {
             save(replica, linesRead - 1);
             defineIndex(edit.id(), edit.body(), replica);
@@ -116,6 +136,24 @@ public final class ImportCommand extends DataCommand {
         if (batch.size() >= BATCH_LINES) {
             save(replica, linesRead);
         }
+    }
+
+    /** Two values of one field are a conflict only if they are saved apart. */
+    private void addSalvaged(String text, Edit edit, Tideline replica) {
+        Set<String> names = edit.body() instanceof Json body ? body.members().keySet() : Set.of();
+        List<List<String>> fields = names.stream()
+                .map(name -> List.of(edit.collection(), edit.id(), name))
+                .toList();
+        long bytes = text.getBytes(UTF_8).length + 1L;
+        if (!batch.isEmpty()
+                || salvaged.size() == BATCH_LINES
+                || batchBytes + bytes > USUAL_BATCH_BYTES
+                || fields.stream().anyMatch(salvagedFields::contains)) {
+            save(replica, linesRead - 1);
+        }
+        salvaged.add(text);
+        salvagedFields.addAll(fields);
+        batchBytes += bytes;
     }
 
     /** An index is only a way to the records, so an import that may not define one goes on without it. */
@@ -156,7 +194,14 @@ public final class ImportCommand extends DataCommand {
         if (!batch.isEmpty()) {
             writes += replica.write(batch).tags().size();
         }
+        if (!salvaged.isEmpty()) {
+            int copies = replica.writeSalvaged(salvaged).size();
+            writes += copies;
+            heldAlready += salvaged.size() - copies;
+        }
         linesSaved = wholeLines;
+        salvaged.clear();
+        salvagedFields.clear();
         batch.clear();
         batchBytes = 0;
     }

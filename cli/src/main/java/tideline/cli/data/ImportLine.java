@@ -13,11 +13,11 @@ import tideline.client.Tag;
  * A batch line, or a record as an export or {@code --json} prints it, which has no operation. It is read as strictly as
  * a replica reads a batch, since a condition that is misspelt would otherwise be no condition.
  */
-record ImportLine(Edit edit, boolean hasConflicts) {
+record ImportLine(Edit edit, boolean hasConflicts, boolean isSalvaged) {
     static final String INDEXES = "tideline-indexes";
 
-    private static final List<String> OF_A_WRITE =
-            List.of("op", "collection", "id", "body", "nulls", "merge", "resolves", "if_match", "if_none_match");
+    private static final List<String> OF_A_WRITE = List.of(
+            "op", "collection", "id", "body", "nulls", "merge", "resolves", "if_match", "if_none_match", "salvaged");
 
     /** These tell of the record that was read, and ask nothing of the new write. */
     private static final List<String> OF_A_RECORD = List.of("tag", "conflicts", "winners", "written_at_millis", "etag");
@@ -54,12 +54,14 @@ record ImportLine(Edit edit, boolean hasConflicts) {
                 string(members, "if_match"),
                 string(members, "if_none_match"));
         boolean isPlain = edit.op() == Edit.Op.PUT && edit.ifMatch() == null && edit.ifNoneMatch() == null;
-        if (collection.equals(INDEXES) && !isPlain) {
+        boolean isSalvaged = members.containsKey("salvaged");
+        if (collection.equals(INDEXES) && !isPlain && !isSalvaged) {
             throw new IllegalArgumentException("an index can only be put, and without a condition");
         }
         return new ImportLine(
                 edit,
-                members.get("conflicts") instanceof Json all && !all.members().isEmpty());
+                members.get("conflicts") instanceof Json all && !all.members().isEmpty(),
+                isSalvaged);
     }
 
     private static <T> List<T> listOf(Json array, Class<T[]> type, String name) {

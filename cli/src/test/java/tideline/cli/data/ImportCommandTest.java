@@ -1,5 +1,6 @@
 package tideline.cli.data;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import com.sun.net.httpserver.HttpServer;
@@ -7,6 +8,9 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -34,5 +38,31 @@ class ImportCommandTest {
         } finally {
             replica.stop(0);
         }
+    }
+
+    @Test
+    void twoSalvagedValuesOfOneFieldGoInSeparateBatches(@TempDir Path folder) throws Exception {
+        String line = "{\"op\":\"patch\",\"collection\":\"c\",\"id\":\"%d\",\"body\":{\"a\":1},\"salvaged\":{}}\n";
+        String lines = line.formatted(1) + line.formatted(2) + line.formatted(1) + line.formatted(2);
+        Path file = Files.writeString(folder.resolve("saved.ndjson"), lines);
+        List<String> batches = new CopyOnWriteArrayList<>();
+        var replica = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", call -> {
+            batches.add(new String(call.getRequestBody().readAllBytes(), UTF_8));
+            call.getResponseHeaders().set("Tideline-State", "current");
+            call.sendResponseHeaders(200, 0);
+            call.getResponseBody().write("{\"tags\":[]}".getBytes(UTF_8));
+            call.close();
+        });
+        replica.start();
+        try {
+            String[] args = {
+                "import", "--url", "127.0.0.1:" + replica.getAddress().getPort(), file.toString()
+            };
+            assertEquals(0, TidelineCommand.commandLine(args).execute(args));
+        } finally {
+            replica.stop(0);
+        }
+        String both = (line.formatted(1) + line.formatted(2)).strip();
+        assertEquals(List.of(both, both), batches);
     }
 }

@@ -129,8 +129,8 @@ public final class HttpApi implements Handler {
     private Response serve(Request request) throws IOException {
         RequestTarget target = request.target();
         Route route = route(request.method().equals("HEAD") ? "GET" : request.method(), target.path());
-        var authorisation =
-                new Authorisation(tokens, latest -> latest.admit(request, route.access(), route.ticketIn(target)));
+        var authorisation = new Authorisation(
+                tokens, route.access(), (latest, needed) -> latest.admit(request, needed, route.ticketIn(target)));
         var call = new Call(request, target, authorisation);
         if (route.access() == PUBLIC) {
             request.markPublic();

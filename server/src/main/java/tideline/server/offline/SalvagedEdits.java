@@ -1,195 +1,167 @@
 package tideline.server.offline;
 
-import static java.util.stream.Collectors.toCollection;
-import static java.util.stream.Collectors.toSet;
-
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import tideline.base.bytes.ByteWriter;
 import tideline.clock.CachedCausalContext;
+import tideline.clock.Tag;
 import tideline.record.Edit;
 import tideline.record.Field;
 import tideline.record.Key;
 import tideline.record.Merge;
-import tideline.record.Merged;
 import tideline.record.Op;
-import tideline.record.Write;
+import tideline.record.Replaced;
+import tideline.record.Salvaged;
 import tideline.record.entry.EntryScanner;
 import tideline.record.entry.EntrySlice;
-import tideline.record.entry.StoredRecord;
+import tideline.record.entry.RecordVersion;
+import tideline.record.entry.Tombstone;
+import tideline.record.merge.Entries;
 import tideline.record.merge.RecordState;
-import tideline.server.http.Problem;
-import tideline.store.row.OperandList;
 
 /**
- * Edits that do to a record, as the replica has it now, what merging some stranded writes into it would have done.
- *
- * <p>A store has no writes, only what they add up to, and cannot say whether a record was put or patched: a tombstone for
- * every field means only that nothing of some earlier write is left. A log has the writes, but one that is made again
- * outranks all that came after it.
+ * The {@link Salvaged} edits of one record: for each stranded write, what is left of its values and of its tombstones.
+ * Together they add to any replica's record just what the stranded writes would have, and they may be saved in any order.
  */
 final class SalvagedEdits {
-    private static final Logger LOG = LoggerFactory.getLogger(SalvagedEdits.class);
+    /** Of the names that one edit lists as replaced, so that its line stays well within what a replica takes. */
+    private static final int LISTED_CHARS = 100_000;
 
-    private final CachedCausalContext seen;
+    private static final long CHARS_PER_TOMBSTONE = 50;
+
     private final Key key;
-    private final StoredRecord live;
+    private final Map<Tag, List<Tombstone>> tombstones = new TreeMap<>();
+    private final List<RecordVersion> left;
+    private final List<RecordVersion> versions;
+    private final List<Tag> after;
 
     /**
-     * @param seen what the replica held when it logged the stranded write, or for a store, before the damage
-     * @param live the record in the replica's own store
+     * @param live the record in the replica's own store, or as much of it as is known. It only spares some edits
+     * @param owed what the replica's writes since the damage would have replaced, had the stranded ones been there
      */
-    SalvagedEdits(CachedCausalContext seen, Key key, StoredRecord live) {
-        this.seen = seen;
+    SalvagedEdits(Key key, RecordState stranded, RecordState live, List<Replaced> owed, CachedCausalContext held) {
         this.key = key;
-        this.live = live;
-    }
-
-    /** @param old the record in a store that was set aside */
-    List<Edit> ofStore(StoredRecord old, CachedCausalContext held) {
-        Merged then = old.visible(key);
-        return changes(lacking(old, held), live, Set.of(), then == null, valuesOf(then));
-    }
-
-    /**
-     * The write just as it was, unless that would undo something that it had not seen.
-     *
-     * @param present the live record, with all that has been printed for it so far
-     */
-    List<Edit> ofWrite(Write write, StoredRecord present) {
-        RecordState news = RecordState.of(write);
-        RecordState others = unseenBy(write, present);
-        boolean isPatch = write.op() == Op.PATCH;
-        Set<String> touched = write.fields().stream().map(Field::name).collect(toCollection(HashSet::new));
-        Merged after = merge(others, news).visible(key);
-        Set<Field> left = valuesOf(after).stream()
-                .filter(value -> !isPatch || touched.contains(value.name()))
-                .collect(toSet());
-        if (write.op() == Op.DELETE ? after == null : left.equals(new HashSet<>(valuesOf(news.visible(key))))) {
-            return List.of(new Edit(write.op(), write.merge(), key, write.fields(), List.of()));
-        }
-        if (!isPatch) {
-            touched.addAll(bodyOf(present.visible(key)).keySet());
-        }
-        return changes(news, others, touched, write.op() == Op.DELETE, List.of());
-    }
-
-    /** A write need not name the values that it had seen: one before it, which may be destroyed, can have replaced them. */
-    private RecordState unseenBy(Write write, StoredRecord record) {
-        var all = new ByteWriter();
-        record.reduceQuickly().appendAll(all);
-        var unseen = new ByteWriter();
-        for (var entry = new EntryScanner(all.buffer(), 0, all.size()); entry.next(); ) {
-            if (entry.isTombstone() || entry.stamp >= write.stamp() || !entry.isKnownTo(seen)) {
-                unseen.raw(entry.bytes, entry.from, entry.end - entry.from);
+        RecordState whole = live.merge(stranded);
+        for (var entry = new EntryScanner(whole.bytes(), 0, whole.bytes().length); entry.next(); ) {
+            if (entry.isTombstone() && !entry.isKnownTo(held)) {
+                tombstones
+                        .computeIfAbsent(new Tag(entry.removerClock, entry.removerTick), _ -> new ArrayList<>())
+                        .add(entry.tombstone());
             }
         }
-        return new RecordState(unseen.toBytes());
+        var removals = new ByteWriter();
+        Entries.appendTombstones(0, 1, owed, removals);
+        left = whole.merge(new RecordState(removals.toBytes())).survivors();
+        versions = left.reversed().stream()
+                .filter(version -> !held.covers(version.clock(), version.tick()))
+                .toList();
+        after = replacedIn(live, whole);
     }
 
-    static RecordState lacking(StoredRecord record, CachedCausalContext held) {
-        var entries = new ByteWriter();
-        record.reduceLacking(held).appendAll(entries);
-        return new RecordState(entries.toBytes());
-    }
-
-    /**
-     * A new write replaces the value that is shown, so an import cannot make a conflict. Of two concurrent values the
-     * live one is therefore left, and the other comes in an edit before it, where a person can still find it.
-     *
-     * @param stoodBeside values that the news did not replace, though their author may have seen them
-     */
-    private List<Edit> changes(
-            RecordState news, StoredRecord present, Set<String> touched, boolean wasDeleted, List<Field> stoodBeside) {
-        Merged before = present.visible(key);
-        if (!(merge(present, news).visible(key) instanceof Merged after)) {
-            return before != null || wasDeleted ? List.of(edit(Op.DELETE, key, List.of())) : List.of();
-        }
-        Set<Field> standing = new HashSet<>(valuesOf(after));
-        Map<String, Field> shown = bodyOf(after);
-        Set<Field> concurrent = new HashSet<>(valuesOf(lacking(live, seen).visible(key)));
-        concurrent.addAll(stoodBeside);
-        bodyOf(live.visible(key)).forEach((name, field) -> {
-            if (concurrent.contains(field) && standing.contains(field)) {
-                shown.put(name, field);
-            }
-        });
-
-        Map<String, Field> changed = new TreeMap<>();
-        Stream.concat(namesIn(news).stream(), touched.stream())
-                .filter(name -> !shown.containsKey(name))
-                .forEach(name -> changed.put(name, Field.tombstone(name)));
-        bodyOf(before).forEach((name, field) -> {
-            if (!standing.contains(field)) {
-                changed.put(name, shown.getOrDefault(name, Field.tombstone(name)));
-            }
-        });
+    List<Edit> all() {
         List<Edit> edits = new ArrayList<>();
-        for (Field value : valuesOf(news.visible(key)).reversed()) {
-            if (standing.contains(value) && shown.get(value.name()) instanceof Field left) {
-                changed.put(value.name(), left);
-                if (!left.equals(value)) {
-                    LOG.warn(
-                            "{} has two concurrent values of {}. Both are printed, and an import leaves the second",
-                            Problem.quote(key.collection() + "/" + key.id()),
-                            Problem.quote(value.name()));
-                    edits.add(edit(Op.PATCH, key, List.of(value)));
-                }
-            }
-        }
-        if (!changed.isEmpty() || before == null) {
-            edits.add(edit(Op.PATCH, key, List.copyOf(changed.values())));
+        Set<Tag> withValues =
+                new HashSet<>(versions.stream().map(RecordVersion::tag).toList());
+        tombstones.keySet().stream()
+                .filter(tag -> !withValues.contains(tag))
+                .forEach(tag -> sharesOf(tag).forEach(share -> edits.add(removal(tag, share))));
+        for (RecordVersion version : versions) {
+            List<List<Replaced>> shares = sharesOf(version.tag());
+            edits.add(copyOf(version, shares.getFirst()));
+            shares.stream().skip(1).forEach(share -> edits.add(removal(version.tag(), share)));
         }
         return edits;
     }
 
-    static StoredRecord merge(StoredRecord one, StoredRecord other) {
-        var operands = new OperandList();
-        one.sources().forEach(operands::add);
-        other.sources().forEach(operands::add);
-        return operands.toRecord();
-    }
-
-    /** Those that are gone are removed, though this replica may never have had them. */
-    private static Set<String> namesIn(RecordState news) {
-        Set<String> found = new HashSet<>();
-        for (var entry = new EntryScanner(news.bytes(), 0, news.bytes().length); entry.next(); ) {
-            EntrySlice names = entry.isTombstone()
-                    ? entry.tombstone().field()
-                    : entry.version().names();
-            names.parts().stream().filter(name -> !name.isNone()).forEach(name -> found.add(name.text()));
+    /** The names that have a value. The claim that the record exists has none. */
+    static List<EntrySlice> namesWithValues(RecordVersion version) {
+        List<EntrySlice> names = new ArrayList<>();
+        var values = version.values().parts().iterator();
+        for (EntrySlice name : version.names().parts()) {
+            if (!values.next().isNone()) {
+                names.add(name);
+            }
         }
-        return found;
+        return names;
     }
 
-    private static Map<String, Field> bodyOf(@Nullable Merged record) {
-        Map<String, Field> body = new HashMap<>();
-        if (record != null) {
-            record.body().forEach(field -> body.put(field.name(), field));
+    /** The live writes that lose a value by being named, which no copy can do before they have arrived. */
+    private List<Tag> replacedIn(RecordState live, RecordState whole) {
+        Set<Long> named = new HashSet<>();
+        tombstones.values().forEach(some -> some.forEach(tombstone -> named.add(tombstone.clock())));
+        versions.stream()
+                .filter(version -> version.kind() == RecordVersion.KEEP)
+                .forEach(version -> named.add(version.clock()));
+        Set<RecordVersion> unchanged = new HashSet<>(whole.survivors());
+        Map<Long, Long> lastTicks = new TreeMap<>();
+        live.survivors().stream()
+                .filter(version -> named.contains(version.clock()) && !unchanged.contains(version))
+                .forEach(version -> lastTicks.merge(version.clock(), version.tick(), Math::max));
+        return lastTicks.entrySet().stream()
+                .map(last -> new Tag(last.getKey(), last.getValue()))
+                .toList();
+    }
+
+    private Edit copyOf(RecordVersion version, List<Replaced> replaces) {
+        List<Field> fields = new ArrayList<>();
+        var values = version.values().parts().iterator();
+        for (EntrySlice name : version.names().parts()) {
+            EntrySlice value = values.next();
+            if (!name.isNone()) {
+                fields.add(new Field(name.text(), value.isNone() ? null : value.content()));
+            }
         }
-        return body;
+        boolean onlyRemoves = namesWithValues(version).isEmpty();
+        Op op = version.kind() != RecordVersion.LATEST_WHOLE ? Op.PATCH : onlyRemoves ? Op.DELETE : Op.PUT;
+        Merge merge = version.kind() == RecordVersion.KEEP ? Merge.KEEP : Merge.LATEST;
+        return new Edit(
+                op, merge, key, fields, new Salvaged(version.tag(), version.stamp(), replaces, after, onlyRemoves));
     }
 
-    /** Those that are shown, and then those that conflict. */
-    private static List<Field> valuesOf(@Nullable Merged record) {
-        List<Field> values = new ArrayList<>();
-        if (record != null) {
-            record.body().forEach(values::add);
-            record.conflicts().forEach(conflict -> values.add(conflict.field()));
+    /** A delete and a patch do the same here. Which it is called matters to the person who reads it, and to a feed. */
+    private Edit removal(Tag tag, List<Replaced> replaces) {
+        boolean isGone =
+                left.stream().allMatch(version -> namesWithValues(version).isEmpty());
+        return new Edit(
+                isGone ? Op.DELETE : Op.PATCH, Merge.KEEP, key, List.of(), new Salvaged(tag, 0, replaces, after, true));
+    }
+
+    /** At least one, which may be empty. */
+    private List<List<Replaced>> sharesOf(Tag remover) {
+        List<List<Replaced>> shares = new ArrayList<>();
+        List<Tombstone> all = tombstones.getOrDefault(remover, List.of());
+        int from = 0;
+        long chars = 0;
+        for (int i = 0; i < all.size(); i++) {
+            chars += CHARS_PER_TOMBSTONE + all.get(i).field().size();
+            if (chars > LISTED_CHARS && i > from) {
+                shares.add(listOf(all.subList(from, i)));
+                from = i;
+                chars = CHARS_PER_TOMBSTONE + all.get(i).field().size();
+            }
         }
-        return values;
+        shares.add(listOf(all.subList(from, all.size())));
+        return shares;
     }
 
-    private static Edit edit(Op op, Key key, List<Field> fields) {
-        return new Edit(op, Merge.KEEP, key, fields, List.of());
+    private static List<Replaced> listOf(List<Tombstone> tombstones) {
+        List<Replaced> list = new ArrayList<>();
+        Map<Tag, List<String>> named = new LinkedHashMap<>();
+        for (Tombstone tombstone : tombstones) {
+            var last = new Tag(tombstone.clock(), tombstone.tick());
+            if (tombstone.field().isNone()) {
+                list.add(new Replaced(last, List.of(), true));
+            } else {
+                named.computeIfAbsent(last, _ -> new ArrayList<>())
+                        .add(tombstone.field().text());
+            }
+        }
+        named.forEach((last, fields) -> list.add(new Replaced(last, fields, false)));
+        return list;
     }
 }

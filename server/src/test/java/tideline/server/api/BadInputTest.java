@@ -57,6 +57,8 @@ class BadInputTest {
                 put(400, RECORD + "?resolves=1", "{}", "not a tag"),
                 put(400, RECORD + "?wait_for=current", "{}", "wait_for=peer"),
                 put(400, RECORD + "?wait_for=peer&timeout=soon", "{}", "duration"),
+                put(400, RECORD + "?wait_for=", "{}", "is empty"),
+                get(RECORD + "?wait_for=", "is empty"),
                 put(405, "/v1/batch", "{}", "POST"),
                 put(404, "/v2", "{}", "openapi.json"),
                 get("/v1/records/c?limit=0", "1 to 10000"),

@@ -152,7 +152,11 @@ public final class TableRemains implements AutoCloseable {
     private byte @Nullable [] valueIn(SstFileReader table, byte[] key) {
         try (SstFileReaderIterator iterator = table.newIterator(reads)) {
             iterator.seek(key);
+            iterator.status();
             return iterator.isValid() && Arrays.equals(iterator.key(), key) ? iterator.value() : null;
+        } catch (RocksDBException _) {
+            gaps++;
+            return null;
         }
     }
 

@@ -481,9 +481,15 @@ public final class GroupCommitter {
         }
         List<ClientRequest> group = new ArrayList<>();
         for (long edits = 0, bytes = 0; edits < MAX_EDITS && bytes < MAX_LOCAL_BYTES && !requests.isEmpty(); ) {
+            if (requests.element().isSalvaged() && !group.isEmpty()) {
+                break;
+            }
             ClientRequest next = requests.remove();
             if (heavy.holdsBack(next)) {
                 continue;
+            }
+            if (next.isSalvaged()) {
+                return List.of(next);
             }
             group.add(next);
             for (Edit edit : next.edits()) {

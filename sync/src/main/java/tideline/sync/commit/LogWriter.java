@@ -19,6 +19,7 @@ import tideline.record.Write;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
 import tideline.record.block.FittedWrites;
+import tideline.record.origin.SalvagedCopies;
 import tideline.store.api.Draft;
 import tideline.store.api.StoreFailedException;
 import tideline.sync.commit.RemoteBatch.Sender;
@@ -96,12 +97,18 @@ final class LogWriter {
     Commit commit(List<ClientRequest> requests, List<RemoteBatch> deliveries, BlindEdits blind, Moment now)
             throws RequestFault {
         reviewClock(now);
+        boolean isSalvaged = !requests.isEmpty() && requests.getFirst().isSalvaged();
+        if (isSalvaged && lastTick > 0) {
+            leaveClock(now);
+        }
         var preconditions =
                 new Preconditions(requests.stream().map(ClientRequest::edits).toList());
         FittedWrites fitted;
         List<Block> blocks;
         try {
-            fitted = FittedWrites.of(requests.isEmpty() ? List.of() : prepare(preconditions, blind, now.stampTime()));
+            fitted = isSalvaged
+                    ? copiesOf(requests.getFirst())
+                    : FittedWrites.of(requests.isEmpty() ? List.of() : prepare(preconditions, blind, now.stampTime()));
             blocks = new ArrayList<>(Blocks.encode(fitted.writes(), env.lineage()));
         } catch (DiskFullException | StoreFailedException notTheRequests) {
             throw notTheRequests;
@@ -109,7 +116,8 @@ final class LogWriter {
             throw new RequestFault(e);
         }
         List<Write> writes = fitted.writes();
-        List<WriteOutcome> answers = preconditions.outcomes(fitted.tags());
+        List<WriteOutcome> answers =
+                isSalvaged ? List.of(new WriteOutcome.Saved(fitted.tags())) : preconditions.outcomes(fitted.tags());
         if (!writes.isEmpty()) {
             receipts.write(receiptsOf(requests, answers));
             noteBlindEdits(blind, blocks, now);
@@ -135,6 +143,10 @@ final class LogWriter {
             }
         }
         append(blocks, writes.size());
+        if (isSalvaged && lastTick > 0) {
+            // Its next value in a field would replace the copy's, seen or not.
+            leaveClock(~now.newClock());
+        }
         return new Commit(writes, spans, answers, outcomes);
     }
 
@@ -289,7 +301,11 @@ final class LogWriter {
     }
 
     private void leaveClock(Moment now) {
-        running.replace(now.newClock());
+        leaveClock(now.newClock());
+    }
+
+    private void leaveClock(long next) {
+        running.replace(next);
         lastTick = 0;
     }
 
@@ -304,6 +320,16 @@ final class LogWriter {
 
     private List<Write> prepare(Preconditions preconditions, BlindEdits blind, WallTime now) {
         return env.store().prepare(view -> blind.look(preconditions.admit(view), view), env.name(), nextTag(), now);
+    }
+
+    private FittedWrites copiesOf(ClientRequest request) {
+        long clock = nextTag().clock();
+        List<Write> copies = env.store()
+                .prepareAsGiven(
+                        view -> SalvagedCopies.of(
+                                request.edits(), clock, env.causalContext(view.applied()), view.highestStamp()),
+                        env.name());
+        return new FittedWrites(copies, copies.stream().map(Write::tag).toList());
     }
 
     private Tag nextTag() {

@@ -39,6 +39,8 @@ public final class Salvager {
     private final Applier applier;
     private final Confirmations confirmations;
     private final List<SalvagedLog> logs;
+
+    /** For the upkeep lane. */
     private final List<SalvagedLog> unprinted;
 
     /** Those that say themselves that they were given up, which outlasts the memo. For one tick at a time. */
@@ -69,7 +71,8 @@ public final class Salvager {
         this.applier = applier;
         this.confirmations = confirmations;
         this.logs = env.storage().salvage();
-        this.unprinted = logs.stream().filter(log -> !log.wasPrinted()).toList();
+        this.unprinted =
+                new ArrayList<>(logs.stream().filter(log -> !log.wasPrinted()).toList());
         this.ownWrites = logs.stream()
                 .map(log -> new SalvagedOwnWrites(env, confirmations.disputes(), log))
                 .toList();
@@ -137,6 +140,24 @@ public final class Salvager {
     /** All the lost writes that an operator has given up so far. */
     public void noteGivenUp(ClockMap writes) {
         givenUp = writes;
+    }
+
+    /**
+     * Copies of these writes are about to be saved. A log that names any and has been given up was printed after all, from a
+     * copy of the folder, and must not be placed beside them.
+     */
+    public void noteImported(List<Tag> originals, Runnable then) {
+        CausalContext held = env.causalContext(env.newest());
+        Supplier<Boolean> work = () -> unprinted.removeIf(log -> {
+            CausalContext named = env.causalContext(log.known());
+            boolean wasPrinted = StoreRecovery.isGivenUp(log, held, givenUp)
+                    && originals.stream().anyMatch(tag -> named.covers(tag) && !held.covers(tag));
+            if (wasPrinted) {
+                DiskRoom.suffices(log::markPrinted);
+            }
+            return wasPrinted;
+        });
+        env.loop().offload(Lane.UPKEEP, work, _ -> then.run());
     }
 
     /** Whether every write that the replica held before the damage is proven to be readable again, or was printed and given up. */

@@ -3,9 +3,10 @@ package tideline.server.api.auth;
 import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import tideline.server.api.auth.Tokens.Access;
 import tideline.server.http.Problem;
 import tideline.server.http.Response;
 
@@ -15,11 +16,13 @@ import tideline.server.http.Response;
  */
 public final class Authorisation {
     private final Supplier<Tokens> tokens;
-    private final Consumer<Tokens> admit;
+    private final BiConsumer<Tokens, Access> admit;
+    private Access needed;
     private @Nullable Tokens admittedBy;
 
     /** @param admit throws if these tokens would not let the request in */
-    public Authorisation(Supplier<Tokens> tokens, Consumer<Tokens> admit) {
+    public Authorisation(Supplier<Tokens> tokens, Access needed, BiConsumer<Tokens, Access> admit) {
+        this.needed = needed;
         this.tokens = tokens;
         this.admit = admit;
     }
@@ -29,9 +32,16 @@ public final class Authorisation {
     public void require() {
         Tokens latest = tokens.get();
         if (latest != admittedBy) {
-            admit.accept(latest);
+            admit.accept(latest, needed);
             admittedBy = latest;
         }
+    }
+
+    /** For a request whose body turns out to ask for more than its route does. */
+    public void raiseTo(Access more) {
+        needed = more;
+        admittedBy = null;
+        require();
     }
 
     public boolean isWithdrawn() {

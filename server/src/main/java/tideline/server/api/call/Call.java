@@ -60,6 +60,15 @@ public record Call(Request request, RequestTarget target, Authorisation authoris
         return InputChecks.precondition(request.listHeader("If-Match"), request.listHeader("If-None-Match"));
     }
 
+    /** An empty one is not taken for none, since the answer would look just as if the wait had been kept. */
+    public @Nullable String waitFor() {
+        String condition = parameter("wait_for");
+        if (condition == null && target.query().containsKey("wait_for")) {
+            throw badRequest("The parameter 'wait_for' is empty. Say what to wait for, or leave it out.");
+        }
+        return condition;
+    }
+
     public boolean allowsPartial() {
         return switch (text("allow_partial")) {
             case "true" -> true;

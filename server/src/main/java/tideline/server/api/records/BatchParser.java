@@ -13,8 +13,10 @@ import org.jspecify.annotations.Nullable;
 import tideline.clock.Tag;
 import tideline.record.Edit;
 import tideline.record.Field;
+import tideline.record.Key;
 import tideline.record.Merge;
 import tideline.record.Op;
+import tideline.record.Salvaged;
 import tideline.server.api.json.InputChecks;
 import tideline.server.api.json.JsonInput;
 import tideline.server.http.Problem;
@@ -31,7 +33,11 @@ final class BatchParser {
     /** @param merge the rule for lines that name none */
     static List<Edit> parse(byte[] body, Merge merge) {
         JsonInput json = new JsonInput(body);
-        return json.take('[') ? parseArray(json, merge) : parseLines(body, json, merge);
+        List<Edit> edits = json.take('[') ? parseArray(json, merge) : parseLines(body, json, merge);
+        if (edits.stream().anyMatch(edit -> edit.salvaged() != null)) {
+            SalvagedLines.checkTogether(edits);
+        }
+        return edits;
     }
 
     private static List<Edit> parseArray(JsonInput json, Merge merge) {
@@ -93,9 +99,18 @@ final class BatchParser {
      * {@code if_match}: that is what a script gets when it asks a listed record for its ETag.
      */
     private static final class Line {
-        private static final List<String> MEMBERS =
-                List.of("op", "collection", "id", "body", "nulls", "merge", "resolves", "if_match", "if_none_match");
-        private static final List<String> NOT_STRINGS = List.of("body", "nulls", "resolves");
+        private static final List<String> MEMBERS = List.of(
+                "op",
+                "collection",
+                "id",
+                "body",
+                "nulls",
+                "merge",
+                "resolves",
+                "if_match",
+                "if_none_match",
+                "salvaged");
+        private static final List<String> NOT_STRINGS = List.of("body", "nulls", "resolves", "salvaged");
 
         private @Nullable Op op;
         private @Nullable String collection;
@@ -106,6 +121,7 @@ final class BatchParser {
         private List<Tag> resolves = List.of();
         private @Nullable String ifMatch;
         private @Nullable String ifNoneMatch;
+        private @Nullable Salvaged salvaged;
 
         Line(Merge merge) {
             this.merge = merge;
@@ -145,6 +161,7 @@ final class BatchParser {
                 case "merge" -> merge = InputChecks.merge(json.word());
                 case "if_match" -> ifMatch = json.string();
                 case "if_none_match" -> ifNoneMatch = json.string();
+                case "salvaged" -> salvaged = SalvagedLines.read(json);
                 default -> resolves = tags(json);
             }
         }
@@ -186,13 +203,19 @@ final class BatchParser {
             if (op == Op.DELETE && !fields.isEmpty()) {
                 throw badRequest("A delete has no 'body'. To remove some fields, patch them to null.");
             }
-            return new Edit(
+            Key key = InputChecks.key(collection, id);
+            var edit = new Edit(
                     op,
                     merge,
-                    InputChecks.writable(InputChecks.key(collection, id)),
+                    salvaged == null ? InputChecks.writable(key) : key,
                     BodyParser.forOp(op, fields, nulls),
                     resolves,
-                    InputChecks.precondition(ifMatch, ifNoneMatch));
+                    InputChecks.precondition(ifMatch, ifNoneMatch),
+                    salvaged);
+            if (salvaged != null) {
+                SalvagedLines.check(edit, salvaged);
+            }
+            return edit;
         }
     }
 }

@@ -156,7 +156,7 @@ public final class RecordReads {
      * {@code current} of data that was read while still catching up.
      */
     public ReplicaState awaitCondition(Call call) throws IOException {
-        String condition = call.parameter("wait_for");
+        String condition = call.waitFor();
         Duration timeout = call.timeout();
         if (condition == null) {
             return replica.state();

@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import tideline.clock.CausalContext;
 import tideline.clock.Lineage;
 import tideline.clock.Tag;
 import tideline.record.Edit;
@@ -15,6 +17,7 @@ import tideline.record.Op;
 import tideline.record.Precondition;
 import tideline.record.origin.TooMuchToReplaceException;
 import tideline.server.api.admin.Metrics;
+import tideline.server.api.auth.Tokens.Access;
 import tideline.server.api.call.BlockingReplica;
 import tideline.server.api.call.Call;
 import tideline.server.api.call.PartialAnswers;
@@ -75,8 +78,11 @@ public final class RecordWrites {
         if (!(call.precondition() instanceof Precondition.None)) {
             throw Problem.badRequest("A batch takes its conditions in its lines, as 'if_match' or 'if_none_match'.");
         }
-        List<Tag> tags =
-                save(BatchParser.parse(call.request().body(BatchParser.MAX_BYTES, BatchParser.TOO_LARGE), merge), call);
+        List<Tag> tags = save(
+                admitted(
+                        BatchParser.parse(call.request().body(BatchParser.MAX_BYTES, BatchParser.TOO_LARGE), merge),
+                        call),
+                call);
         int status = tags.isEmpty() ? 200 : statusAfterWaiting(tags.getLast(), peerTimeout, call);
         // These wait for however long the client takes to read them, outside any budget, so they are packed.
         long clock = tags.isEmpty() ? 0 : tags.getFirst().clock();
@@ -88,6 +94,30 @@ public final class RecordWrites {
             }
             json.writeEndArray();
         });
+    }
+
+    /** Salvaged lines choose their own stamps, and each batch of them adds a clock to the fleet's lineage. */
+    private List<Edit> admitted(List<Edit> batch, Call call) {
+        if (!isSalvaged(batch)) {
+            return batch;
+        }
+        call.authorisation().raiseTo(Access.ADMIN);
+        var held = new CausalContext(lineage, replica.storage().store().applied());
+        for (Edit edit : batch) {
+            if (!Objects.requireNonNull(edit.salvaged()).after().stream().allMatch(held::covers)) {
+                throw new Problem(
+                        409,
+                        "Nothing was saved, because a salvaged line replaces values of "
+                                + Problem.quote(edit.key().collection() + "/"
+                                        + edit.key().id())
+                                + " that this replica has yet to receive. Let it catch up, or use the replica that printed it.");
+            }
+        }
+        return batch;
+    }
+
+    private static boolean isSalvaged(List<Edit> edits) {
+        return !edits.isEmpty() && edits.getFirst().salvaged() != null;
     }
 
     private static List<Field> fields(Call call) throws IOException {
@@ -128,7 +158,9 @@ public final class RecordWrites {
         return switch (outcome) {
             case WriteOutcome.Saved(var tags) -> {
                 metrics.countSaved(tags.size(), System.nanoTime() - start);
-                ownPuts.add(spell, edits, tags);
+                if (!isSalvaged(edits)) {
+                    ownPuts.add(spell, edits, tags);
+                }
                 yield tags;
             }
             case WriteOutcome.DiskFull() ->
@@ -159,7 +191,7 @@ public final class RecordWrites {
 
     /** How long to wait for a peer, or null for not at all. */
     private static @Nullable Duration peerTimeout(Call call) {
-        String condition = call.parameter("wait_for");
+        String condition = call.waitFor();
         Duration timeout = call.timeout();
         if (condition != null && !condition.equals("peer")) {
             throw Problem.badRequest("A write can only wait_for=peer, not for " + Problem.quote(condition) + ".");

@@ -119,7 +119,9 @@ public final class RepeatedWrites {
                 return earlier.tags();
             }
             List<Tag> tags = saving.run(identity);
-            remember(Receipt.of(identity, tags));
+            if (!tags.isEmpty()) {
+                remember(Receipt.of(identity, tags));
+            }
             return tags;
         } finally {
             underWay.remove(identity);
@@ -189,6 +191,9 @@ public final class RepeatedWrites {
             for (Field field : edit.fields()) {
                 byte[] json = field.json() instanceof byte[] value ? value : new byte[0];
                 out.string(field.name()).varLong(json.length).raw(json);
+            }
+            if (edit.salvaged() != null) {
+                out.string(edit.salvaged().toString());
             }
             hash.update(out.buffer(), 0, out.size());
             out.clear();

@@ -1,0 +1,23 @@
+package tideline.record;
+
+import java.util.List;
+import tideline.clock.Tag;
+
+/**
+ * Makes an {@link Edit} the copy of a write that damage has stranded. An ordinary edit outranks and replaces what it finds.
+ * A copy ranks where its original did and replaces what that did, so it does the same whenever and wherever it is saved.
+ *
+ * @param tag of the original
+ * @param after the writes that a replica must hold first, since a write can replace only values that have arrived
+ * @param onlyRemoves whether the original no longer says that its record exists
+ */
+public record Salvaged(Tag tag, long stamp, List<Replaced> replaces, List<Tag> after, boolean onlyRemoves) {
+    private static final int ENTRY_BYTES = 60;
+
+    /** Roughly. */
+    public long heapBytes() {
+        return replaces.stream()
+                .mapToLong(entry -> ENTRY_BYTES * (1L + entry.fields().size()))
+                .sum();
+    }
+}

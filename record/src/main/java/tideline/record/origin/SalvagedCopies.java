@@ -1,0 +1,84 @@
+package tideline.record.origin;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import tideline.clock.CausalContext;
+import tideline.clock.Stamps;
+import tideline.clock.Tag;
+import tideline.record.Edit;
+import tideline.record.Field;
+import tideline.record.Merge;
+import tideline.record.Op;
+import tideline.record.Replaced;
+import tideline.record.Salvaged;
+import tideline.record.Write;
+
+/** Makes writes of edits that are {@link Salvaged}. It reads no record. */
+public final class SalvagedCopies {
+    /**
+     * A clock's claims that a record exists must have rising stamps. And a copy that only removes takes back its own claim,
+     * which would take all the earlier values of its clock too.
+     */
+    private static final Comparator<Edit> ORDER = Comparator.comparing(
+            SalvagedCopies::originalOf,
+            Comparator.comparing((Salvaged original) -> !original.onlyRemoves()).thenComparingLong(Salvaged::stamp));
+
+    private SalvagedCopies() {}
+
+    /**
+     * An edit whose original is held gets no write.
+     *
+     * @param edits of which no two name the same field of a record, since a clock has one value there
+     * @param clock one that has no other writes, and will get none
+     * @param highestStamp of all that is held
+     */
+    public static List<Write> of(List<Edit> edits, long clock, CausalContext held, long highestStamp) {
+        List<Write> writes = new ArrayList<>();
+        for (Edit edit : edits.stream().sorted(ORDER).toList()) {
+            Salvaged original = originalOf(edit);
+            if (held.covers(original.tag())) {
+                continue;
+            }
+            var tag = new Tag(clock, writes.size() + 1);
+            List<Replaced> replaces = heldPartOf(replacedBy(edit), held);
+            if (original.onlyRemoves() && edit.op() != Op.DELETE) {
+                replaces.add(new Replaced(tag, List.of(), true));
+            }
+            // Peers refuse a stamp that leaps into the reserve.
+            long stamp = Stamps.isReserved(original.stamp())
+                    ? Math.min(original.stamp(), Stamps.next(highestStamp, Long.MAX_VALUE))
+                    : original.stamp();
+            writes.add(new Write(tag, stamp, edit.op(), edit.merge(), edit.key(), edit.fields(), replaces));
+        }
+        return writes;
+    }
+
+    /** The original replaced the earlier values of its own clock without naming them. */
+    private static List<Replaced> replacedBy(Edit edit) {
+        Salvaged original = originalOf(edit);
+        List<Replaced> replaces = new ArrayList<>(original.replaces());
+        if (edit.merge() == Merge.KEEP && !edit.fields().isEmpty()) {
+            replaces.add(new Replaced(
+                    original.tag(), edit.fields().stream().map(Field::name).toList(), false));
+        }
+        return replaces;
+    }
+
+    /** A tombstone that came before its value could be reclaimed at some replicas and not at others by the time that came. */
+    private static List<Replaced> heldPartOf(List<Replaced> replaces, CausalContext held) {
+        List<Replaced> part = new ArrayList<>();
+        for (Replaced entry : replaces) {
+            long tick = Math.min(entry.tag().tick(), held.tickOf(entry.tag().clock()));
+            if (tick > 0) {
+                part.add(new Replaced(new Tag(entry.tag().clock(), tick), entry.fields(), entry.presence()));
+            }
+        }
+        return part;
+    }
+
+    private static Salvaged originalOf(Edit edit) {
+        return Objects.requireNonNull(edit.salvaged());
+    }
+}

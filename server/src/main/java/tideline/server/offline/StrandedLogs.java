@@ -1,0 +1,157 @@
+package tideline.server.offline;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tideline.base.bytes.ByteWriter;
+import tideline.clock.CausalContext;
+import tideline.clock.ClockMap;
+import tideline.clock.Lineage;
+import tideline.log.SalvagedLog;
+import tideline.record.Key;
+import tideline.record.Merge;
+import tideline.record.Op;
+import tideline.record.Replaced;
+import tideline.record.Write;
+import tideline.record.block.Block;
+import tideline.record.entry.EntrySlice;
+import tideline.record.entry.RecordVersion;
+import tideline.record.merge.Entries;
+import tideline.record.merge.RecordState;
+import tideline.server.http.Problem;
+
+/** What the stranded writes of the set-aside logs add up to, in some of the records. */
+final class StrandedLogs {
+    private static final Logger LOG = LoggerFactory.getLogger(StrandedLogs.class);
+
+    /** One record's. */
+    static final class Writes {
+        private ByteWriter entries = new ByteWriter(0);
+        private int reducedBytes;
+        private int count;
+
+        RecordState state() {
+            return new RecordState(entries.toBytes());
+        }
+
+        int count() {
+            return count;
+        }
+
+        /** Reducing at each write would take the square of the time, for a record that grows. */
+        private void add(Write write, List<Replaced> alsoReplaced) {
+            Entries.append(write, entries);
+            Entries.appendTombstones(write.tag().clock(), write.tag().tick(), alsoReplaced, entries);
+            if (++count > 1 && entries.size() > 2 * reducedBytes) {
+                entries = new ByteWriter(0).raw(state().reduced().bytes());
+                reducedBytes = entries.size();
+            }
+        }
+    }
+
+    private final Map<Key, Writes> records = new LinkedHashMap<>();
+    private final Lineage lineage;
+    private final String replica;
+    private final CausalContext held;
+    private final Predicate<Key> isWanted;
+    private final Function<Key, RecordState> stored;
+
+    /** What the log that is being read had before its latest gap. Null until there has been one. */
+    private @Nullable CausalContext beforeGap;
+
+    /** @param stored gives a record as the replica's store and those that were set aside have it */
+    StrandedLogs(
+            Lineage lineage,
+            String replica,
+            CausalContext held,
+            Predicate<Key> isWanted,
+            Function<Key, RecordState> stored) {
+        this.lineage = lineage;
+        this.replica = replica;
+        this.held = held;
+        this.isWanted = isWanted;
+        this.stored = stored;
+    }
+
+    void read(SalvagedLog log) {
+        CausalContext logged = null;
+        beforeGap = null;
+        for (var segments = log.lastSegments(1, before -> !held.covers(before)).iterator(); segments.hasNext(); ) {
+            SalvagedLog.Remains segment = segments.next();
+            ClockMap checkpoint = log.checkpointOf(segment.segment());
+            logged = logged == null ? new CausalContext(lineage, checkpoint) : logged;
+            beforeGap = logged.covers(checkpoint) ? beforeGap : logged.copy();
+            logged.add(checkpoint);
+            for (Block block : segment.blocks()) {
+                beforeGap = logged.admits(block.ranges()) ? beforeGap : logged.copy();
+                logged.add(block.ranges());
+                if (!held.covers(block.ranges())) {
+                    block.writes().forEach(this::add);
+                }
+            }
+        }
+    }
+
+    /** The caller may take from it. */
+    Map<Key, Writes> records() {
+        return records;
+    }
+
+    private void add(Write write) {
+        if (!held.covers(write.tag()) && isWanted.test(write.key())) {
+            Writes writes = records.computeIfAbsent(write.key(), _ -> new Writes());
+            writes.add(write, beforeGap == null ? List.of() : unnamedLosses(write, writes, beforeGap));
+        }
+    }
+
+    /**
+     * A write that removes a field names every value that it finds there. So one from before the gap that it does not name
+     * had been replaced by a write which is destroyed, and would otherwise come back. Where a write sets a field, such a
+     * value may as well have been a conflict, and stays as one.
+     *
+     * <p>That goes only for the replica's own writes, since this log says nothing of what any other writer had seen.
+     */
+    private List<Replaced> unnamedLosses(Write write, Writes earlier, CausalContext seen) {
+        Set<EntrySlice> set = new HashSet<>();
+        Set<EntrySlice> removed = new HashSet<>();
+        write.fields().forEach(field -> (field.json() == null ? removed : set).add(EntrySlice.of(field.name())));
+        if ((write.op() == Op.PATCH && removed.isEmpty())
+                || write.merge() == Merge.LATEST
+                || write.replaces().stream().allMatch(replaced -> held.covers(replaced.tag()))
+                || !replica.equals(lineage.writerOf(write.tag().clock()))) {
+            return List.of();
+        }
+        List<Replaced> losses = new ArrayList<>();
+        RecordState record = stored.apply(write.key()).merge(earlier.state()).merge(RecordState.of(write));
+        for (RecordVersion version : record.survivors()) {
+            if (version.stamp() >= write.stamp() || !seen.covers(version.tag())) {
+                continue;
+            }
+            List<EntrySlice> names = SalvagedEdits.namesWithValues(version);
+            List<String> lost = names.stream()
+                    .filter(name ->
+                            !name.isNone() && (write.op() == Op.PATCH ? removed.contains(name) : !set.contains(name)))
+                    .map(EntrySlice::text)
+                    .toList();
+            if (write.op() == Op.DELETE && !names.isEmpty()) {
+                losses.add(new Replaced(version.tag(), List.of(), true));
+            } else if (!lost.isEmpty()) {
+                losses.add(new Replaced(version.tag(), lost, false));
+            }
+        }
+        if (!losses.isEmpty()) {
+            LOG.warn(
+                    "a write to {} also removes values that it does not name, since a destroyed write had replaced them",
+                    Problem.quote(write.key().collection() + "/" + write.key().id()));
+        }
+        return losses;
+    }
+}
