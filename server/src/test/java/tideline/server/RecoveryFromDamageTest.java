@@ -517,9 +517,7 @@ class RecoveryFromDamageTest {
 
             depot.call("POST", "/v1/batch", printed()).expect(200);
 
-            assertEquals(
-                    "[{\"action\":\"stop\"}]",
-                    depot.get("/v1/records/c").json().findValues("body").toString());
+            assertEquals(List.of("{\"action\":\"watch\"} [\"stop\"]"), valuesIn(depot));
         }
     }
 
@@ -612,8 +610,8 @@ class RecoveryFromDamageTest {
             assertEquals(
                     2, printed.lines().filter(line -> line.contains("watch")).count());
             assertEquals(
-                    "[{\"action\":\"stop\"}, {\"action\":\"stop\",\"by\":4,\"km\":1}]",
-                    depot.get("/v1/records/c").json().findValues("body").toString());
+                    List.of("{\"action\":\"stop\"} [\"watch\"]", "{\"action\":\"watch\",\"by\":4,\"km\":1} [\"stop\"]"),
+                    valuesIn(depot));
         }
     }
 
