@@ -44,6 +44,7 @@ Since then, an index reads each block by a system call (W40).
 | A clean stop takes up to 15 s. `--until-synced` never passes on a lone depot with no train. | L1, L16 |
 | A train that brings skipped writes across a partition of over 25 s, or can reach only a depot that is behind its log for that long, costs every replica on that side a snapshot. | L12 |
 | A fellow's snapshot over a thin link can take twice as long, while trains with only copies take turns. One over a fast link loses up to 30 s to a train's trial. | L12 |
+| A fellow that takes over 30 s to begin a snapshot can lose its place to a train. | C50 |
 | After a link that ended with writes unacknowledged, confirmations wait for one more round trip. | S1, L17 |
 | A replica whose tags a peer holds and cannot show confirms nothing until it has that peer's backlog. After a log is set aside, restoring also waits for one read of each unsent write. | S1 |
 | A depot fetches the reports of the depots that it has no link to afresh at each revocation, and at each start after one. | S24 |

@@ -18,6 +18,7 @@ import tideline.simulator.model.StoreContents;
 import tideline.simulator.model.Violation;
 import tideline.store.api.SnapshotChunk;
 import tideline.store.api.SnapshotReader;
+import tideline.store.api.StoreDamagedException;
 import tideline.store.row.RowKeys;
 
 /**
@@ -30,6 +31,7 @@ final class MemorySnapshot implements SnapshotReader {
     private final Queue<SnapshotChunk> chunks = new ArrayDeque<>();
     private final Runnable onClose;
     private boolean closed;
+    private boolean isLastChunkBad;
 
     MemorySnapshot(StoreContents contents, ClockMap wantedBase, byte[] fromKey, Lineage lineage, Runnable onClose) {
         this.map = contents.applied();
@@ -76,7 +78,15 @@ final class MemorySnapshot implements SnapshotReader {
     @Override
     public @Nullable SnapshotChunk nextChunk() {
         requireOpen();
+        if (isLastChunkBad && chunks.size() == 1) {
+            throw new StoreDamagedException("a bad block");
+        }
         return chunks.poll();
+    }
+
+    MemorySnapshot withLastChunkBad(boolean isBad) {
+        isLastChunkBad = isBad;
+        return this;
     }
 
     void requireOpen() {

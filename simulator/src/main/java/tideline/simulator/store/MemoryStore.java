@@ -50,6 +50,7 @@ public final class MemoryStore implements AuditedStore {
     private int openSnapshots;
     private boolean preparesSnapshots;
     private int preparedChunksRead;
+    private boolean isLastBlockBad;
 
     /** @param touchDisk throws if the disk is full or the power has gone */
     public MemoryStore(Ledger ledger, Lineage lineage, StoreContents onDisk, long batchLimitBytes, Runnable touchDisk) {
@@ -185,7 +186,13 @@ public final class MemoryStore implements AuditedStore {
     @Override
     public SnapshotReader readSnapshot(ClockMap base, byte[] fromKey) {
         openSnapshots++;
-        return new MemorySnapshot(shown, base, fromKey, lineage, () -> openSnapshots--);
+        return new MemorySnapshot(shown, base, fromKey, lineage, () -> openSnapshots--)
+                .withLastChunkBad(isLastBlockBad);
+    }
+
+    /** Every snapshot then fails just before its end. */
+    public void damageLastBlock() {
+        isLastBlockBad = true;
     }
 
     @Override
@@ -202,7 +209,7 @@ public final class MemoryStore implements AuditedStore {
     /** Of what was last flushed, so that it is out of date as a real one is. */
     @Override
     public @Nullable PreparedSnapshot preparedSnapshot(ClockMap base, byte[] fromKey) {
-        if (!preparesSnapshots || !new CausalContext(lineage, base).covers(reclaimed())) {
+        if (!preparesSnapshots || isLastBlockBad || !new CausalContext(lineage, base).covers(reclaimed())) {
             return null;
         }
         openSnapshots++;

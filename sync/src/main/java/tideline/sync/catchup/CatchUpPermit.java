@@ -10,11 +10,14 @@ import tideline.sync.model.Role;
  *
  * <p>It saves bytes, and must never cost progress. So a delta that has waited for some seconds runs beside the holder, as
  * a <em>rival</em>, and whichever of the two then brings duplicates gives way. Only one snapshot can be staged, so that
- * takes the permit from a holder that is slow.
+ * takes the permit from a holder that is slow, or has {@linkplain SourceProgress failed}.
  */
 public final class CatchUpPermit {
     /** Each rival may waste a window of bytes, and there may be hundreds. */
     private static final long BETWEEN_RIVALS_MILLIS = 250;
+
+    /** Long enough for every stream that was turned down to have asked again. */
+    private static final long LEFT_TO_OTHERS_MILLIS = 3_000;
 
     private static final long FIRST_SEARCH_MILLIS = 5_000;
     private static final long LONGEST_SEARCH_MILLIS = 40_000;
@@ -31,6 +34,9 @@ public final class CatchUpPermit {
         /** Whether it brings writes faster than this replica can log them, so that no other source could do better. */
         boolean isBusy();
 
+        /** See {@link SourceProgress}. */
+        boolean hasFailed();
+
         /** Whether it will take so long that another source is worth a try. */
         boolean isSlow();
 
@@ -45,6 +51,7 @@ public final class CatchUpPermit {
     private @Nullable Holder holder;
     private long round;
     private long takenMillis;
+    private long releasedMillis = Long.MIN_VALUE;
     private int rivals;
     private long nextRivalMillis = Long.MIN_VALUE;
     private long searchMillis = FIRST_SEARCH_MILLIS;
@@ -89,8 +96,14 @@ public final class CatchUpPermit {
         return stream.equals(holder);
     }
 
-    /** A depot may take it from a train, whose link is slower and less certain, unless that has only copies to give. */
+    /**
+     * A depot may take it from a train, whose link is slower and less certain, unless that has only copies to give. A
+     * source that has failed gets it only if no other wants it.
+     */
     boolean isOpenTo(Holder stream) {
+        if (stream.hasFailed()) {
+            return holder == null && releasedMillis <= env.nowMillis() - LEFT_TO_OTHERS_MILLIS;
+        }
         return holder == null
                 || (stream.isUrgent() && holder.isTakingDelta())
                 || (stream.peerRole() == Role.DEPOT && holder.peerRole() == Role.TRAIN && !holder.isUrgent());
@@ -116,6 +129,7 @@ public final class CatchUpPermit {
     void release(Holder stream) {
         if (stream.equals(holder)) {
             holder = null;
+            releasedMillis = env.nowMillis();
             round++;
             searchMillis = FIRST_SEARCH_MILLIS;
         }

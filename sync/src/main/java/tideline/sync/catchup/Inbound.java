@@ -1,6 +1,7 @@
 package tideline.sync.catchup;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -70,6 +71,12 @@ public final class Inbound implements CatchUpPermit.Holder {
 
         /** Whether the peer's snapshot may have only copies, which can wait no longer for a depot's delta to end. */
         boolean isSnapshotOverdue();
+
+        /** Whether a message is arriving that takes the link a long time. */
+        boolean isInLongFrame();
+
+        /** Whether the peer has said that its store is damaged. */
+        boolean hasUnsoundStore();
     }
 
     private sealed interface Phase {}
@@ -91,6 +98,7 @@ public final class Inbound implements CatchUpPermit.Holder {
     private final Confirmations confirmations;
     private final CatchUpPermit permit;
     private final PermitClaim claim;
+    private final SourceProgress progress;
     private final UnloggedBytes unlogged;
     private final CatchUpMethodPolicy methodPolicy;
     private final Environment env;
@@ -123,7 +131,8 @@ public final class Inbound implements CatchUpPermit.Holder {
         this.committer = committer;
         this.confirmations = confirmations;
         this.permit = permit;
-        this.claim = new PermitClaim(env, permit, this, peer);
+        this.progress = new SourceProgress(env);
+        this.claim = new PermitClaim(env, permit, this, peer, progress);
         this.methodPolicy = methodPolicy;
         this.installation = installation;
         this.staged = installation.staged();
@@ -137,6 +146,11 @@ public final class Inbound implements CatchUpPermit.Holder {
     public void pump(boolean wanted) {
         if (phase instanceof Receiving(var receiver)) {
             review(receiver);
+        }
+        if (isWaitingForSource()) {
+            progress.review();
+        } else {
+            progress.onHeard();
         }
         if (!wanted) {
             cancel();
@@ -152,6 +166,7 @@ public final class Inbound implements CatchUpPermit.Holder {
             peer.forgetPayload();
             return;
         }
+        noteProgress(message);
         switch (message) {
             case AncestryWanted wanted -> answer(wanted);
             case VerdictReply given -> consider(given);
@@ -216,6 +231,11 @@ public final class Inbound implements CatchUpPermit.Holder {
     @Override
     public boolean isUrgent() {
         return isUrgent;
+    }
+
+    @Override
+    public boolean hasFailed() {
+        return progress.hasFailed();
     }
 
     public boolean holdsPermit() {
@@ -298,11 +318,32 @@ public final class Inbound implements CatchUpPermit.Holder {
         }
     }
 
-    /** A source that cannot go on with a snapshot may never be able to, so the others get the first chance at the permit. */
+    private boolean isWaitingForSource() {
+        boolean isOwed = phase instanceof Asked || missingWrites() > 0;
+        boolean isHeldUpHere = isTakingDelta() ? stalledMillis() > 0 : staged.isWriting() || !staged.isSettled();
+        return isOwed && !isHeldUpHere && !link.isInLongFrame();
+    }
+
+    private void noteProgress(ToRequester message) {
+        progress.onHeard();
+        if (message instanceof Writes
+                || message instanceof SnapshotSent
+                || (message instanceof KeyReached reached && isAdvance(reached.key()))) {
+            progress.onAdvanced();
+        }
+    }
+
+    /** A damaged store may creep towards its bad block for minutes, one try after another. */
+    private boolean isAdvance(byte[] key) {
+        return !link.hasUnsoundStore()
+                && Arrays.compareUnsigned(key, staged.progress().nextKey()) > 0;
+    }
+
     private void onEnd() {
-        // A depot takes the permit from a train in any case.
-        if (phase instanceof Receiving(SnapshotReceiver _) && peer.role() == Role.DEPOT) {
-            nextAskMillis = env.nowMillis() + SNAPSHOT_RETRY_MILLIS;
+        if (phase instanceof Receiving(SnapshotReceiver _)) {
+            progress.onSnapshotGivenUp();
+            // A depot takes the permit from a train in any case, so the others get the first chance at it.
+            nextAskMillis = peer.role() == Role.DEPOT ? env.nowMillis() + SNAPSHOT_RETRY_MILLIS : nextAskMillis;
         }
         close();
     }
@@ -359,6 +400,7 @@ public final class Inbound implements CatchUpPermit.Holder {
 
     private void ask() {
         stream++;
+        progress.onAsked();
         nextAskMillis = env.nowMillis() + MIN_ASK_INTERVAL_MILLIS;
         boolean mayResume = !peer.isNeighbour()
                 || (peer.canSwapSnapshots() && (env.settings().peers().isEmpty() || isBelowCutoff(reply)));

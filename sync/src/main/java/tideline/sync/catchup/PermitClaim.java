@@ -23,6 +23,7 @@ final class PermitClaim {
     private final CatchUpPermit permit;
     private final CatchUpPermit.Holder stream;
     private final Peer peer;
+    private final SourceProgress progress;
     private @Nullable Long waitingSinceMillis;
     private long patienceMillis = FIRST_PATIENCE_MILLIS;
     private boolean isRival;
@@ -35,11 +36,13 @@ final class PermitClaim {
 
     private long memoryMillis = FIRST_MEMORY_MILLIS;
 
-    PermitClaim(Environment env, CatchUpPermit permit, CatchUpPermit.Holder stream, Peer peer) {
+    PermitClaim(
+            Environment env, CatchUpPermit permit, CatchUpPermit.Holder stream, Peer peer, SourceProgress progress) {
         this.env = env;
         this.permit = permit;
         this.stream = stream;
         this.peer = peer;
+        this.progress = progress;
     }
 
     /** Whether a stream that needs the permit may go ahead, with it or beside its holder. */
@@ -47,13 +50,16 @@ final class PermitClaim {
         long nowMillis = env.nowMillis();
         waitingSinceMillis = Objects.requireNonNullElse(waitingSinceMillis, nowMillis);
         long waitedMillis = nowMillis - waitingSinceMillis;
-        if (!permit.take(stream, askedInRound)) {
+        if (stages && !stream.hasFailed() && permit.holder() instanceof CatchUpPermit.Holder idle && idle.hasFailed()) {
+            permit.seize(stream);
+        } else if (!permit.take(stream, askedInRound)) {
             if (!(permit.holder() instanceof CatchUpPermit.Holder holder)
                     || waitedMillis < (holder.isBusy() ? LONGEST_PATIENCE_MILLIS : patienceMillis)) {
                 return false;
             }
             if (stages && mayReplace(holder)) {
                 permit.seize(stream);
+                progress.beginTrial();
                 memoryMillis *= 2;
             } else if (!stages && permit.addRival()) {
                 isRival = true;
@@ -105,6 +111,10 @@ final class PermitClaim {
     }
 
     void release() {
+        if (permit.isHeldBy(stream) && stream.hasFailed()) {
+            rate = 0;
+            rateKnownUntilMillis = env.nowMillis() + memoryMillis;
+        }
         endRivalry();
         permit.release(stream);
     }

@@ -493,6 +493,11 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
         return owner.isSnapshotOverdueFrom(this);
     }
 
+    @Override
+    public boolean isInLongFrame() {
+        return link.isInLongFrame();
+    }
+
     private void on(GapNews news) {
         switch (news) {
             case MapAtHeartbeat named -> heard.on(named);
@@ -527,6 +532,7 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
         return hasUnsoundStore && inbound().snapshotOfferedMillis() != null;
     }
 
+    @Override
     public boolean hasUnsoundStore() {
         return hasUnsoundStore;
     }

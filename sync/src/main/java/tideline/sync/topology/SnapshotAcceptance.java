@@ -163,11 +163,13 @@ final class SnapshotAcceptance {
     private static boolean isFellowsSnapshot(Session session) {
         return session.isDepot()
                 && session.inbound().holdsPermit()
-                && !session.inbound().isTakingDelta();
+                && !session.inbound().isTakingDelta()
+                && !session.inbound().hasFailed();
     }
 
+    /** One that has failed is not waited for. Its store may be damaged, and only a train able to refill it. */
     private boolean owesBacklog(Session fellow) {
-        return fellow.heard().deadlines().overdueWrite(env.nowMillis()) != null;
+        return !fellow.inbound().hasFailed() && fellow.heard().deadlines().overdueWrite(env.nowMillis()) != null;
     }
 
     /**

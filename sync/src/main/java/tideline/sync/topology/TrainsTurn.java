@@ -62,6 +62,7 @@ final class TrainsTurn {
         if (train == null
                 && nowMillis >= nextMillis
                 && isLong(fellow)
+                && !waiting.inbound().hasFailed()
                 && !(needsTrial && hasTrialFailed)
                 && installation.park()) {
             fellow.inbound().cancel();
@@ -88,6 +89,8 @@ final class TrainsTurn {
         if (isInstalled || needsNone) {
             end(0, sessions);
         } else if (failsTrial(sessions)
+                || sessions.stream()
+                        .anyMatch(each -> isOf(each) && each.inbound().hasFailed())
                 || nowMillis >= Math.min(endMillis, movedMillis + IDLE_MILLIS)
                 || !installation.staged().hasParked()) {
             end(PAUSE_AFTER_FAILURE_MILLIS, sessions);

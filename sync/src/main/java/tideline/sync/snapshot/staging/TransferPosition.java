@@ -24,6 +24,7 @@ final class TransferPosition {
 
     private long sizeBytes;
     private boolean hasChunksSinceKey;
+    private boolean hasSnapshotAdvanced = true;
 
     TransferPosition(Lineage lineage) {
         this.lineage = lineage;
@@ -38,7 +39,10 @@ final class TransferPosition {
                 hasChunksSinceKey = true;
             }
             case SpoolEntry.KeyReached(var key) -> {
-                nextKey = Arrays.compareUnsigned(key, nextKey) > 0 ? key : nextKey;
+                if (Arrays.compareUnsigned(key, nextKey) > 0) {
+                    nextKey = key;
+                    hasSnapshotAdvanced = true;
+                }
                 hasChunksSinceKey = false;
             }
             case SpoolEntry.End() -> endPass();
@@ -52,6 +56,7 @@ final class TransferPosition {
         return entries;
     }
 
+    /** Or before the tries that led up to it, if they got nowhere. A damaged source may have made thousands. */
     long entriesBeforeLastSnapshot() {
         return entriesBeforeLastSnapshot;
     }
@@ -106,7 +111,8 @@ final class TransferPosition {
 
     private void start(SpoolEntry.Start start) {
         compacted = entries == 0 ? start.compacted() : compacted;
-        entriesBeforeLastSnapshot = entries;
+        entriesBeforeLastSnapshot = hasSnapshotAdvanced ? entries : entriesBeforeLastSnapshot;
+        hasSnapshotAdvanced = false;
         firstMap = hasEndedAPass || nextKey.length > 0 ? firstMap : start.map();
         ceiling = ceiling.join(start.map(), lineage);
         isInPass = true;
@@ -118,6 +124,7 @@ final class TransferPosition {
     private void endPass() {
         isInPass = false;
         hasEndedAPass = true;
+        hasSnapshotAdvanced = true;
         entriesBeforeTail = entries + 1;
         nextKey = FIRST_KEY;
         snapshotId = 0;
