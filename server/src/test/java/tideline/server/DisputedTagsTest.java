@@ -413,6 +413,45 @@ class DisputedTagsTest {
         }
     }
 
+    /** Nothing but the answer to the comparison is large enough to meet the reset. */
+    @Test
+    void evenIfItsLinkIsResetInTheMiddleOfTheComparison() throws Exception {
+        byte[] photo = new byte[300_000];
+        new Random(1).nextBytes(photo);
+        var body = List.of(Field.of("photo", '"' + Base64.getEncoder().encodeToString(photo) + '"'));
+        var tag = new Tag(lastSent.clock(), lastSent.tick() + 1);
+        try (var thief = new Forger(depot, ClockMap.EMPTY)) {
+            var write = new Write(tag, 1, Op.PUT, Merge.LATEST, new Key("notes", "forged"), body, List.of());
+            var beyond = Forger.put(tag.clock(), tag.tick() + 1, 2, "beyond");
+            thief.upload(thief.blockOf(List.of(write, beyond)).bytes());
+        }
+        train.put(note("saved"), "{}").expect(200);
+        train.close();
+        depot.close();
+        revokeThief();
+        try (var partition = new Tunnel(restartDepot(ProtocolVersions.NEWEST));
+                var toFirst = new Tunnel(depot.listenAddress())) {
+            partition.enter();
+            toFirst.enter();
+            try (var other = new TestServer(secured("depot-2", Role.DEPOT, partition.address()));
+                    var toOther = new Tunnel(other.listenAddress())) {
+                train = new TestServer(secured("train-1", Role.TRAIN, toFirst.address(), toOther.address()));
+                train.put(note("after") + "?wait_for=peer&timeout=60s", "{}").expect(200);
+                toOther.enter();
+                toFirst.resetAfter(100_000);
+
+                toFirst.leave();
+
+                eventually("the link is reset", toFirst::hasReset);
+                eventually(
+                        "the train has the forged write",
+                        () -> train.get(note("forged")).status() == 200);
+                partition.leave();
+                awaitBothHold(5);
+            }
+        }
+    }
+
     /** Its own depot shows it the claim, but has its real writes under those tags. */
     @Test
     void andSoDoesOneThatReachesThatSideOnlyOnALaterLink() throws Exception {

@@ -6,6 +6,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import tideline.server.net.Address;
 
 /** A way to a replica's link port that can be cut. */
@@ -14,6 +15,7 @@ final class Tunnel implements AutoCloseable {
     private final List<Socket> sockets = new ArrayList<>();
     private final Address target;
     private boolean isCut;
+    private long bytesUntilReset = Long.MAX_VALUE;
 
     Tunnel(String target) throws IOException {
         this.target = Address.parse(target);
@@ -33,6 +35,15 @@ final class Tunnel implements AutoCloseable {
 
     synchronized void leave() {
         isCut = false;
+    }
+
+    /** Once, when the replica has sent so much more. */
+    synchronized void resetAfter(long bytes) {
+        bytesUntilReset = bytes;
+    }
+
+    synchronized boolean hasReset() {
+        return bytesUntilReset < 0;
     }
 
     @Override
@@ -58,14 +69,25 @@ final class Tunnel implements AutoCloseable {
         }
         var called = new Socket(target.host(), target.port());
         sockets.addAll(List.of(caller, called));
-        Thread.startVirtualThread(() -> copy(caller, called));
-        Thread.startVirtualThread(() -> copy(called, caller));
+        Thread.startVirtualThread(() -> copy(caller, called, _ -> true));
+        Thread.startVirtualThread(() -> copy(called, caller, this::letsThrough));
     }
 
-    private static void copy(Socket from, Socket to) {
+    private synchronized boolean letsThrough(int bytes) {
+        if (hasReset()) {
+            return true;
+        }
+        bytesUntilReset -= bytes;
+        return !hasReset();
+    }
+
+    private static void copy(Socket from, Socket to, IntPredicate letsThrough) {
         try (from;
                 to) {
-            from.getInputStream().transferTo(to.getOutputStream());
+            byte[] buffer = new byte[16_384];
+            for (int read; (read = from.getInputStream().read(buffer)) >= 0 && letsThrough.test(read); ) {
+                to.getOutputStream().write(buffer, 0, read);
+            }
         } catch (IOException _) {
             // Both ends notice.
         }
