@@ -1,5 +1,64 @@
 # Changed tests, judged
 
+## 6 January: from 5b4c47cd to 4349e2a2
+
+Someone who wrote none of them read every change from 5b4c47cd to 4349e2a2 to a test, oracle, planted bug or known-issue script that existed then, going by the diff, and two changes to the checkers that had not been judged.
+No seed or time limit of an ordinary test was changed, and no audit scenario. A verdict rests on reading, unless it says that something was run. Nobody else has judged this reviewer's own changes.
+
+### Found weaker, and made strict again
+
+- **The history check's order of a writer's clocks** was changed after seed 9106, whose record is lost. The old form was wrong: it ordered clocks by their first requests, and of two that are under way at once either may be saved first. A hand-made history gives that false alarm.
+  But the new form let either clock stand for the other for good once their first requests overlapped, so a map that had lost all of the later one passed, which the old form caught. Now the head must also not have answered before the other clock's *last* request was sent.
+  `audit/history/check-the-oracle` has six histories. The old form fails one, the loose form another, and this one none. Whether 9106 was that false alarm cannot be proved.
+- **`forged-tags-are-not-fetched-after-a-reset-in-the-comparison`** left `audit/known`, and no ordinary test reset a link in a comparison. `DisputedTagsTest.evenIfItsLinkIsResetInTheMiddleOfTheComparison` now does. Run with the search on later links taken out, it fails.
+- **`delete-of-a-row-in-a-lost-block-is-undone`** left too, and no test deleted a row of a bad block in a store that cannot be opened. `StoreFaultTest.norIfABlockOfItsRowsIsLostAsWell` now does. It was not run without W34's mend.
+- **`StoreFaultTest.whileAStoreIsRefilled…`** had lost its write with `allow_partial`, which is back.
+
+None of these was hiding a bug that the review could find.
+
+### Narrower, or looser
+
+- **`check-the-rest`** again wants feeds and waiting reads to end within 4 s of their token's withdrawal. A quiet live query still has 15 s, where the first form gave it 4. No time is promised, and nothing written after 4 s may reach it. In a run of `tls` (seed 1, 60 s), which passed, one was open after 4 s.
+  Its other change, that only the links which were up must stay up in a rotation, is right: a train keeps one depot. Each replica must have a link, and its log is read too.
+- **`AbsentFellowTest.startSlowSnapshot`** runs `accept-loss` at a replaced depot that used to need no help. That is the recorded cost of W24's mend. It is in the set-up, at another depot than the one under test, and the times and assertions are the same.
+- **`record-that-is-back-from-a-damaged-log-stays-refused`** has no ordinary test of its own. The refusals that it met are gone, and `RecoveryFromDamageTest.aRecordWhoseWritesAreInAGap…` demands 200 for records before, in and behind a gap.
+
+### Scripts that left `audit/known`
+
+The nine that were deleted, and the old form of `unwritable-memo…`, were run on 2ad8c458, and all passed. Three are above.
+
+| script | the ordinary test in its place |
+|---|---|
+| `bad-table-end-refuses-its-whole-range` | `StoreFaultTest.theEndOfATableIsRestoredFromItsCopy` |
+| `delete-of-a-destroyed-write-is-undone` | `RecoveryFromDamageTest.aRecordWhoseWritesAreInAGap…` |
+| `forged-snapshot-erases-writes-to-a-wide-record` | `DisputedTagsTest.aPatchToARecordOfVeryManyFields…` |
+| `replaced-depot-takes-the-word-of-one-that-a-newcomer-made-sound` | `AwaitedDepotsTest.aNewcomerThatHasOnlyCopied…` |
+| `unnamed-train-cannot-send-its-snapshot` | `NeighboursTest.evenToAParentThatDoesNotNameThem` |
+| `wiped-train-forgets-a-neighbour-that-leaves` | `AwaitedUploadsTest.andATrainWhatItsNeighbourDid…` |
+| `unwritable-memo…`, now `disk-that-takes-no-change…` | `HandedOutWritesTest.orWithADiskThatRefusesToSaveTheMemo` |
+| `full-btrfs-forgets-a-backlog`, now `full-btrfs-with-no-marks…` | `BacklogTest.norIfNotEvenTheRoom…`, `BacklogMarksTest` |
+| `forged-snapshot-erases-writes-after-log-damage plain` | `DisputedTagsTest.writesThatANewLogHasTakenBack…` |
+| `only-copies-wait-behind-a-fellows-snapshot slow` and `fast` | `AbsentFellowTest.orAsMuchOverAFasterOne`, and its cases behind a slow snapshot |
+
+The last four are still there with a harder fault, to show what is left of their bugs, and are expected to fail.
+
+### The others
+
+| test | what changed | verdict |
+|---|---|---|
+| `StoreFaultTest`'s three cases of a refill, `OnlyCopyTest.onceAStoreIsDeletedForRoom…`, `RecoveryFromDamageTest.aRecordWhoseWrites…` | A write must get 200 and hold after the refill, where it had to get 503. | Required by W34's mend, and stricter: the old forms demanded a breach of promise 5. |
+| `StoreFaultTest.aConnectionOutlives…` | Both clients write one record again. | Stricter: it is the first form. |
+| `StoreFaultTest`'s tables that cannot be opened | They delete `store/ends` first. | Required by W2's mend, or they would not reach their case. Same assertions. |
+| `BoundsTest.afterASoak…` | Allows `memo-seal`, two marks for each other depot, and 26 spare ones. | Required by W28 and W3. They are counted exactly, and must be empty. |
+| `records.test.ts`, a replica with a new disk | Its two refusals change places. | As strict. The old order raced with the replica's uptime. The new one makes that less likely, and not impossible. |
+| `CommandLineIT` | More ids that look like the option for help. | Stricter. |
+| `Mount.btrfs` | Skips in CI only where the kernel has no Btrfs. | Stricter. |
+| `RandomRun`, `Simulation`, `Nemesis` | A new kind of run with revocations, which neither restores nor clones disks. | Only more: the old kinds draw the same numbers and faults. |
+| `Operator` | Leaves the mark of an unnamed backlog out of a claim's writes. | As strict: such a mark is no ground for `accept-loss`. |
+| `Socket`, `StoreRun` | A dialler sees its peer's certificate. A failure in the ending no longer hides the first. | As strict. |
+| `ChangeWriterTest`, `FeedSubscriptionTest`, `QueryEngineTest`, `CrewPageIT`, `RunbookFoldersTest`, `ReleasedLeasesTest`, `WaysOutTest`, `DisputedTagsTest`, `DiskImage` | Helpers and new signatures. | As strict. |
+| Three planted bugs | Made again for changed lines. | The same bugs. They were not planted and run. |
+
 ## From 9c58d54e on
 
 Someone who wrote none of them read every change from 9c58d54e to 13c66baf to a test, oracle or known-issue script, going by each commit's diff. No test that the ordinary suite had at the start was deleted, and no limit or seed was changed.

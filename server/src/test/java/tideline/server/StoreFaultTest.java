@@ -273,14 +273,16 @@ class StoreFaultTest {
                                 .expect(200);
                     }
                     train.put("/v1/records/notes/3?merge=latest", "{\"n\":1}").expect(200);
-                    train.put("/v1/records/notes/5?allow_partial=true", "{\"n\":1}").expect(200);
+                    train.put("/v1/records/notes/5?allow_partial=true", "{\"n\":1}")
+                            .expect(200);
                 }
             }
             try (var train = train(depot.listenAddress())) {
                 train.get("/v1/status?wait_for=current&timeout=60s").expect(200);
                 train.get("/v1/records/notes/10").expect(404);
                 train.get("/v1/records/notes/11").expect(404);
-                for (String record : List.of("work/only-logged", "work/new", "notes/2", "notes/3", "notes/4", "notes/5")) {
+                for (String record :
+                        List.of("work/only-logged", "work/new", "notes/2", "notes/3", "notes/4", "notes/5")) {
                     assertOnly("{\"n\":1}", train, record);
                 }
             }
@@ -309,7 +311,8 @@ class StoreFaultTest {
                 train.call("POST", "/v1/batch", deletes).expect(200);
             }
             try (var train = train(depot.listenAddress())) {
-                var left = train.get("/v1/records/notes?wait_for=current&timeout=60s").expect(200);
+                var left = train.get("/v1/records/notes?wait_for=current&timeout=60s")
+                        .expect(200);
                 assertEquals(List.of("0"), left.json().findValuesAsText("id"));
             }
         }
