@@ -1,8 +1,8 @@
 # Changed tests, judged
 
-## 6 January: from 5b4c47cd to 4349e2a2
+## 6 January: from 5b4c47cd to 2839a9c7
 
-Someone who wrote none of them read every change from 5b4c47cd to 4349e2a2 to a test, oracle, planted bug or known-issue script that existed then, going by the diff, and two changes to the checkers that had not been judged.
+Someone who wrote none of them read every change from 5b4c47cd to 2839a9c7 to a test, oracle, planted bug or known-issue script that existed then, going by the diff, and two changes to the checkers that had not been judged.
 No seed or time limit of an ordinary test was changed, and no audit scenario. A verdict rests on reading, unless it says that something was run. Nobody else has judged this reviewer's own changes.
 
 ### Found weaker, and made strict again
@@ -25,10 +25,11 @@ None of these was hiding a bug that the review could find.
 
 ### Scripts that left `audit/known`
 
-The nine that were deleted, and the old form of `unwritable-memo…`, were run on 2ad8c458, and all passed. Three are above.
+Nine of the ten that were deleted, and the old form of `unwritable-memo…`, were run on 2ad8c458, and all passed. The first in the table left later, and was not run. Three are above.
 
 | script | the ordinary test in its place |
 |---|---|
+| `salvaged-value-is-not-imported-as-a-conflict` | `RecoveryFromDamageTest.andItLeavesAConcurrentValue…` |
 | `bad-table-end-refuses-its-whole-range` | `StoreFaultTest.theEndOfATableIsRestoredFromItsCopy` |
 | `delete-of-a-destroyed-write-is-undone` | `RecoveryFromDamageTest.aRecordWhoseWritesAreInAGap…` |
 | `forged-snapshot-erases-writes-to-a-wide-record` | `DisputedTagsTest.aPatchToARecordOfVeryManyFields…` |
@@ -39,14 +40,16 @@ The nine that were deleted, and the old form of `unwritable-memo…`, were run o
 | `full-btrfs-forgets-a-backlog`, now `full-btrfs-with-no-marks…` | `BacklogTest.norIfNotEvenTheRoom…`, `BacklogMarksTest` |
 | `forged-snapshot-erases-writes-after-log-damage plain` | `DisputedTagsTest.writesThatANewLogHasTakenBack…` |
 | `only-copies-wait-behind-a-fellows-snapshot slow` and `fast` | `AbsentFellowTest.orAsMuchOverAFasterOne`, and its cases behind a slow snapshot |
+| `salvage-printed-from-a-copy…`, with the import at the same replica | `RecoveryFromDamageTest.anImportShowsThatWhatWasForced…`, which checks the marks in `salvage/`, and not the record |
 
-The last four are still there with a harder fault, to show what is left of their bugs, and are expected to fail.
+The last five are still there with a harder fault, to show what is left of their bugs, and are expected to fail.
 
 ### The others
 
 | test | what changed | verdict |
 |---|---|---|
 | `StoreFaultTest`'s three cases of a refill, `OnlyCopyTest.onceAStoreIsDeletedForRoom…`, `RecoveryFromDamageTest.aRecordWhoseWrites…` | A write must get 200 and hold after the refill, where it had to get 503. | Required by W34's mend, and stricter: the old forms demanded a breach of promise 5. |
+| `RecoveryFromDamageTest.aStrandedWriteIsJudged…` and `andItLeavesAConcurrentValue…` | Both concurrent values must be there after an import, with the newer shown. | Required by L29's mend, and stricter. |
 | `StoreFaultTest.aConnectionOutlives…` | Both clients write one record again. | Stricter: it is the first form. |
 | `StoreFaultTest`'s tables that cannot be opened | They delete `store/ends` first. | Required by W2's mend, or they would not reach their case. Same assertions. |
 | `BoundsTest.afterASoak…` | Allows `memo-seal`, two marks for each other depot, and 26 spare ones. | Required by W28 and W3. They are counted exactly, and must be empty. |
@@ -56,7 +59,7 @@ The last four are still there with a harder fault, to show what is left of their
 | `RandomRun`, `Simulation`, `Nemesis` | A new kind of run with revocations, which neither restores nor clones disks. | Only more: the old kinds draw the same numbers and faults. |
 | `Operator` | Leaves the mark of an unnamed backlog out of a claim's writes. | As strict: such a mark is no ground for `accept-loss`. |
 | `Socket`, `StoreRun` | A dialler sees its peer's certificate. A failure in the ending no longer hides the first. | As strict. |
-| `ChangeWriterTest`, `FeedSubscriptionTest`, `QueryEngineTest`, `CrewPageIT`, `RunbookFoldersTest`, `ReleasedLeasesTest`, `WaysOutTest`, `DisputedTagsTest`, `DiskImage` | Helpers and new signatures. | As strict. |
+| `ChangeWriterTest`, `FeedSubscriptionTest`, `QueryEngineTest`, `CrewPageIT`, `RunbookFoldersTest`, `ReleasedLeasesTest`, `WaysOutTest`, `DisputedTagsTest`, `DiskImage`, `MemoryStore` | Helpers, new signatures, and a new fault that is off unless asked for. | As strict. |
 | Three planted bugs | Made again for changed lines. | The same bugs. They were not planted and run. |
 
 ## From 9c58d54e on
