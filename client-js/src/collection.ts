@@ -1,7 +1,7 @@
 import { conflictTags, hasNull, wouldReplaceUnseen } from "./conflicts.js";
 import { isRefusal, Refused } from "./errors.js";
 import { follow } from "./events.js";
-import { allowing, answerTo, type Http, paged, waiting } from "./http.js";
+import { allowing, answerTo, type Http, paged, requireKnown, waiting } from "./http.js";
 import { queryAsJson } from "./json.js";
 import type { Page, Path, Query, Selector } from "./query.js";
 import type { components } from "./schema.js";
@@ -19,7 +19,7 @@ import type {
   Stored,
   WriteOptions,
 } from "./types.js";
-import { BATCH_OPTIONS, requireKnown, save } from "./writes.js";
+import { BATCH_OPTIONS, save } from "./writes.js";
 
 const PAGE_RECORDS = 1000;
 
@@ -65,7 +65,7 @@ export class Collection<T extends object = Body> {
     const page = (after?: string) => {
       const params = {
         path: { collection: this.name },
-        query: { prefix, after, limit: PAGE_RECORDS, ...waiting(options) },
+        query: { prefix, after, limit: PAGE_RECORDS, ...waiting(options, "prefix", "after") },
       };
       return answerTo(this.#http.GET("/v1/records/{collection}", { params, signal }), signal);
     };
@@ -83,6 +83,7 @@ export class Collection<T extends object = Body> {
 
   /** A query's page as it is now, and again whenever it changes or a lost connection is back. */
   async *live(query: Query<T>, options: StreamOptions & PartialOptions = {}): AsyncGenerator<Page<T>, void> {
+    requireKnown(options, ["allowPartial", "signal", "onDisconnect"]);
     const q = queryAsJson({ ...query, collection: this.name });
     const open = (_: unknown, signal: AbortSignal) =>
       this.#openStream({ path: "/v1/query/live", query: { q, ...allowing(options) } }, signal);

@@ -57,11 +57,17 @@ export async function answerTo<T>(
 /** Left out unless it is wanted, since older replicas refuse it. */
 export const allowing = ({ allowPartial }: PartialOptions) => ({ allow_partial: allowPartial || undefined });
 
-export const waiting = (options: ReadOptions) => ({
-  wait_for: options.waitFor,
-  timeout: options.timeout,
-  ...allowing(options),
-});
+/** The compiler does not see plain JavaScript, nor a spread, and a misspelt condition or wait would be none. */
+export function requireKnown(options: object, known: readonly string[]) {
+  const unknown = Object.keys(options).find((name) => !known.includes(name));
+  if (unknown !== undefined) throw new TypeError(`Nothing was sent, because this call has no option "${unknown}".`);
+}
+
+/** @param others the call's options beside those of every read */
+export function waiting(options: ReadOptions, ...others: string[]) {
+  requireKnown(options, ["waitFor", "timeout", "allowPartial", "signal", ...others]);
+  return { wait_for: options.waitFor, timeout: options.timeout, ...allowing(options) };
+}
 
 /** The records of one page after another. Each page is read at one instant, but not all at the same. */
 export async function* paged<T>(

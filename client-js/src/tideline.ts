@@ -1,6 +1,6 @@
 import { Collection } from "./collection.js";
 import { follow } from "./events.js";
-import { answerTo, connect, type Connection, type Http, paged, waiting } from "./http.js";
+import { answerTo, connect, type Connection, type Http, paged, requireKnown, waiting } from "./http.js";
 import type { Index } from "./query.js";
 import { type OpenStream, overFetch, overWebSocket } from "./streams.js";
 import type {
@@ -52,7 +52,7 @@ export class Tideline {
   conflicts(options: ReadOptions & { collection?: string } = {}): AsyncGenerator<LocatedRecord, void> {
     const { collection, signal } = options;
     return paged((after) => {
-      const query = { collection, after, ...waiting(options) };
+      const query = { collection, after, ...waiting(options, "collection") };
       return answerTo(this.#http.GET("/v1/conflicts", { params: { query }, signal }), signal);
     });
   }
@@ -83,6 +83,7 @@ export class Tideline {
    * opens with a `ready`. After a `reset`, some writes could not be shown: read your records again.
    */
   async *changes(options: FeedOptions = {}): AsyncGenerator<FeedEvent, void> {
+    requireKnown(options, ["collection", "from", "signal", "onDisconnect"]);
     const { collection, from } = options;
     const open = (lastEventId: string | undefined, signal: AbortSignal) => {
       const query = { collection, from: lastEventId ?? from };

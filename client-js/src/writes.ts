@@ -1,16 +1,10 @@
 import { NoAnswer, Refused } from "./errors.js";
-import { allowing, answerTo, type Http } from "./http.js";
+import { allowing, answerTo, type Http, requireKnown } from "./http.js";
 import { writesAsJson } from "./json.js";
 import type { components } from "./schema.js";
 import type { BatchLine, BatchOptions, Tag } from "./types.js";
 
 export const BATCH_OPTIONS = ["merge", "waitFor", "timeout", "allowPartial", "signal"];
-
-/** The compiler does not see plain JavaScript, nor a spread, and a misspelt condition would be no condition. */
-export function requireKnown(options: object, known: readonly string[]) {
-  const unknown = Object.keys(options).find((name) => !known.includes(name));
-  if (unknown !== undefined) throw new TypeError(`Nothing was saved, because this call has no option "${unknown}".`);
-}
 
 /**
  * Never sent twice: a second copy would be a new write, and could replace somebody's newer value. But a browser resends

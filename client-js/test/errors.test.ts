@@ -118,6 +118,23 @@ test("a value that JSON would change is neither saved nor asked for", async () =
   await notes.query({ selector: { line: null }, bookmark: undefined });
 });
 
+test("a read whose wait is misspelt is not answered without it", async () => {
+  const fetch = async () => Response.json({ records: [], next: null }, { headers: { "Tideline-State": "current" } });
+  const replica = new Tideline({ url: "http://replica", fetch });
+  const notes = replica.collection("notes");
+  const misspelt = { wait_for: "current" } as {};
+
+  await assert.rejects(notes.get("N1", misspelt), TypeError);
+  await assert.rejects(notes.count({}, misspelt), TypeError);
+  await assert.rejects(notes.scan(misspelt).next(), TypeError);
+  await assert.rejects(replica.conflicts(misspelt).next(), TypeError);
+  await assert.rejects(notes.live({}, { waitFor: "current" } as {}).next(), TypeError);
+  await assert.rejects(replica.changes({ since: "oldest" } as {}).next(), TypeError);
+
+  await notes.scan({ prefix: "N", after: "N1", waitFor: "current" }).next();
+  await replica.conflicts({ collection: "notes", timeout: "1s" }).next();
+});
+
 test("an ETag that a proxy has marked as weak is given as the replica made it", async () => {
   const fetch = async () => Response.json({}, { headers: { "Tideline-State": "current", ETag: 'W/"7"' } });
   const note = await new Tideline({ url: "http://replica", fetch }).collection("notes").get("N1");

@@ -21,7 +21,7 @@ final class Splitter {
             return List.of(edit);
         }
         List<Map.Entry<String, Json>> fields = new ArrayList<>(body.members().entrySet());
-        // A put's nulls go in the first part, since a plain patch would remove them.
+        // A put's nulls go in the first part, if they fit, since earlier releases take none in a patch.
         fields.sort(Comparator.comparing(field -> !field.getValue().equals(NULL)));
 
         List<Edit> parts = new ArrayList<>();
@@ -38,17 +38,20 @@ final class Splitter {
                         edit.resolves(),
                         edit.ifMatch(),
                         edit.ifNoneMatch()));
-            } else if (edit.op() == Edit.Op.PUT && part.containsValue(NULL)) {
-                throw new IllegalArgumentException(
-                        "no write can set " + edit.id() + "'s fields, over 1 MiB of which are null");
             } else {
                 parts.add(Edit.patch(edit.collection(), edit.id(), part)
-                        .keepingNull(nulls)
+                        .keepingNull(edit.op() == Edit.Op.PUT ? nullsIn(part) : nulls)
                         .merging(edit.merge())
                         .resolving(edit.resolves()));
             }
         }
         return parts;
+    }
+
+    private static List<String> nullsIn(Map<String, Json> part) {
+        return part.keySet().stream()
+                .filter(name -> part.get(name).equals(NULL))
+                .toList();
     }
 
     private static List<Map<String, Json>> withinLimit(List<Map.Entry<String, Json>> fields) {

@@ -52,6 +52,20 @@ class TidelineTest {
     }
 
     @Test
+    void aPutWithMoreNullsThanOneWriteTakesKeepsThemAll() {
+        String nulls =
+                IntStream.range(0, 100_000).mapToObj(n -> "\"f" + n + "\":null").collect(joining(",", "{", "}"));
+
+        List<Edit> parts = Edit.put("defects", "D1", Json.parse(nulls)).split();
+
+        assertEquals(2, parts.size());
+        assertEquals(
+                100_000,
+                parts.getFirst().body().members().size()
+                        + parts.getLast().nulls().size());
+    }
+
+    @Test
     void halfASurrogatePairSurvivesAsAnEscape() {
         String text = "[\"\\uD800x\",\"\\uDC00\",\"\uD83D\uDE86\"]";
         assertEquals(text, Json.parse(text).toString());
