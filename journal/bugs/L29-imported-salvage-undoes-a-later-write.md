@@ -56,7 +56,7 @@ With real processes, the script of the third case and a tester's five pass, and 
 
 ## Attack
 
-The second mend has not been attacked yet.
+Its author stranded the copies by a second damage, and imported them again, which held. But where the log had been lost, nothing said whose the stranded clocks were, so a value that the crew had overwritten since came back as a conflict. `salvage` now reads the set-aside stores' lineage (`evenIfOnlyTheStore…`, which failed without that).
 
 ## Cost
 

@@ -398,6 +398,24 @@ class RecoveryFromDamageTest {
     }
 
     @Test
+    void evenIfOnlyTheStoreThatWasSetAsideSaysWhoseValuesTheyWere() throws Exception {
+        try (var train = train(NOBODY)) {
+            train.put("/v1/records/c/patched", "{\"a\":1,\"b\":1}").expect(200);
+        }
+        FileTrees.delete(file("log"));
+        Files.delete(file("store/CURRENT"));
+        try (var train = train(NOBODY)) {
+            train.call("PATCH", "/v1/records/c/patched", "{\"a\":2}").expect(200);
+        }
+
+        String printed = printed();
+        try (var train = train(NOBODY)) {
+            train.call("POST", "/v1/batch", printed).expect(200);
+            assertEquals(List.of("{\"a\":2,\"b\":1} []"), valuesIn(train));
+        }
+    }
+
+    @Test
     void anImportAtADepotLeavesThatDepotsOwnValues() throws Exception {
         String path = "/v1/records/c/1";
         try (var depot = TestServer.depot(dir, "depot")) {

@@ -19,6 +19,7 @@ import tideline.clock.CachedCausalContext;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
+import tideline.log.LineageCopy;
 import tideline.log.LogInspection;
 import tideline.log.SalvagedLog;
 import tideline.record.Edit;
@@ -69,9 +70,11 @@ public final class UnplacedWrites {
 
     private UnplacedWrites(DataFolder folder, Writer out) throws IOException {
         this.folder = folder;
-        held = new CausalContext(
-                lineage,
-                LogInspection.extentOf(new FileDisk(folder.log()), lineage).newest());
+        ClockMap newest =
+                LogInspection.extentOf(new FileDisk(folder.log()), lineage).newest();
+        // If the log was lost too, nothing else says which of the stranded clocks are this replica's.
+        folder.quarantine().stores().forEach(store -> LineageCopy.load(new FileDisk(store), lineage));
+        held = new CausalContext(lineage, newest);
         logs = new ArrayList<>(folder.quarantine().logs());
         CausalContext heldOrGivenUp = held.copy();
         logs.stream().filter(SalvagedLog::wasGivenUp).forEach(log -> heldOrGivenUp.add(log.known()));
