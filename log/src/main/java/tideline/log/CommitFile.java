@@ -1,6 +1,7 @@
 package tideline.log;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import tideline.base.bytes.ByteWriter;
 import tideline.base.bytes.MalformedException;
@@ -29,7 +30,7 @@ final class CommitFile implements AutoCloseable {
     private long end;
     private long paddedEnd;
 
-    /** After a recovery, and until it has been settled: from where on the file may not be durable. */
+    /** After a recovery or a failed cut, and until it has been settled: from where on the file may not be durable. */
     private long unsettledFrom = SETTLED;
 
     interface Replay {
@@ -135,7 +136,7 @@ final class CommitFile implements AutoCloseable {
     /**
      * Durable on return.
      *
-     * @throws DiskFullException with the file as it was
+     * @throws DiskFullException with no whole commit added to the file
      */
     void commit(List<byte[]> data, byte[] note) {
         settle();
@@ -151,7 +152,10 @@ final class CommitFile implements AutoCloseable {
             file.write(end, out.buffer());
             copy.syncCommit(file, out.buffer(), size);
         } catch (DiskFullException full) {
-            cutTail();
+            if (!cutsOffRefused() && Arrays.equals(file.read(end, size), Arrays.copyOf(out.buffer(), size))) {
+                keepUncopied(size);
+                return;
+            }
             throw full;
         }
         paddedEnd = Math.max(paddedEnd, end + out.buffer().length);
@@ -183,6 +187,25 @@ final class CommitFile implements AutoCloseable {
     private int paddingFor(int size) {
         long padding = Math.min(end / 4, MOST_PADDING_BYTES);
         return end + size + LogFrame.HEADER_BYTES > paddedEnd && size < padding / 4 ? (int) padding : 0;
+    }
+
+    /** A file system that copies on writing may have no room even for this. Nothing is then added until it is done. */
+    private boolean cutsOffRefused() {
+        try {
+            cutTail();
+            return true;
+        } catch (DiskFullException _) {
+            unsettledFrom = end;
+            return false;
+        }
+    }
+
+    /** A start would find this commit whole, so it must not be refused. Its sector is copied before the next change. */
+    private void keepUncopied(int sizeBytes) {
+        file.sync();
+        end += sizeBytes;
+        unsettledFrom = end;
+        copy.follow(name, file, end);
     }
 
     private void cutTail() {

@@ -8,6 +8,7 @@ import static tideline.log.LoggedWrites.readAll;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import tideline.base.disk.DiskFullException;
@@ -86,6 +87,34 @@ class SectorCopyTest {
         disk.capacity(Long.MAX_VALUE);
         log.append(blocks, 0);
         assertEquals(history.tags(0, history.writes.size()), readAll(open()));
+    }
+
+    /** With some amounts of room the commit fits, and the zeros after it do not. */
+    @Test
+    void aCommitThatAFullDiskCannotCutOffIsFoundAfterACrashOnlyIfItWasNotRefused() {
+        int before = history.writes.size();
+        List<Block> blocks = history.next(1);
+        for (int roomBytes = 0; roomBytes < 1_000; roomBytes += 7) {
+            MemoryDisk full = disk.copy();
+            Log log = Log.open(full, new Lineage(), LIMITS);
+            full.makeCutsNeedRoom();
+            full.capacity(full.usedBytes() + roomBytes);
+            int saved = before;
+            try {
+                log.append(blocks, 0);
+                saved++;
+            } catch (DiskFullException _) {
+                // The client is told that nothing was saved.
+            }
+            assertEquals(history.tags(0, saved), readAll(Log.open(full.copy(), new Lineage(), LIMITS)));
+
+            full.capacity(Long.MAX_VALUE);
+            if (saved == before) {
+                log.append(blocks, 0);
+            }
+            full.crash(new Random(roomBytes));
+            assertEquals(history.tags(0, before + 1), readAll(Log.open(full, new Lineage(), LIMITS)));
+        }
     }
 
     @Test

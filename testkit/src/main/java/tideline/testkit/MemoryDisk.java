@@ -28,6 +28,7 @@ public final class MemoryDisk implements Disk {
     private boolean nextSyncFails;
     private @Nullable String failingName;
     private long bytesRead;
+    private boolean cutsNeedRoom;
     private int sectorBytes = 1;
 
     /** Loses or tears what was not synced, and turns the power back on. */
@@ -72,6 +73,11 @@ public final class MemoryDisk implements Disk {
     /** For a disk that others share. */
     public synchronized void capacity(LongSupplier bytes) {
         capacity = bytes;
+    }
+
+    /** As on a file system that copies on writing, where a full disk cannot even shorten a file. */
+    public synchronized void makeCutsNeedRoom() {
+        cutsNeedRoom = true;
     }
 
     public synchronized void flipBit(String name, long offset) {
@@ -234,6 +240,9 @@ public final class MemoryDisk implements Disk {
         public void truncate(long size) {
             synchronized (MemoryDisk.this) {
                 drawPower();
+                if (cutsNeedRoom && usableBytes() == 0 && size < size()) {
+                    throw new DiskFullException("the simulated disk is too full to cut a file");
+                }
                 inode.truncate((int) size);
             }
         }
