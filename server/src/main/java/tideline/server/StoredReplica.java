@@ -150,7 +150,7 @@ record StoredReplica(
             var stored = new StoredReplica(
                     Replica.open(settingsFor(config, folder), host, storage), storage, store, lineageCopy, setAside);
             damage.forEach(stored.replica()::noteDamage);
-            store.onDetour(stored.replica()::noteDamage);
+            store.onDamage(stored.replica()::noteDamage);
             stored.reviewSetAside();
             opened.keepOpen();
             return stored;

@@ -206,6 +206,28 @@ class StoreFaultTest {
     }
 
     @Test
+    void butRowsThatTheSameFaultTookAreNoticedAtOnce() throws Exception {
+        try (var depot = TestServer.depot(dir, "depot")) {
+            fill(depot);
+        }
+        Path table = RecoveryFromDamageTest.largestTable(file("store"));
+        int endBytes = (int) Files.size(file("store/ends/" + table.getFileName() + ".end"));
+        byte[] spoilt = Files.readAllBytes(table);
+        Arrays.fill(spoilt, spoilt.length - endBytes - 100, spoilt.length, (byte) 0);
+        Files.write(table, spoilt);
+
+        for (int start = 0; start < 2; start++) {
+            try (var train = train(NOBODY)) {
+                assertTrue(train.get("/v1/status")
+                        .json()
+                        .at("/scrub/store_damaged")
+                        .asBoolean());
+                train.get("/v1/records/notes/0").expect(200);
+            }
+        }
+    }
+
+    @Test
     void aTableThatCannotEvenBeOpenedCostsOnlyItsOwnRecords() throws Exception {
         assertStartsAround(path -> {
             try (var table = new RandomAccessFile(path.toFile(), "rw")) {

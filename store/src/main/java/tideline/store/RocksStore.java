@@ -332,9 +332,9 @@ public final class RocksStore implements Store {
         memtables.beforeEachIngest(work);
     }
 
-    /** A scan goes round any damage that took none of its rows, so only this listener may hear of it. On any thread. */
-    public void onDetour(Consumer<StoreDamagedException> listener) {
-        database.onDetour(listener);
+    /** Much work goes round damage, or only tries again, so only this listener may hear of it. On any thread. */
+    public void onDamage(Consumer<StoreDamagedException> listener) {
+        database.onDamage(listener);
     }
 
     /** Whether large batches of remote writes have come in the last moments. */

@@ -122,7 +122,7 @@ class DamagedScanTest {
                 return db;
             }
         });
-        store.onDetour(damage -> {
+        store.onDamage(damage -> {
             synchronized (reported) {
                 reported.add(damage);
             }

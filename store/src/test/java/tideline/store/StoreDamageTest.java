@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -102,6 +103,19 @@ class StoreDamageTest {
                     assertEquals(store.applied(), store.flushed());
                 }
             }
+        }
+    }
+
+    @Test
+    void damageIsToldThoughWhoeverMeetsItSaysNothing() throws IOException {
+        Path table = files(".sst").getFirst();
+        flip(table, Byte.SIZE * 100);
+        try (RocksStore store = RocksStore.open(folder, lineage);
+                View view = store.view()) {
+            List<String> places = new CopyOnWriteArrayList<>();
+            store.onDamage(damage -> places.add(damage.place()));
+            assertThrows(StoreDamagedException.class, () -> view.get(TestReplica.key("r0")));
+            assertEquals(table.getFileName().toString(), places.getFirst());
         }
     }
 

@@ -8,7 +8,11 @@ import java.lang.invoke.MethodHandles;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.rocksdb.Options;
+import tideline.store.api.StoreDamagedException;
 
 /**
  * Keeps RocksDB going when a compaction fails. Left to itself it recovers only from ENOSPC, and after a quota's error, or
@@ -25,6 +29,9 @@ final class BackgroundErrors {
     private static final long ON_ERROR =
             RocksCApi.pointerTo(MethodHandles.lookup(), "onError", long.class, int.class, long.class);
 
+    /** By the address of their state, which is all that RocksDB's threads are given. */
+    private static final Map<Long, Consumer<StoreDamagedException>> LISTENERS = new ConcurrentHashMap<>();
+
     private final long state;
 
     BackgroundErrors(Options options) {
@@ -40,6 +47,16 @@ final class BackgroundErrors {
                 RocksCApi.procedure("rocksdb_options_add_eventlistener", 2), options.getNativeHandle(), listener);
     }
 
+    /** The listener is told, on RocksDB's thread, of each bad table that a compaction meets. It must not throw. */
+    void onDamage(Consumer<StoreDamagedException> listener) {
+        LISTENERS.put(state, listener);
+    }
+
+    /** Before its options are closed. */
+    void stopListening() {
+        LISTENERS.remove(state);
+    }
+
     /** RocksDB tries each again a second later. */
     long failedCompactions() {
         return RocksCApi.MEMORY.get(JAVA_LONG, state + FAILED_COMPACTIONS);
@@ -51,8 +68,14 @@ final class BackgroundErrors {
     }
 
     static long onError(long state, int reason, long status) {
-        if (isNoSpace(status)) {
+        String message = messageOf(status);
+        // By RocksDB's own words for it, which come before the system's.
+        if (message.contains("No space left") || message.contains("Space limit")) {
             return 0;
+        }
+        if (LISTENERS.get(state) instanceof Consumer<StoreDamagedException> listener
+                && RocksFailures.damageBehind(message) instanceof StoreDamagedException damage) {
+            listener.accept(damage);
         }
         if (reason == COMPACTION) {
             RocksCApi.call(RocksCApi.procedure("rocksdb_reset_status", 1), status);
@@ -62,15 +85,14 @@ final class BackgroundErrors {
         return 0;
     }
 
-    /** By RocksDB's own words for it, which come before the system's. */
-    private static boolean isNoSpace(long status) {
+    private static String messageOf(long status) {
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment place = arena.allocate(JAVA_LONG);
             RocksCApi.call(RocksCApi.procedure("rocksdb_status_ptr_get_error", 2), status, place.address());
             long text = place.get(JAVA_LONG, 0);
             String message = text == 0 ? "" : RocksCApi.MEMORY.getString(text);
             RocksCApi.call(RocksCApi.procedure("rocksdb_free", 1), text);
-            return message.contains("No space left") || message.contains("Space limit");
+            return message;
         }
     }
 }

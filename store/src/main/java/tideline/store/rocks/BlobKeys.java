@@ -13,8 +13,10 @@ public final class BlobKeys implements AutoCloseable {
     private final Slice end = new Slice(RowKeys.first());
     private final ReadOptions options;
     private final RocksIterator iterator;
+    private final DamageReports reports;
 
-    BlobKeys(RocksDB db, ReadOptions scans) {
+    BlobKeys(RocksDB db, ReadOptions scans, DamageReports reports) {
+        this.reports = reports;
         options = new ReadOptions(scans).setIterateUpperBound(end);
         iterator = db.newIterator(options);
     }
@@ -25,7 +27,11 @@ public final class BlobKeys implements AutoCloseable {
         beyond.truncate(beyond.size() - 1);
         iterator.seek(beyond.oneByte(1).toBytes());
         if (!iterator.isValid()) {
-            RocksFailures.requireCleanEnd(iterator);
+            try {
+                RocksFailures.requireCleanEnd(iterator);
+            } catch (RuntimeException failure) {
+                throw reports.note(failure);
+            }
             return null;
         }
         return BlobRef.recordKeyOf(iterator.key());

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
@@ -27,15 +26,15 @@ public final class DiskView {
 
     private final RocksDB db;
     private final Options options;
-    private final Consumer<StoreDamagedException> onDetour;
+    private final DamageReports reports;
     private final ReadOptions pointReads;
     private final ReadOptions scans;
     private final RefCounted refCounted;
 
-    DiskView(RocksDB db, Options options, RefCounted database, Consumer<StoreDamagedException> onDetour) {
+    DiskView(RocksDB db, Options options, RefCounted database, DamageReports reports) {
         this.db = db;
         this.options = options;
-        this.onDetour = onDetour;
+        this.reports = reports;
         Snapshot snapshot = db.getSnapshot();
         pointReads = new ReadOptions().setSnapshot(snapshot);
         scans = new ReadOptions().setSnapshot(snapshot).setFillCache(false);
@@ -72,13 +71,13 @@ public final class DiskView {
             ByteBuffer value = MergeOperator.JOINING_ONLY.call(() -> value(key));
             return value == null ? null : StoredRow.parse(value);
         } catch (RocksDBException e) {
-            throw RocksFailures.of(e);
+            throw reports.note(RocksFailures.of(e));
         }
     }
 
     /** Must be closed before the share is released. */
     public BlobKeys blobKeys() {
-        return new BlobKeys(db, scans);
+        return new BlobKeys(db, scans, reports);
     }
 
     /** Ascending keys with roughly this many bytes of files between each and the next. */
@@ -101,9 +100,9 @@ public final class DiskView {
         return new DiskCursor(this, db.newIterator(scans), range);
     }
 
-    /** For a cursor that has met this damage, which nobody may hear of otherwise. */
+    /** For a cursor that has met this damage. */
     TableKeys detour(StoreDamagedException damage, KeyRange rest) {
-        onDetour.accept(damage);
+        reports.tell(damage);
         return new TableKeys(db, options, scans, rest);
     }
 
@@ -137,7 +136,7 @@ public final class DiskView {
         try {
             return db.get(reads, key);
         } catch (RocksDBException e) {
-            throw RocksFailures.of(e);
+            throw reports.note(RocksFailures.of(e));
         }
     }
 }

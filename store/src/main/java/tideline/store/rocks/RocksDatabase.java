@@ -31,7 +31,7 @@ public final class RocksDatabase implements AutoCloseable {
     private final Path stagingFolder;
     private final AtomicLong stagedFiles = new AtomicLong();
     private final RefCounted refCounted;
-    private volatile Consumer<StoreDamagedException> detourListener = _ -> {};
+    private final DamageReports reports = new DamageReports();
 
     /** Null while the disk has had no room for the files that RocksDB makes when it opens. */
     private volatile @Nullable Writable writable;
@@ -46,6 +46,7 @@ public final class RocksDatabase implements AutoCloseable {
     private RocksDatabase(Path folder, StoreHost host) {
         this.host = host;
         this.rocksOptions = new RocksOptions();
+        rocksOptions.errors().onDamage(reports::tell);
         this.folder = folder;
         this.stagingFolder = folder.resolve("staging");
         this.refCounted = new RefCounted(() -> {
@@ -94,9 +95,9 @@ public final class RocksDatabase implements AutoCloseable {
         return viewOf(requireWritable().db(), refCounted);
     }
 
-    /** The listener is told, on the reader's thread, of damage that a cursor has tried to go round. */
-    public void onDetour(Consumer<StoreDamagedException> listener) {
-        detourListener = listener;
+    /** The listener is told of all damage that is met in the tables, on whichever thread meets it. It must not throw. */
+    public void onDamage(Consumer<StoreDamagedException> listener) {
+        reports.listen(listener);
     }
 
     public StagedFiles stage() {
@@ -147,7 +148,7 @@ public final class RocksDatabase implements AutoCloseable {
     public void ingest(StagedFiles staging, byte[] label) {
         try {
             ingest(staging, label, 1);
-        } catch (StoreDamagedException _) {
+        } catch (StoreDamagedException damage) {
             // RocksDB reads older tables to find how deep a file may go, unless it follows one that went to the top
             // level.
             // Files that overlap go in one after another, each above the last.
@@ -156,6 +157,8 @@ public final class RocksDatabase implements AutoCloseable {
             } catch (StoreDamagedException _) {
                 ingest(staging, label, rocksOptions.options().numLevels() + 1);
             }
+            // Only now is it known not to lie in the staged files.
+            reports.tell(damage);
         }
     }
 
@@ -174,10 +177,8 @@ public final class RocksDatabase implements AutoCloseable {
                     .ingestExternalFile(files, options.setMoveFiles(true).setWriteGlobalSeqno(false));
         } catch (RocksDBException e) {
             RuntimeException failure = RocksFailures.of(e);
-            throw failure instanceof UncheckedIOException
-                            || rocksOptions.errors().hasStopped()
-                    ? new StoreFailedException(failure)
-                    : failure;
+            boolean isInDoubt = failure instanceof UncheckedIOException && !RocksFailures.isForLackOfDescriptors(e);
+            throw isInDoubt || rocksOptions.errors().hasStopped() ? new StoreFailedException(failure) : failure;
         }
     }
 
@@ -216,7 +217,7 @@ public final class RocksDatabase implements AutoCloseable {
     }
 
     private DiskView viewOf(RocksDB db, RefCounted share) {
-        return new DiskView(db, rocksOptions.options(), share, damage -> detourListener.accept(damage));
+        return new DiskView(db, rocksOptions.options(), share, reports);
     }
 
     private void openSomehow() {

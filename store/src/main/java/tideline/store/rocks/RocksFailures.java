@@ -8,6 +8,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Status;
@@ -20,6 +21,7 @@ final class RocksFailures {
     private static final Pattern READ_FAILED = Pattern.compile("While (pread|reading)");
 
     private static final Pattern PLACE = Pattern.compile("While pread offset ([0-9]+) len ([0-9]+): (.+\\.sst)");
+    private static final Pattern TABLE = Pattern.compile("[0-9]+\\.sst");
     private static final int PIECE_BYTES = 256 << 10;
 
     private RocksFailures() {}
@@ -29,24 +31,36 @@ final class RocksFailures {
         // Nobody else deletes RocksDB's files, so one that is not there was lost, or its name was garbled.
         if ((status != null && status.getCode() == Status.Code.Corruption)
                 || String.valueOf(failure.getMessage()).contains("No such file")) {
-            return new StoreDamagedException("the store is damaged: " + failure.getMessage(), failure);
+            return corruption(failure);
         }
         if (READ_FAILED.matcher(String.valueOf(failure.getMessage())).find()) {
-            Matcher place = PLACE.matcher(String.valueOf(failure.getMessage()));
-            return StoreDamagedException.ofRefusal(
-                    failure,
-                    place.find()
-                            ? () -> answers(
-                                    Path.of(place.group(3)),
-                                    Long.parseLong(place.group(1)),
-                                    Long.parseLong(place.group(2)))
-                            : null);
+            return refusal(failure);
         }
         // Java has no name for "compaction too large", nor for a dropped column family, which cannot happen here.
         return status != null
                         && (status.getSubCode() == Status.SubCode.NoSpace || status.getCode() == Status.Code.Undefined)
                 ? new DiskFullException("no room for the store", failure)
                 : of(new IOException(failure.getMessage(), failure));
+    }
+
+    /**
+     * Null unless a compaction's failure was to read a table. A merge that finds no memory is also called corruption.
+     *
+     * @param status in RocksDB's words
+     */
+    static @Nullable StoreDamagedException damageBehind(String status) {
+        if (!TABLE.matcher(status).find()) {
+            return null;
+        }
+        var failure = new RocksDBException(status);
+        return status.startsWith("Corruption")
+                ? corruption(failure)
+                : READ_FAILED.matcher(status).find() ? refusal(failure) : null;
+    }
+
+    /** The process, or the machine, had no descriptor to spare. That says nothing about the disk. */
+    static boolean isForLackOfDescriptors(RocksDBException failure) {
+        return String.valueOf(failure.getMessage()).contains("Too many open files");
     }
 
     /** An iterator that meets a bad checksum looks just like one that has finished. */
@@ -63,6 +77,29 @@ final class RocksFailures {
         return message.contains("No space left") || message.contains("quota exceeded")
                 ? new DiskFullException("no room for the store", failure)
                 : new UncheckedIOException(failure);
+    }
+
+    private static StoreDamagedException corruption(RocksDBException failure) {
+        return new StoreDamagedException("the store is damaged: " + failure.getMessage(), failure).in(tableIn(failure));
+    }
+
+    /** Only one refusal of a table is kept, so it has not passed until all of the table has been read. */
+    private static StoreDamagedException refusal(RocksDBException failure) {
+        Matcher place = PLACE.matcher(String.valueOf(failure.getMessage()));
+        if (!place.find()) {
+            return StoreDamagedException.ofRefusal(failure);
+        }
+        Path table = Path.of(place.group(3));
+        long offset = Long.parseLong(place.group(1));
+        long length = Long.parseLong(place.group(2));
+        return StoreDamagedException.ofRefusal(
+                        failure, () -> answers(table, offset, length) && SuspectTables.damageIn(table) == null)
+                .in(tableIn(failure));
+    }
+
+    private static String tableIn(RocksDBException failure) {
+        Matcher table = TABLE.matcher(String.valueOf(failure.getMessage()));
+        return table.find() ? table.group() : "";
     }
 
     /** A table that has gone was merged into others, and so was read after all. */

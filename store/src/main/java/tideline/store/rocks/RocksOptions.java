@@ -81,6 +81,7 @@ final class RocksOptions implements AutoCloseable {
 
     @Override
     public void close() {
+        errors.stopListening();
         options.close();
         filter.close();
         cache.close();

@@ -27,12 +27,15 @@ public final class SuspectTables {
 
     private SuspectTables() {}
 
-    /** @param problem RocksDB's words for the damage, which name the table */
-    public static void note(Path store, String problem) {
+    /**
+     * Returns whether a table has been marked.
+     *
+     * @param problem any words that name it, such as RocksDB's for the damage
+     */
+    public static boolean note(Path store, String problem) {
         Matcher table = TABLE.matcher(problem);
-        if (table.find()) {
-            change(store, disk -> disk.open(PREFIX + table.group(1)).close());
-        }
+        return table.find()
+                && change(store, disk -> disk.open(PREFIX + table.group(1)).close());
     }
 
     /** Reads each through, and forgets those that are sound after all, or have been merged into others. */
@@ -42,9 +45,10 @@ public final class SuspectTables {
         for (String mark : new FileDisk(store).list()) {
             if (mark.startsWith(PREFIX)) {
                 Path table = store.resolve(mark.substring(PREFIX.length()) + ".sst");
-                if (Files.exists(table) && damageIn(table) instanceof StoreDamagedException damage) {
+                RuntimeException failure = damageIn(table);
+                if (failure instanceof StoreDamagedException damage) {
                     found.add(damage);
-                } else {
+                } else if (failure == null) {
                     change(store, disk -> disk.delete(mark));
                 }
             }
@@ -52,24 +56,27 @@ public final class SuspectTables {
         return found;
     }
 
-    private static @Nullable RuntimeException damageIn(Path table) {
+    /** Null if it is sound, or has gone. */
+    static @Nullable RuntimeException damageIn(Path table) {
         try (var options = new RocksOptions();
                 var reader = new SstFileReader(options.options())) {
             reader.open(table.toString());
             reader.verifyChecksum();
             return null;
         } catch (RocksDBException e) {
-            return RocksFailures.of(e);
+            return Files.notExists(table) ? null : RocksFailures.of(e);
         }
     }
 
-    private static void change(Path store, Consumer<Disk> change) {
+    private static boolean change(Path store, Consumer<Disk> change) {
         try {
             Disk disk = new FileDisk(store);
             change.accept(disk);
             disk.syncFolder();
+            return true;
         } catch (UncheckedIOException | DiskFullException _) {
             // The disk is failing, and the replica must go on serving what it can.
+            return false;
         }
     }
 }

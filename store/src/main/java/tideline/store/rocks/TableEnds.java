@@ -82,11 +82,15 @@ public final class TableEnds {
         return hadAny;
     }
 
-    /** Puts back the ends of the tables that cannot be opened, and returns those that then can. The store must be closed. */
+    /**
+     * Puts back the ends of the tables that cannot be opened, and returns those that then can. The store must be closed.
+     * The same bad sector may have taken some rows, so each is first marked for {@link SuspectTables#check}.
+     */
     public synchronized List<String> restore() {
         try (var options = new RocksOptions()) {
             return tables().stream()
                     .filter(table -> rowBytesOf(table, options).isEmpty()
+                            && SuspectTables.note(store, table)
                             && putBack(table)
                             && rowBytesOf(table, options).isPresent())
                     .toList();

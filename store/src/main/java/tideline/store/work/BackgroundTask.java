@@ -8,7 +8,7 @@ import tideline.base.disk.DiskFullException;
  *
  * <p>Its failure never ends the process, and there is no way to ask that it should: the failure is logged, and the work
  * is tried again after a pause that grows. If the store itself is at fault, then a write that needs it fails by itself,
- * and the scrubber finds whatever is damaged.
+ * and the store tells of whatever damage was met.
  */
 public final class BackgroundTask implements AutoCloseable {
 
@@ -58,6 +58,10 @@ public final class BackgroundTask implements AutoCloseable {
             isUnfinished = true;
         } catch (RuntimeException e) {
             host.report(name, e);
+            isUnfinished = true;
+        } catch (VirtualMachineError | LinkageError e) {
+            // Such as no thread or direct buffer to be had. It would end this thread, and nothing would start another.
+            host.report(name, new IllegalStateException(e));
             isUnfinished = true;
         }
         long pauseMillis = isUnfinished ? nextPauseMillis : 0;

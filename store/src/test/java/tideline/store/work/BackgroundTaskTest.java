@@ -17,4 +17,17 @@ class BackgroundTaskTest {
             attempts.await();
         }
     }
+
+    @Test
+    @Timeout(30)
+    void soIsWorkThatTheVirtualMachineCouldNotDo() throws InterruptedException {
+        CountDownLatch attempts = new CountDownLatch(2);
+        try (BackgroundTask task = new BackgroundTask(new SystemHost(), "test", () -> {
+            attempts.countDown();
+            throw new StackOverflowError();
+        })) {
+            task.request();
+            attempts.await();
+        }
+    }
 }

@@ -1,15 +1,17 @@
 package tideline.sync.scrub;
 
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import tideline.store.api.StoreDamagedException;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
@@ -39,8 +41,11 @@ final class StoreReplacement {
     private final Environment env;
     private final Map<Peer, Long> toldMillis = new LinkedHashMap<>();
     private final Set<Peer> unsound = new LinkedHashSet<>();
+
+    /** For each damaged file, whether what was reported of it may pass. */
+    private final Map<String, Boolean> reported = new HashMap<>();
+
     private Phase phase = Phase.WAITING;
-    private @Nullable StoreDamagedException reported;
     private long readAgainMillis = Long.MIN_VALUE;
 
     StoreReplacement(Environment env) {
@@ -50,16 +55,17 @@ final class StoreReplacement {
     /** @param holdCutoff whether some of the linked peers hold, between them, all which the log cannot give */
     void tick(Supplier<List<Peer>> linked, Predicate<Predicate<Peer>> holdCutoff) {
         if (!(env.storeHealth().damage() instanceof StoreDamagedException damage)) {
-            reported = null;
+            reported.clear();
             retractFromOne();
             return;
         }
         String problem = String.valueOf(damage.getMessage());
-        if (reported == null || reported.mayPass() != damage.mayPass()) {
-            reported = damage;
-            env.report(new ReplicaEvent.StoreDamaged(problem));
+        List<StoreDamagedException> all = env.storeHealth().allDamage();
+        all.forEach(this::reportIfNew);
+        if (env.nowMillis() >= readAgainMillis) {
+            readAgainMillis = Long.MAX_VALUE;
+            readAgain(all.stream().filter(each -> each.readsAgain() != null).iterator());
         }
-        readAgainIfDue(damage);
         tellOfDamage(linked);
         if (env.storeHealth().isLasting()) {
             boolean canBeRefilled = env.log().servable().oldest().isEmpty() || holdCutoff.test(this::seemsSound);
@@ -102,19 +108,30 @@ final class StoreReplacement {
         return peer.canTake(StoreUnsound.class) && !peer.isNeighbour();
     }
 
-    private void readAgainIfDue(StoreDamagedException refusal) {
-        if (refusal.readsAgain() instanceof BooleanSupplier read && env.nowMillis() >= readAgainMillis) {
-            readAgainMillis = Long.MAX_VALUE;
-            env.offloadOptional(Lane.UPKEEP, "scrubbing", read::getAsBoolean, answered -> {
-                readAgainMillis = env.nowMillis() + READ_AGAIN_MILLIS;
-                if (answered.orElse(false)) {
-                    env.storeHealth().notePassed();
-                    phase = phase == Phase.LOG_CHECKED ? Phase.WAITING : phase;
-                } else {
-                    env.storeHealth().note(refusal);
-                }
-            });
+    private void reportIfNew(StoreDamagedException damage) {
+        if (!Objects.equals(reported.put(damage.place(), damage.mayPass()), damage.mayPass())) {
+            env.report(new ReplicaEvent.StoreDamaged(String.valueOf(damage.getMessage())));
         }
+    }
+
+    /** One file at a time, since each may be read whole, and the lane has other work. */
+    private void readAgain(Iterator<StoreDamagedException> refusals) {
+        if (!refusals.hasNext()) {
+            readAgainMillis = env.nowMillis() + READ_AGAIN_MILLIS;
+            return;
+        }
+        StoreDamagedException refusal = refusals.next();
+        BooleanSupplier read = Objects.requireNonNull(refusal.readsAgain());
+        env.offloadOptional(Lane.UPKEEP, "scrubbing", read::getAsBoolean, answered -> {
+            if (answered.orElse(false)) {
+                env.storeHealth().notePassed(refusal);
+                reported.remove(refusal.place());
+                phase = phase == Phase.LOG_CHECKED ? Phase.WAITING : phase;
+            } else {
+                env.storeHealth().note(refusal);
+            }
+            readAgain(refusals);
+        });
     }
 
     private void tell(Peer peer) {

@@ -94,6 +94,22 @@ class StoreReplacementTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
+    void aRefusalThatPassesLeavesABadSectorOfAnotherFileKnown() {
+        fleet.network().isolate(train);
+        var cause = new IOException("Input/output error");
+        train.replica()
+                .noteDamage(StoreDamagedException.ofRefusal(cause, () -> false).in("1.sst"));
+        fleet.runFor(ofSeconds(1));
+        train.replica()
+                .noteDamage(StoreDamagedException.ofRefusal(cause, () -> true).in("2.sst"));
+
+        for (int second = 0; second < 150; second++) {
+            fleet.runFor(ofSeconds(1));
+            assertTrue(train.status().scrub().storeDamaged());
+        }
+    }
+
+    @RepeatedTest(SEEDS)
     void peersThatHoldItAllOnlyBetweenThemAreEnough() {
         Machine other = fleet.addTrain("train-2", "depot-1");
         keepWriting();
