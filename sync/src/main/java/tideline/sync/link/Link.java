@@ -202,6 +202,7 @@ public final class Link implements Connection.Listener, Peer {
         return answered;
     }
 
+    @Override
     public boolean isAnswering() {
         return silentMillis() < UNANSWERED_MILLIS;
     }
@@ -211,6 +212,7 @@ public final class Link implements Connection.Listener, Peer {
         return frameBegunMillis <= heardMillis - LONG_FRAME_MILLIS;
     }
 
+    @Override
     public long heardMillis() {
         return heardMillis;
     }

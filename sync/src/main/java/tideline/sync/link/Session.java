@@ -115,6 +115,7 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
     private final TagCheck tagCheck;
     private final TagWitness witness;
     private final WriteTally tally = new WriteTally();
+    private final long upMillis;
     private final @Nullable OutdatedPeer outdatedPeer;
 
     /** Whether this end wants the streams. */
@@ -146,6 +147,7 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
         this.definitions = definitions;
         this.confirmations = confirmations;
         this.applier = applier;
+        upMillis = env.nowMillis();
         time = new TimeExchange(env, link);
         inbound = inboundFor.apply(this);
         revocations = new RevocationExchange(env, link);
@@ -530,6 +532,11 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
     @Override
     public boolean mayBeUnableToServe() {
         return hasUnsoundStore && inbound().snapshotOfferedMillis() != null;
+    }
+
+    /** A peer that knows of damage to its store says so just after its map, and not in it. */
+    public boolean seemsToHaveSoundStore() {
+        return !hasUnsoundStore && link.hasHadItsSaySince(upMillis);
     }
 
     @Override

@@ -133,8 +133,11 @@ public final class LogMaintenance {
         return nowMillis - fullSinceMillis >= DERIVED_DATA_FIRST_MILLIS * (holdsSnapshots ? 3 : 1);
     }
 
+    /** Beside a damaged store, any segment may have the last readable copy of a write. */
     private boolean mayEverDrop(ClockMap segmentEnd) {
-        return confirmations.isSafe(segmentEnd) && isFlushed(segmentEnd);
+        return confirmations.isSafe(segmentEnd)
+                && isFlushed(segmentEnd)
+                && env.storeHealth().damage() == null;
     }
 
     private boolean isFlushed(ClockMap segmentEnd) {

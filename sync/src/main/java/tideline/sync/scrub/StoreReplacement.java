@@ -25,9 +25,6 @@ import tideline.sync.wire.Peer;
  * replica is better off with what it has: a train in a tunnel would otherwise trade one bad block for an empty database.
  */
 final class StoreReplacement {
-    /** Two replicas must not each give up its store on the strength of the other's, so each first says what it has found. */
-    private static final long REPLY_MILLIS = 3_000;
-
     private static final long READ_AGAIN_MILLIS = 2_000;
 
     private enum Phase {
@@ -140,9 +137,9 @@ final class StoreReplacement {
         }
     }
 
+    /** Two replicas must not each give up its store on the strength of the other's, so each first says what it has found. */
     private boolean seemsSound(Peer peer) {
-        return !unsound.contains(peer)
-                && env.nowMillis() - toldMillis.getOrDefault(peer, env.nowMillis()) >= REPLY_MILLIS;
+        return !unsound.contains(peer) && toldMillis.get(peer) instanceof Long told && peer.hasHadItsSaySince(told);
     }
 
     private Phase checkLog() {

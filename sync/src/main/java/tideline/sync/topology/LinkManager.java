@@ -273,12 +273,15 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
     }
 
     public boolean isHeldByPeer(ClockMap writes) {
-        return table.withoutNeighbours().stream()
-                .anyMatch(session -> session.heldByPeer().covers(writes));
+        return heldByPeers().stream().anyMatch(held -> held.covers(writes));
     }
 
+    /** Of those whose word is good enough to delete a copy here. */
     public List<CausalContext> heldByPeers() {
-        return table.withoutNeighbours().stream().map(Session::heldByPeer).toList();
+        return table.withoutNeighbours().stream()
+                .filter(Session::seemsToHaveSoundStore)
+                .map(Session::heldByPeer)
+                .toList();
     }
 
     /** A train and its depot exchange maps only when they meet. After that, it is the stream that tells. */

@@ -5,6 +5,8 @@ import tideline.sync.model.Role;
 
 /** The other end of a link, as the streams on it see it. */
 public interface Peer {
+    long SAY_MILLIS = 3_000;
+
     String name();
 
     Role role();
@@ -40,6 +42,12 @@ public interface Peer {
     /** When that word came. */
     long arrivedMillis();
 
+    /** When any bytes last came from the peer. */
+    long heardMillis();
+
+    /** Whether that was only a moment ago. A link counts as up for some seconds after it has been cut. */
+    boolean isAnswering();
+
     /** From the peer, whole messages or not. */
     long receivedBytes();
 
@@ -54,6 +62,11 @@ public interface Peer {
 
     /** Ends the link, as for a peer that broke the protocol. */
     void drop(String reason);
+
+    /** Whether the peer has gone on talking for long enough to have objected, and still is. Silence is no consent. */
+    default boolean hasHadItsSaySince(long millis) {
+        return heardMillis() - millis >= SAY_MILLIS && isAnswering();
+    }
 
     /** Neighbours of older releases exchange only deltas. */
     default boolean canSwapSnapshots() {

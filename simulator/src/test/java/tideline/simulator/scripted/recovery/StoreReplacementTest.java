@@ -1,6 +1,7 @@
 package tideline.simulator.scripted.recovery;
 
 import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -9,11 +10,13 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
+import tideline.clock.ClockMap;
 import tideline.simulator.scripted.Script;
 import tideline.simulator.world.Machine;
 import tideline.store.api.StoreDamagedException;
 import tideline.sync.host.Lane;
 import tideline.sync.model.ReplicaEvent;
+import tideline.sync.model.ReplicaState;
 import tideline.sync.model.Wait;
 
 /** The logs no longer reach back, so only a peer can refill a store. */
@@ -110,6 +113,45 @@ class StoreReplacementTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
+    void aLinkThatHasJustFallenSilentRefillsNothing() {
+        fleet.network().block(depot, train);
+        fleet.runFor(ofSeconds(1));
+        train.replica().noteDamage(new StoreDamagedException("a bad block"));
+        fleet.runFor(ofSeconds(30));
+
+        assertFalse(wasReported(ReplicaEvent.StoreGivenUp.class));
+    }
+
+    @RepeatedTest(SEEDS)
+    void noneOfTheLogIsCutBesideADamagedStore() {
+        // The damaged train is no use to the depot, but goes on confirming its writes.
+        Runnable meet = fleet.network().isolate(train);
+        fleet.runFor(ofSeconds(15));
+        List.of(depot, train).forEach(each -> each.replica().noteDamage(new StoreDamagedException("a bad block")));
+        List<String> segments = segmentsOf(depot);
+        meet.run();
+        fleet.runFor(BEYOND_RETENTION);
+
+        assertEquals(segments.getFirst(), segmentsOf(depot).getFirst());
+    }
+
+    @RepeatedTest(SEEDS)
+    void noCopyIsDeletedOnTheWordOfAPeerWhoseStoreIsDamaged() {
+        assertTrue(train.replica().isHeldByPeer(ClockMap.EMPTY));
+
+        Runnable meet = fleet.network().isolate(train);
+        fleet.runFor(ofSeconds(15));
+        List.of(depot, train).forEach(each -> each.replica().noteDamage(new StoreDamagedException("a bad block")));
+        meet.run();
+        fleet.runUntil(() -> {
+            assertFalse(train.replica().isHeldByPeer(ClockMap.EMPTY));
+            return train.state() == ReplicaState.CURRENT;
+        });
+        fleet.runFor(ofSeconds(10));
+        assertFalse(train.replica().isHeldByPeer(ClockMap.EMPTY));
+    }
+
+    @RepeatedTest(SEEDS)
     void peersThatHoldItAllOnlyBetweenThemAreEnough() {
         Machine other = fleet.addTrain("train-2", "depot-1");
         keepWriting();
@@ -133,5 +175,13 @@ class StoreReplacementTest extends Script {
         assertFalse(wasReported(ReplicaEvent.StoreGivenUp.class));
         returns.removeFirst().run();
         fleet.runUntil(() -> wasReported(ReplicaEvent.StoreGivenUp.class));
+    }
+
+    /** By number, since repacking renames them. */
+    private static List<String> segmentsOf(Machine machine) {
+        return machine.disk().list().stream()
+                .filter(name -> name.matches("[0-9]{12}\\..*"))
+                .map(name -> name.substring(0, 12))
+                .toList();
     }
 }
