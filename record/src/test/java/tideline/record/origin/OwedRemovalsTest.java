@@ -1,5 +1,6 @@
 package tideline.record.origin;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -93,6 +94,24 @@ class OwedRemovalsTest {
         }
 
         assertEquals(Set.of("a=3", "b=3"), valuesOf(followUp(owed, here.merge(stateOf(former)), true)));
+    }
+
+    /** Why some replaced values must stay as conflicts: in one of these pasts the first value was shown, and in the other not. */
+    @Test
+    void twoPastsThatOweDifferentRemovalsLeaveTheSameRecord() {
+        Write first = write(edit(Op.PUT, Field.of("a", "1")), RecordState.EMPTY, new Tag(2, 1));
+        List<RecordState> records = new ArrayList<>();
+        for (boolean hidesIt : List.of(false, true)) {
+            millis = 10;
+            Field b = Field.of("b", "1");
+            Edit edit = hidesIt ? edit(Op.PATCH, Field.of("a", "2"), b) : edit(Op.PATCH, b);
+            Write second = write(edit, RecordState.EMPTY, new Tag(3, 1));
+            Edit later = edit(hidesIt ? Op.PUT : Op.PATCH, Field.of("b", "2"));
+            Write third = write(later, RecordState.of(second), new Tag(1, 1));
+            records.add(stateOf(List.of(first, second, third)));
+        }
+
+        assertArrayEquals(records.getFirst().bytes(), records.getLast().bytes());
     }
 
     @Test

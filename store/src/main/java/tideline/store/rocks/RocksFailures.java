@@ -93,7 +93,7 @@ final class RocksFailures {
         long offset = Long.parseLong(place.group(1));
         long length = Long.parseLong(place.group(2));
         return StoreDamagedException.ofRefusal(
-                        failure, () -> answers(table, offset, length) && SuspectTables.damageIn(table) == null)
+                        failure, () -> answers(table, offset, length) && answers(table, 0, Long.MAX_VALUE))
                 .in(tableIn(failure));
     }
 
