@@ -62,6 +62,13 @@ The simulated disk makes durable only the bytes that were written, so it never s
 **A train that lists no depot never counts its writes as sent.** True, as it was at 0b2edc2, and [meant](../docs/limits.md#neighbours). The count errs on the safe side: 0 says that the disk may be wiped, and a neighbour goes on vouching for a depot that has lost its own.
 The writes do arrive, and the log is cut (`NeighboursTest.theirLogsAreCutThoughOnlyADepotCouldConfirmTheirWrites`).
 
+**A failed fsync of the store's `MANIFEST` does not end the process, though the documents said so.** True if it meets the flusher, and the documents were wrong. With a real process, the flush was tried again a second later and succeeded, and all 52,000 records were there.
+The log has those writes until a flush has succeeded, and a crash in between is [C48](bugs/C48-failed-manifest-fsync-empties-a-train.md).
+
+**A start fails if a full disk will not let it cut off the last record of the `MANIFEST`.** By reading it would, with nothing changed, until there is room. It could not be shown: on a full Btrfs with a snapshot a train started with either kind of bad record, since that still shortens files. ZFS was not tried.
+
+**`EMFILE` during an ingest ends the process, and `BackgroundTask` catches no `Error`.** True: C51. **A write that got 507 can survive a crash.** True of a disk that cannot shorten a file: W47.
+
 ## Not settled yet
 
 From 0b2edc2:

@@ -25,8 +25,14 @@ A table that is found damaged gets an empty file `store/suspect-NUMBER`, and the
 
 ## Attack
 
-None yet.
+A tester of damaged stores found two holes. The scripts are lost, and both were shown again with real processes.
+
+- `damage-that-compactions-meet-is-told-to-nobody`: such a depot still counted as a keeper. Damage was noted only by callers who cared, and compactions, flushes, sweeps and the building of indexes went round it or tried again.
+  The store itself now tells of whatever any read or compaction meets in its tables (`DamageReports`). `BackgroundErrorsTest.whatACompactionMeetsIsTold…` and `StoreDamageTest.damageIsToldThough…` failed without that.
+  That was not enough for the developer's own script, in which the last flush of a stop met the bad sector, and the halted loop never marked the table. Whoever meets it now does (`StoreFaultTest.soIsDamageThatOnlyTheLastFlush…`).
+- `passing-refusal-makes-a-depot-forget-its-bad-sector`: only the last refusal was kept, so one that passed cleared one that had not. Each table now has its own account and its own mark (`StoreHealth`), and its refusal has passed only once all of it has been read.
+  `StoreReplacementTest.aRefusalThatPassesLeavesABadSector…` failed with one account for all.
 
 ## Cost
 
-A refused read of the store that passes costs each link that was up meanwhile one reconnection. A start reads each suspect table.
+A refused read of the store that passes costs each link that was up meanwhile one reconnection. It also costs one reading of each table that refused. A start reads each suspect table.

@@ -44,7 +44,7 @@ So did `RefusedSectorIT`, which refuses a real process the end of a table. `stor
 `DamagedScanTest` damages each table of rows in three places, and allows only the scans of that table's collection to fail. Both its cases, and `StoreFaultTest.norTheScansAndQueries…`, failed with the detour taken out. `TableKeysTest` deletes and compacts in the middle of one. `bad-label-table-refuses-every-scan` passes, though there the log can also refill the store.
 B12 held in the history check's seeds 621, 652, 653 and 658, which had broken it. But 621 broke D16 and D17: digests now succeed beside a bad label, so the checker took a depot to be at rest just before it replaced its store. It now waits for that too.
 
-`StoreFaultTest.theEndOfATableIsRestored…` zeroes or cuts off the end of a table. Without the copies those records get 503, as `aTableThatCannotEvenBeOpened…` still shows. `bad-table-end-refuses-its-whole-range` failed before, and passes. Nobody else has attacked the copies yet.
+`StoreFaultTest.theEndOfATableIsRestored…` zeroes or cuts off the end of a table. Without the copies those records get 503, as `aTableThatCannotEvenBeOpened…` still shows. `bad-table-end-refuses-its-whole-range` failed before, and passes.
 
 ## Attack
 
@@ -55,6 +55,12 @@ A later attack: A store given up in the middle of a dispute over tags lost nothi
 A later attack: A train's store and a depot's were replaced under load, with the other depot dead, also with kills and a SIGTERM during the replacement. No write was lost, no read gave 404, and no connection broke but by the kills. A folder that had been copied back stayed `restoring`, and writes to keys in the bad block were flushed and kept. Nothing was found.
 
 An attack on the detour: In 71 trials a random table of a train that was cut off was damaged, and scans, queries, counts and exports were held against a model. They were right or failed openly, but for two trials that hit the newest label, where the store is set aside as described above. A depot with a bad old label built an index, and gave a new train a right snapshot. The sweeper beside damage, and large stores, were not tried.
+
+An attack on the copies found a regression, `restored-table-end-hides-the-rest-of-a-bad-sector`: the table opened again, and the rows that the same sector had taken went unnoticed, so the store passed for sound. A table is now marked as [suspect](L30-hand-over-to-a-depot-that-has-found-damage.md) before its end is put back, and that start reads it through.
+`StoreFaultTest.butRowsThatTheSameFaultTook…` failed without that. The script is lost.
+
+The tester of the core found `train-gives-up-its-store-on-a-silent-link`: in a tunnel's first seconds the link still counts as up, and 3 s without an objection passed for a sound peer. The peer must now have been heard 3 s after it was told, and still be answering.
+`StoreReplacementTest.aLinkThatHasJustFallenSilent…` failed without that, and the script passes. A link can still be cut just after the store has been given up.
 
 ## Cost
 

@@ -44,7 +44,6 @@ import tideline.server.net.NeighbourDiscovery;
 import tideline.server.net.SocketNetwork;
 import tideline.server.net.ThreadedLoop;
 import tideline.store.api.StoreDamagedException;
-import tideline.store.rocks.SuspectTables;
 import tideline.store.rocks.TableEnds;
 import tideline.sync.Replica;
 import tideline.sync.host.Host;
@@ -292,9 +291,6 @@ public final class Server implements AutoCloseable {
             failure.complete(new StoreDamagedException(problem));
         } else {
             LOG.info("{}", event.describe());
-        }
-        if (event instanceof ReplicaEvent.StoreDamaged(String problem)) {
-            loop.offload(Lane.COMMIT, () -> SuspectTables.note(folder.store(), problem));
         }
     }
 

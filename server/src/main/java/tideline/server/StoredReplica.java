@@ -149,8 +149,12 @@ record StoredReplica(
             var storage = new Storage(disk, lineage, log, store, quarantine.logs());
             var stored = new StoredReplica(
                     Replica.open(settingsFor(config, folder), host, storage), storage, store, lineageCopy, setAside);
-            damage.forEach(stored.replica()::noteDamage);
-            store.onDamage(stored.replica()::noteDamage);
+            Consumer<StoreDamagedException> note = found -> {
+                stored.replica().noteDamage(found);
+                SuspectTables.note(folder.store(), found.place());
+            };
+            damage.forEach(note);
+            store.onDamage(note);
             stored.reviewSetAside();
             opened.keepOpen();
             return stored;

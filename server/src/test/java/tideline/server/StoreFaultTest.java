@@ -116,6 +116,23 @@ class StoreFaultTest {
     }
 
     @Test
+    void soIsDamageThatOnlyTheLastFlushOfAStopHasMet() throws Exception {
+        try (var depot = TestServer.depot(dir, "depot")) {
+            fill(depot);
+        }
+        try (var train = train(NOBODY)) {
+            try (var table = new RandomAccessFile(
+                    RecoveryFromDamageTest.largestTable(file("store")).toFile(), "rw")) {
+                table.seek(100);
+                table.writeLong(-1);
+            }
+            train.put("/v1/records/notes/0?merge=latest", "{}").expect(200);
+        }
+        assertTrue(FileTrees.children(file("store")).stream()
+                .anyMatch(file -> file.getFileName().toString().startsWith("suspect-")));
+    }
+
+    @Test
     void aBadBlockWhereTheIndexesAreDefinedPreventsNoStart() throws Exception {
         try (var train = train(NOBODY)) {
             train.put("/v1/indexes/assets/by-n", "{\"fields\":[\"n\"]}").expect(200);

@@ -74,13 +74,21 @@ public final class DiskCursor extends RowCursor implements AutoCloseable {
     }
 
     private boolean nextOf(TableKeys keys) {
-        while (MergeOperator.JOINING_ONLY.call(keys::next) instanceof byte[] key) {
+        while (nextKeyOf(keys) instanceof byte[] key) {
             if (diskView.rowIfAny(key) instanceof StoredRow stored) {
                 showRow(key, stored);
                 return true;
             }
         }
         return false;
+    }
+
+    private byte @Nullable [] nextKeyOf(TableKeys keys) {
+        try {
+            return MergeOperator.JOINING_ONLY.call(keys::next);
+        } catch (StoreDamagedException damage) {
+            throw diskView.note(damage);
+        }
     }
 
     private void step() {

@@ -106,6 +106,11 @@ public final class DiskView {
         return new TableKeys(db, options, scans, rest);
     }
 
+    /** For a cursor that has met more on its detour. */
+    RuntimeException note(StoreDamagedException damage) {
+        return reports.note(damage);
+    }
+
     /** Checks for itself that the disk view is still there, since a large record may outlive its view by mistake. */
     byte @Nullable [] chunk(byte[] key) {
         refCounted.retain();

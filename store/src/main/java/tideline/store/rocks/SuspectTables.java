@@ -6,8 +6,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -23,19 +21,18 @@ import tideline.store.api.StoreDamagedException;
  */
 public final class SuspectTables {
     private static final String PREFIX = "suspect-";
-    private static final Pattern TABLE = Pattern.compile("([0-9]+)\\.sst");
+    private static final String SUFFIX = ".sst";
 
     private SuspectTables() {}
 
-    /**
-     * Returns whether a table has been marked.
-     *
-     * @param problem any words that name it, such as RocksDB's for the damage
-     */
-    public static boolean note(Path store, String problem) {
-        Matcher table = TABLE.matcher(problem);
-        return table.find()
-                && change(store, disk -> disk.open(PREFIX + table.group(1)).close());
+    /** Returns whether it is marked. On whichever thread has met the damage, since the replica may be stopping. */
+    public static boolean note(Path store, String table) {
+        if (!table.endsWith(SUFFIX)) {
+            return false;
+        }
+        String mark = PREFIX + table.substring(0, table.length() - SUFFIX.length());
+        return Files.exists(store.resolve(mark))
+                || change(store, disk -> disk.open(mark).close());
     }
 
     /** Reads each through, and forgets those that are sound after all, or have been merged into others. */
@@ -44,7 +41,7 @@ public final class SuspectTables {
         List<StoreDamagedException> found = new ArrayList<>();
         for (String mark : new FileDisk(store).list()) {
             if (mark.startsWith(PREFIX)) {
-                Path table = store.resolve(mark.substring(PREFIX.length()) + ".sst");
+                Path table = store.resolve(mark.substring(PREFIX.length()) + SUFFIX);
                 RuntimeException failure = damageIn(table);
                 if (failure instanceof StoreDamagedException damage) {
                     found.add(damage);
