@@ -4,7 +4,7 @@ Status: partly mended
 
 Found by: the tester who records histories. The `latest` writes by the tester of the core.
 
-Scripts: `depot-shows-a-deleted-record-until-the-refill-ends`, `slow-clocks-write-loses-to-a-destroyed-one`
+Scripts: `depot-shows-a-deleted-record-until-the-refill-ends`, `slow-clocks-write-loses-to-a-destroyed-one`, `replaced-value-stays-as-a-conflict`
 
 ## How it showed
 
@@ -55,7 +55,7 @@ The same attacker found three more. A conflict was taken for the shown value, an
 And 1.8 million edits kept a train restoring for over a minute, since a pass decoded the whole file for each part of it. It now steps over other parts' edits, and the attacker's script passes. A pass still reads the file once for each part, and every record that was written.
 In 3 of 6 random runs with kills or second damage, one or two of 442 records kept a replaced value as a conflict, with no peer writing. That is the safe side of the doubt above, and was not looked into.
 
-The attacker's third round found **lost data**: a follow-up erased a confirmed conflict after a conditional write, and after an edit of another field (`follow-up-erases-a-conflict-after-a-conditional-write`, `…-after-an-edit-of-another-field`; the scripts are lost).
+The attacker's third round found **lost data**: a follow-up erased a confirmed conflict after a conditional write, and after an edit of another field (`follow-up-erases-a-conflict-after-a-conditional-write`, `…-after-an-edit-of-another-field`; the scripts are lost). The tester of the core found the first again, and `follow-up-leaves-or-takes-the-wrong-value erased` now passes.
 A tombstone had been taken to be harmless if its tick was below that of the record's last outlined edit, which let through those of conditional writes and of edits that had never looked at the field. Now it does not matter who wrote one, but only what it reaches.
 The developer, on stating the invariant, found one more: after `accept-loss` the value that was shown might still be away, and the conflict under it went in its place. Nothing is chosen now until all is back, which also did away with the marker `blind-ID-settled`.
 
@@ -72,10 +72,16 @@ An older release ignores the files, and makes no follow-ups.
 ## What is left
 
 **Until the follow-up, other replicas show the old values,** as does a read here with `allow_partial` for the second or so after they are back. The first script shows it. If this disk is lost before then, they stay, as they do after any write on a wiped disk.
-The write cannot say more (attempt 2), and must not be refused (attempt 1). It could be kept from peers until its follow-up, but would then have its only copy on a disk that has just failed, for as long as any former write is away, which promise 4 forbids.
+The write cannot say more (attempt 2), and must not be refused (attempt 1). It could be kept from peers until its follow-up, but would then have its only copy on a disk that has just failed, for as long as any former write is away, which promise 4 forbids. [W46](W46-new-write-overtakes-its-writers-earlier-ones.md) tried that, and it also kept the depot `catching-up`.
+Those are all the ways. If the damage has destroyed the only local copy of a value, the replica cannot know that the record had it. So its write is refused, or held back, or sent without naming the value, or sent naming all that it *might* have held, which is attempt 2.
+
+**In doubt, a replaced value stays as a conflict.** The third script shows it, with a peer that sets another field meanwhile. No rule can do better from the record, which is all that a snapshot brings.
+Say that it has a value *v*, and a peer's tombstone for all of a third writer's write. If that write set only another field, *v* was shown, and must go. If it also set this one, and the peer's write was a put that had not seen *v*, then *v* was a conflict, and must stay.
+`OwedRemovalsTest.twoPastsThatOweDifferentRemovals…` shows that both leave the same bytes. Removing *v* in such cases is what lost data above, so it stays, where a person sees it and can resolve it.
 
 **A write whose stamp was destroyed cannot be outranked.** If that was a `latest` write, from a clock that is ahead of this one's by more than the time since, it hides the newer `latest` write. The second script shows it.
-The only stamp that is sure to be high enough is one from far ahead, and attempt 3 shows what that does.
+The only stamp that is sure to be high enough is one from far ahead, and attempt 3 shows what that does. Keeping the highest stamp elsewhere would only be attempt 3 again, since it does not say which record had it.
+Nor can the write be made again once the old one is back. A peer that has both may have deleted the record and been cut off. The train cannot tell that from a quiet peer, and a second write has a tag that the delete does not name, so it would bring the record back.
 
 **Nothing names the former writes** of a disk that was wiped, copied or rolled back, nor those of others in a gap at the end of a log whose `open-spans` is lost too. Plain writes there replace only what has arrived, as the owner's rule has it.
 
