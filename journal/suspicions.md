@@ -69,6 +69,9 @@ The log has those writes until a flush has succeeded, and a crash in between is 
 
 **`EMFILE` during an ingest ends the process, and `BackgroundTask` catches no `Error`.** True: C51. **A write that got 507 can survive a crash.** True of a disk that cannot shorten a file: W47.
 
+**A replica answers with replaced values if its newest segment is put back from an older copy, and `open-spans` is zeroed too.** True, in one of a tester's 105 trials of damage. What is left is a sound older log with no witness against it, which is [W16](bugs/W16-old-disk-answers-with-replaced-values.md).
+Zeros in `open-spans` alone cannot count as damage, since a power cut can leave them, and every such train would then refuse its reads for the rest of its tunnel.
+
 ## Not settled yet
 
 From 0b2edc2:

@@ -25,4 +25,5 @@ Writes in a log that was set aside are taken back only once the replica holds al
 ## What is left to try
 
 Sending the set-aside writes *first*, straight from `salvage/`, would have none of those faults. It needs a new message: a peer takes whoever sends a write to hold it and all before it, and trims its snapshots and streams by that, while this train holds none of them.
+The train must also count them as handed out, or it would take their tags at the depot for [forged ones](../disputed-tags.md), and write them again.
 If the depot lacks what those writes followed, they must wait all the same, and the choice above is back.

@@ -83,7 +83,8 @@ public record Wait(Reason reason, @Nullable String peer, String message) {
         return new Wait(
                 Reason.LOST_WRITES,
                 null,
-                "damage has cost it writes that no linked replica holds. If none that is away has them, keep what"
+                "damage has cost it writes that no linked replica holds. If its disk is full, make room first, since"
+                        + " intact ones may be waiting for that. If none that is away has them, keep what"
                         + " 'tideline salvage' prints, and run " + ACCEPT_LOSS + " here");
     }
 
