@@ -2,7 +2,7 @@
 
 Status: partly mended
 
-Scripts: `replaced-depot-denies-what-a-depot-unknown-to-the-rest-holds`, `clone-waits-for-a-fellow-behind-the-oldest-version`
+Scripts: `replaced-depot-denies-what-a-depot-unknown-to-the-rest-holds`, `depot-waits-for-a-fellow-behind-the-oldest-version`
 
 Found by: the tester of the operator's tools.
 
@@ -61,7 +61,9 @@ A founder may now found the fleet again, until it restarts or meets a sound peer
 
 Two more random fleets stayed `restoring`. In each the only sound depot was a clone, which waited for a fellow behind a depot of the oldest link version. Waiting only for listed peers beside that version let both pass, but was undone: a tester showed that an empty depot of 0.1.0 then brought the first wrong answer back.
 So that wait stays until a direct link, a retirement or `accept-loss` ends it. It takes a clone, and is met by a few random fleets in 20,000. `WaysOutTest.aWaitForAFellowBehindADepotOfTheOldestVersion…` shows the wait and the command.
-A founder that is cloned before anybody has taken its word, and is then restarted, still leaves no replica sound, and that takes `accept-loss` (random fleet 930018454 at 5b4c47cd).
+A founder that is cloned before anybody has taken its word, and is then restarted, still leaves no replica sound, and that takes `accept-loss` (random fleet 930018454 at 5b4c47cd, and 556572691628, one of 3,000, before dd672c32).
+The status says so, and the owner's rules allow a fleet with no sound replica to wait. The simulator asks for more, since no disk was lost. Saving the leave to found again would mend it, but the owner's rule is that the flag is remembered only until the founding.
+Fleets 930006493, 930014784 and 930018857 at 5b4c47cd each had one sound depot, and a wait that a link of the oldest version hid the end of. The first is the case of the clone. In the other two the awaited depot was itself of that version, and would now count as in reach.
 
 The history check then failed D23 in two runs of eight: a hub that listed a dead address stayed `restoring` beside both its sound spokes. Letting the words of two depots stand in for a silent address mended that, but was undone: a tester got `current` and 404 from a hub beside two offline spokes, while a third had its write.
 So the wait stays, as C39. `RestoringTest.aHubWaitsForAnAddressThatDoesNotAnswer…` fails with that shortcut.
@@ -69,6 +71,7 @@ So the wait stays, as C39. `RestoringTest.aHubWaitsForAnAddressThatDoesNotAnswer
 A second tester passed the earlier scripts with a giver of 0b2edc2 or 85565ec, and through resets and kills, and got the wrong answer by starting a newcomer beside the stale depot, in two runs of two. That script now passes.
 
 A third gave a retired depot's name to a train. A depot that was replaced later waited for that name for good. It now goes by the name's latest role (`AwaitedDepotsTest.andStaysOverIfItsNameIsGivenToATrain`, which failed on every seed before).
+A fourth found that the retired depot's own fellows still waited for it, and said `offline`. They now go by the role too (`OfflineTest.aRetiredFellowStaysOver…`, likewise).
 
 ## Cost
 

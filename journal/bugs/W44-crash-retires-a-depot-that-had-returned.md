@@ -26,6 +26,9 @@ That file is saved at once when a replica that was retired links (`FleetTracker.
 
 A tester filled the hub's disk, so that the file could not be saved, and got the same answer. It is now deleted in that case, since the other depots can give it back. `OfflineTest.evenWithItsDiskFull` failed on every seed before.
 
+Another had a third depot give the retirement back, which then cancelled the returned depot's backlog. A depot that starts with no view now reports each depot whose backlog it awaits as seen just then, which ends any earlier retirement.
+`OfflineTest.norDoesAThirdDepot…` failed on every seed before, and the script passes. Nobody has attacked that.
+
 ## Cost
 
-One more save of `log/fleet` when a retired replica returns. If that fails and the depot then restarts out of reach of the others, it has forgotten its view and its retirements.
+One more save of `log/fleet` when a retired replica returns. If that fails and the depot then restarts out of reach of the others, it has forgotten its view and its retirements. One that was made while it was down must be made again, if it is owed that depot's backlog.

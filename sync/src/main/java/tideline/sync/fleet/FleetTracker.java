@@ -5,16 +5,19 @@ import static tideline.sync.wire.Sighting.Presence.LINKED;
 import static tideline.sync.wire.Sighting.Presence.RETIRED;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import tideline.base.ReleaseVersion;
 import tideline.base.bytes.MalformedException;
 import tideline.clock.Clock;
 import tideline.sync.host.Environment;
 import tideline.sync.link.Session;
+import tideline.sync.metadata.Claim;
 import tideline.sync.model.FleetView;
 import tideline.sync.model.FleetView.Retirement;
 import tideline.sync.model.ProtocolVersions;
@@ -45,6 +48,8 @@ public final class FleetTracker {
     private final Environment env;
     private final ReportTable table;
     private final DepotReport own;
+    private final Set<Session> strangers = new HashSet<>();
+    private final boolean hasSavedView;
     private final ReportFile file;
     private final Roster roster;
     private final DepotsInView depots;
@@ -63,11 +68,15 @@ public final class FleetTracker {
         roster = new Roster(env, table);
         depots = new DepotsInView(table, roster);
         file.load();
+        hasSavedView = table.all().size() > 1;
         review();
         callersRetirements.takeRevoked().forEach(this::unretire);
     }
 
     public void onUp(Session session) {
+        if (roster.bestOf(session.link().name()).isEmpty()) {
+            strangers.add(session);
+        }
         if (roster.isRetired(session.link().name())) {
             // At once, or a crash would retire it again, and cancel whatever it is about to be owed.
             own.put(LinkObserver.sight(session, GONE, 0));
@@ -103,6 +112,7 @@ public final class FleetTracker {
     /** @param isLast false if there is another link to the same name */
     public void onClosed(Session session, long undeliveredWrites, boolean isLast) {
         exchanges.remove(session);
+        strangers.remove(session);
         if (isLast && isNews(session)) {
             own.put(LinkObserver.sight(session, GONE, undeliveredWrites));
         }
@@ -133,6 +143,10 @@ public final class FleetTracker {
 
     public boolean isRetired(String name) {
         return roster.isRetired(name);
+    }
+
+    public boolean isNoLongerDepot(String name) {
+        return roster.isNoLongerDepot(name);
     }
 
     /**
@@ -174,11 +188,35 @@ public final class FleetTracker {
                 .toList();
     }
 
-    /** Whether any depot last saw it in another state than restoring. */
-    public boolean hasSeenRestored(String name) {
+    /** When the last of the depots that are in reach came to be. */
+    public long lastReachedMillis() {
         return table.all().stream()
-                .anyMatch(report -> report.sightingOf(name) instanceof Sighting seen
-                        && seen.progress().state() != ReplicaState.RESTORING);
+                .filter(table::isLive)
+                .mapToLong(report -> Math.min(report.reachedMillis(), env.nowMillis()))
+                .max()
+                .orElseThrow();
+    }
+
+    /** Whether no report had ever seen that name when this link came up. */
+    public boolean isStranger(Session session) {
+        return strangers.contains(session);
+    }
+
+    /**
+     * For a start with no saved view, which may have been deleted for saying that one of these was retired. The other depots
+     * would give that back, but not that it has linked since.
+     */
+    public void noteOwedBy(List<Claim.Holder> holders) {
+        for (Claim.Holder depot : hasSavedView ? List.<Claim.Holder>of() : holders) {
+            long instance = depot.instance() == Run.ANY ? Run.FORGOTTEN : depot.instance();
+            var build = new Sighting.Build(Role.DEPOT, instance, ProtocolVersions.OLDEST, null);
+            own.put(new Sighting(
+                    depot.name(),
+                    GONE,
+                    env.nowMillis(),
+                    build,
+                    LinkObserver.progress(ReplicaState.OFFLINE, 0, 0, null)));
+        }
     }
 
     /** Whether a peer has offered a report of which nothing has come yet. */

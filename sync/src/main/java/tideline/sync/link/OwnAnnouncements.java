@@ -51,6 +51,9 @@ public final class OwnAnnouncements {
     private long queuedBytes;
     private long nextMapAheadMillis = Long.MIN_VALUE;
 
+    /** Whether the peer had yet to confirm a heartbeat's position when the next was due. */
+    private boolean isPeerLate;
+
     /** Whether this is a depot that is offline, or behind a linked depot other than the peer. */
     private boolean isUnsound;
 
@@ -74,6 +77,10 @@ public final class OwnAnnouncements {
 
     public long mapMillis() {
         return mapMillis;
+    }
+
+    public boolean isPeerLate() {
+        return isPeerLate;
     }
 
     /** A depot that was last told that it could have a delta would wait for one for ever, and take no snapshot. */
@@ -167,6 +174,9 @@ public final class OwnAnnouncements {
     }
 
     void sendHeartbeat(PeerStatus now, long unsentWrites) {
+        if (env.nowMillis() - heartbeatMillis >= Heartbeat.INTERVAL_MILLIS) {
+            isPeerLate = status != null && !outbound.isConfirmedThrough(position);
+        }
         status = now;
         queuedBytes = 0;
         heartbeatMillis = env.nowMillis();

@@ -181,6 +181,15 @@ public final class KnownGaps {
         return entries.stream().filter(Entry::isOpen).map(entry -> entry.claim).toList();
     }
 
+    /** The depots whose backlogs are still awaited, as far as their names are known. */
+    public List<Holder> owingDepots() {
+        return open().stream()
+                .filter(claim -> claim.kind().isOfDepot())
+                .map(Claim::holder)
+                .filter(holder -> !NameCode.isStandIn(holder.name()))
+                .toList();
+    }
+
     Doubt doubt() {
         return doubt;
     }

@@ -220,6 +220,15 @@ public final class PeerAnnouncements {
                 && (!(status() instanceof PeerStatus status) || status.lags().contains(UpstreamLag.UPLOADS));
     }
 
+    /** Whether this train would be current, but that its depot has a fellow which is restoring. */
+    boolean isOnlyBehindRestoringFellow() {
+        return status() instanceof PeerStatus status
+                && status.state() != ReplicaState.RESTORING
+                && !absentDepots().isEmpty()
+                && status.lags().stream().allMatch(UpstreamLag.RESTORING_FELLOW::equals)
+                && deadlines.metMillis() > env.nowMillis() - HOP_MILLIS;
+    }
+
     boolean sharesLag() {
         return peersLag.shared() != null;
     }
@@ -249,7 +258,9 @@ public final class PeerAnnouncements {
             boolean awaitsMap = peersLag.isAnyTold() && heartbeatMillis - upMillis < FIRST_OVERDUE_MILLIS;
             return awaitsMap ? null : ClockMap.EMPTY;
         }
-        return sharedSinceMillis <= heartbeatMillis - LASTING_LAG_MILLIS ? peersLag.named() : null;
+        // A lag that names no write may be hiding one that does.
+        ClockMap named = peersLag.named();
+        return sharedSinceMillis <= heartbeatMillis - LASTING_LAG_MILLIS && !named.isEmpty() ? named : null;
     }
 
     /** See {@link DueBacklog#take}. */

@@ -188,7 +188,7 @@ public final class ReplicaStateTracker {
         noteSalvage();
         gaps.dropRevoked();
         gaps.identifyAmong(() -> Stream.concat(depots.names().stream(), around.depotsInView().stream()));
-        depots.review(around::isRetired);
+        depots.review(around::isNoLongerDepot);
         if (around.linked().stream().anyMatch(Waits::isSoundDepot)) {
             depots.forgetUnnamed();
         }

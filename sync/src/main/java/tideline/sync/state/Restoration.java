@@ -39,6 +39,9 @@ final class Restoration {
     private int radius;
     private boolean hasCaughtUp;
 
+    /** Whether this train can pass a depot's word on to its neighbours, though it is not current. */
+    private boolean isAsGoodAsCurrent;
+
     /** Whether this run founded the fleet, and has met no sound peer since. Nobody else could then end its restoring. */
     private boolean isOnlyFounder;
 
@@ -61,7 +64,7 @@ final class Restoration {
 
     /** See {@link PeerStatus#newFleetRadius}. */
     int radius() {
-        return env.isDepot() ? radius : relayed.hops();
+        return env.isDepot() ? radius : isAsGoodAsCurrent ? 1 : relayed.hops();
     }
 
     /** Whether it has had all that its links will bring, though it may still lack writes that it knows of. */
@@ -80,6 +83,10 @@ final class Restoration {
     /** @param isRestoring what the replica is telling its peers */
     void review(Surroundings around, boolean isRestoring) {
         relayed.review(around.onlySource(), env.nowMillis());
+        isAsGoodAsCurrent = env.settings().hasNeighbours()
+                && !isRestoring
+                && around.linked().stream().anyMatch(peer -> peer.heard().isOnlyBehindRestoringFellow())
+                && gaps.open().isEmpty();
         isOnlyFounder = isOnlyFounder && around.linked().stream().noneMatch(Restoration::isSound);
         if (!isRestoring && !gaps.needsRestoring()) {
             radius = 0;

@@ -106,10 +106,11 @@ final class SharedLag {
         return shared == null ? ClockMap.EMPTY : overdue;
     }
 
-    /** The writes of the shared lag that can be named. */
+    /** The writes of the lags that can be named, which need not include the nearest. */
     ClockMap named() {
-        Stream<Tag> witness =
-                Stream.ofNullable(shared).map(UpstreamLag::witness).filter(tag -> !tag.equals(UpstreamLag.UNNAMED));
+        Stream<Tag> witness = Stream.concat(Stream.ofNullable(shared), lags.stream())
+                .map(UpstreamLag::witness)
+                .filter(tag -> !tag.equals(UpstreamLag.UNNAMED));
         return ClockMap.of(Stream.concat(witness, overdue().heads().stream()).toList());
     }
 

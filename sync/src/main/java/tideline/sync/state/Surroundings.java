@@ -72,4 +72,7 @@ public interface Surroundings {
     boolean isReachUnknown();
 
     boolean isRetired(String name);
+
+    /** For one that has been a depot: whether it is retired, or its name has been given to a train. */
+    boolean isNoLongerDepot(String name);
 }

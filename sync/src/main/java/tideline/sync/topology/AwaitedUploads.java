@@ -47,7 +47,7 @@ final class AwaitedUploads {
     }
 
     /** Returns the askers whose wait has just ended. */
-    List<Session> review(List<Session> sessions) {
+    List<Session> review(List<Session> sessions, boolean isBehind) {
         List<Session> waiting =
                 askedMillis.keySet().stream().filter(this::holdsUp).toList();
         Map<Session, Long> before = askedMillis;
@@ -57,7 +57,7 @@ final class AwaitedUploads {
                 askedMillis.put(session, before.getOrDefault(session, env.nowMillis()));
             }
         }
-        distant.review(askedMillis.keySet());
+        distant.review(askedMillis.keySet(), isBehind);
         if (askedMillis.isEmpty() || trains.size() > MOST_TRAINS) {
             trains.clear();
         }

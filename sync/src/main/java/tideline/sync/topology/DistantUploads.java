@@ -15,7 +15,7 @@ import tideline.sync.wire.Message.Heartbeat;
 
 /**
  * As {@link AwaitedUploads}, for the trains at other depots, which the view of the fleet tells of. In a large fleet some
- * train is always arriving, so an asker waits only for those that were uploading as it asked, or as their depot came into reach. No map comes with that news,
+ * train is always arriving, so an asker waits only for those that were uploading as it asked, or as a depot came into reach. No map comes with that news,
  * so it then waits until their writes must either be here, or have made some depot on the way say that it is behind.
  */
 final class DistantUploads {
@@ -30,16 +30,22 @@ final class DistantUploads {
 
     private static final class Asker {
         final String name;
-        final long askedMillis;
         final boolean mayHaveLost;
+
+        /** A depot waits for all the others, perhaps for hours, and so asks afresh as each comes into reach. */
+        final boolean isDepot;
 
         /** For each train that it waits for, the round that this was in at first. */
         final Map<String, Long> rounds = new HashMap<>();
 
+        /** Or when this depot had caught up, if it was behind then, since the news of an upload queues behind a backlog. */
+        long askedMillis;
+
         long heldUntilMillis = Long.MIN_VALUE;
         long linkedMillis;
 
-        Asker(String name, long askedMillis, boolean mayHaveLost) {
+        Asker(String name, long askedMillis, boolean mayHaveLost, boolean isDepot) {
+            this.isDepot = isDepot;
             this.name = name;
             this.askedMillis = askedMillis;
             this.mayHaveLost = mayHaveLost;
@@ -59,7 +65,8 @@ final class DistantUploads {
         this.fleet = fleet;
     }
 
-    void review(Set<Session> restoring) {
+    /** @param isBehind whether this depot is, or one that it is linked to */
+    void review(Set<Session> restoring, boolean isBehind) {
         reviewedMillis = env.nowMillis();
         askers.values().removeIf(asker -> asker.linkedMillis < reviewedMillis - REMEMBERED_MILLIS);
         if (askers.size() > MOST_ASKERS) {
@@ -67,6 +74,12 @@ final class DistantUploads {
         }
         for (Session session : restoring) {
             askers.computeIfAbsent(session.link().process(), _ -> newAsker(session)).linkedMillis = reviewedMillis;
+        }
+        if (isBehind) {
+            // A queue takes so long to show. One that begins later can hold no news from before the asking.
+            askers.values().stream()
+                    .filter(asker -> reviewedMillis < asker.askedMillis + PeerAnnouncements.HOP_MILLIS)
+                    .forEach(asker -> asker.askedMillis = reviewedMillis);
         }
         if (askers.values().stream().anyMatch(this::isWatching)) {
             List<Upload> uploads = fleet.uploadsElsewhere();
@@ -83,9 +96,9 @@ final class DistantUploads {
     private Asker newAsker(Session session) {
         String name = session.link().name();
         boolean mayHaveLost = session.isDepot()
-                || fleet.hasSeenRestored(name)
+                || !fleet.isStranger(session)
                 || env.lineage().writers().contains(name);
-        return new Asker(name, reviewedMillis, mayHaveLost);
+        return new Asker(name, reviewedMillis, mayHaveLost, session.isDepot());
     }
 
     private boolean isWatching(Asker asker) {
@@ -95,9 +108,10 @@ final class DistantUploads {
 
     private void follow(Asker asker, List<Upload> uploads) {
         Set<String> unfinished = new HashSet<>();
+        long askedMillis = asker.isDepot ? Math.max(asker.askedMillis, fleet.lastReachedMillis()) : asker.askedMillis;
         for (Upload upload : uploads) {
             boolean isAdmitted =
-                    reviewedMillis < Math.max(asker.askedMillis, upload.reachedMillis()) + Heartbeat.REDIAL_MILLIS
+                    reviewedMillis < Math.max(askedMillis, upload.reachedMillis()) + Heartbeat.REDIAL_MILLIS
                             && !upload.train().equals(asker.name);
             // A new link counts its rounds afresh.
             if ((isAdmitted || asker.rounds.containsKey(upload.train()))

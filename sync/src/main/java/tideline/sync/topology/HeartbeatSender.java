@@ -72,10 +72,10 @@ final class HeartbeatSender {
         noteWhetherBehind(owed, sessions);
         boolean isInTouch = isInTouch(sessions);
         // What was uploaded is due there at once. A train learns that from the position in the heartbeat.
-        uploads.review(sessions).stream()
+        uploads.review(sessions, behindSinceMillis != NOT_BEHIND).stream()
                 .filter(Session::isDepot)
                 .forEach(asker -> asker.told().sendMap(true));
-        List<Owed> owedForTrains = withRestoringFellows(owed, sessions);
+        List<Owed> owedForTrains = withRestoringFellows(owed, sessions, isInTouch);
         for (Session session : sessions) {
             List<Owed> toTell = withUploadsFor(session, session.isDepot() ? owed : owedForTrains);
             session.sendHeartbeatIfDue(report, root, lagsFor(session, toTell, report.cutOff(), isInTouch));
@@ -115,7 +115,9 @@ final class HeartbeatSender {
         for (Session session : due) {
             boolean wanted = session.isStreaming()
                     ? needsMapsBesideStream(session, sessions)
-                    : standbyMaps < STANDBY_MAPS_A_TICK && !session.isFollower() && !session.isJudgedAsStreaming();
+                    : session.isJudgedAsStreaming()
+                            ? isUploadHiddenFrom(session, sessions)
+                            : standbyMaps < STANDBY_MAPS_A_TICK && !session.isFollower();
             if (wanted && !session.told().isMapCurrent()) {
                 session.told().sendMap(false);
                 standbyMaps += session.isStreaming() ? 0 : 1;
@@ -131,6 +133,17 @@ final class HeartbeatSender {
         return session.link().isNeighbour()
                 || (session.inbound().holdsPermit()
                         && sessions.stream().anyMatch(each -> NeighbourTree.isChild(each, env.name())));
+    }
+
+    /** A follower's depot cannot see its stream to its parent, and must know of a slow one before it gives its word to anybody. */
+    private boolean isUploadHiddenFrom(Session depot, List<Session> sessions) {
+        return sessions.stream()
+                        .anyMatch(each -> each.link().isNeighbour()
+                                && each.isWanted()
+                                && each.told().isPeerLate())
+                && !env.newest()
+                        .notPlainlyIn(depot.heard().announcement().newest())
+                        .isEmpty();
     }
 
     private List<Owed> owed(List<Session> sessions) {
@@ -170,14 +183,14 @@ final class HeartbeatSender {
      * A depot that streams with a restoring one is catching up, and its trains must not be more hopeful. That is told as if
      * the fellow were absent, so that it keeps no train restoring.
      */
-    private static List<Owed> withRestoringFellows(List<Owed> owed, List<Session> sessions) {
+    private static List<Owed> withRestoringFellows(List<Owed> owed, List<Session> sessions, boolean isInTouch) {
         Stream<Owed> fellows = sessions.stream()
                 .filter(session -> session.isDepot() && session.isStreaming())
                 .filter(depot ->
                         depot.heard().status() instanceof PeerStatus status && status.state() == ReplicaState.RESTORING)
                 .map(depot -> new Owed(
                         depot,
-                        new UpstreamLag(UpstreamLag.UNNAMED, 1),
+                        isInTouch ? UpstreamLag.RESTORING_FELLOW : new UpstreamLag(UpstreamLag.UNNAMED, 1),
                         List.of(depot.link().name())));
         return Stream.concat(owed.stream(), fellows).toList();
     }

@@ -117,8 +117,10 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
         handshakes = new HandshakeQueue(env);
         fleetTracker = env.isDepot() ? new FleetTracker(env, instance) : null;
         around = new LinkedSurroundings(env, table, handshakes, dialler, fleet, fleetTracker);
-        knownDepots.review(around::isRetired);
+        knownDepots.review(around::isNoLongerDepot);
         stateTracker.open(around);
+        fleetTracker()
+                .ifPresent(tracker -> tracker.noteOwedBy(stateTracker.gaps().owingDepots()));
         heartbeats = new HeartbeatSender(env, stateTracker, around, fleetTracker);
         gapAnnouncer = new GapAnnouncer(env, stateTracker, knownDepots, around);
         snapshotAcceptance = new SnapshotAcceptance(

@@ -55,14 +55,12 @@ record LinkedSurroundings(
 
     @Override
     public boolean hasPeers() {
-        return dialler.peers(fleet::nameAt).anyMatch(peer -> !isRetired(peer));
+        return dialler.peers(fleet::nameAt).anyMatch(this::isExpected);
     }
 
     @Override
     public List<String> unansweredPeers() {
-        return dialler.unanswered(fleet::nameAt)
-                .filter(peer -> !isRetired(peer))
-                .toList();
+        return dialler.unanswered(fleet::nameAt).filter(this::isExpected).toList();
     }
 
     @Override
@@ -114,6 +112,21 @@ record LinkedSurroundings(
     @Override
     public boolean isRetired(String name) {
         return fleetTracker != null && fleetTracker.isRetired(name) && !isLinked(name);
+    }
+
+    @Override
+    public boolean isNoLongerDepot(String name) {
+        return fleetTracker != null
+                && fleetTracker.isNoLongerDepot(name)
+                && linked().stream()
+                        .noneMatch(session ->
+                                session.isDepot() && session.link().name().equals(name));
+    }
+
+    private boolean isExpected(String peer) {
+        boolean wasDepot =
+                fleet.contacts().stream().anyMatch(contact -> contact.name().equals(peer));
+        return !(wasDepot ? isNoLongerDepot(peer) : isRetired(peer));
     }
 
     /** Whether a retirement covers the run that this peer is waiting for. */

@@ -18,4 +18,7 @@ public record UpstreamLag(Tag witness, int hops) {
 
     /** To a peer that is restoring: the sender's trains have yet to deliver. It has no hop left, so it reaches no other depot. */
     public static final UpstreamLag UPLOADS = new UpstreamLag(UNNAMED, MAX_HOPS);
+
+    /** To a train: the sender is sound, and is catching up only in that it streams with a fellow that is restoring. */
+    public static final UpstreamLag RESTORING_FELLOW = new UpstreamLag(UNNAMED, MAX_HOPS - 1);
 }

@@ -3,16 +3,21 @@ package tideline.simulator.scripted.state;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static tideline.sync.model.ReplicaState.CURRENT;
 import static tideline.sync.model.ReplicaState.RESTORING;
 
 import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.RepeatedTest;
 import tideline.log.LogLimits;
+import tideline.record.Field;
+import tideline.record.Merge;
+import tideline.record.Op;
 import tideline.simulator.model.WriteSet;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
@@ -190,6 +195,104 @@ class AwaitedUploadsTest extends StateScript {
 
         fleet.runUntil(() -> added.isUp() && added.state() != RESTORING);
         assertFalse(added.shown().containsAll(once));
+        isRestoredWhole(wiped);
+    }
+
+    @RepeatedTest(SEEDS)
+    void norDoesARestartMakeItPassForNew() {
+        leaveATrainWithTheOnlyCopies();
+        Machine wiped = fleet.addTrain("train-2", "depot-3");
+        become(CURRENT, wiped);
+        fleet.runFor(ofSeconds(2));
+        beginUpload();
+        fleet.runFor(ofSeconds(1));
+        wipe(wiped);
+        stay(RESTORING, ofSeconds(2), wiped);
+
+        wiped.kill();
+        wiped.start();
+
+        isRestoredWhole(wiped);
+    }
+
+    @RepeatedTest(SEEDS)
+    void anUploadThatBeginsWhileADepotIsAwaitedCountsOnceThatIsBack() {
+        leaveATrainWithTheOnlyCopies();
+        Machine away = fleet.addDepot("depot-4", "depot-3");
+        become(CURRENT, away);
+        fleet.runFor(ofSeconds(2));
+        Runnable back = fleet.network().isolate(away);
+        wipe(lost);
+        mend.getLast().run();
+        stay(RESTORING, ofSeconds(15), lost);
+        beginUpload();
+
+        back.run();
+
+        isRestoredWhole(lost);
+    }
+
+    @RepeatedTest(SEEDS)
+    void soDoesOneWhoseNewsIsQueuedBehindABacklog() {
+        leaveATrainWithTheOnlyCopies();
+        become(CURRENT, fleet.addDepot("depot-4", "depot-3"));
+        fleet.runFor(ofSeconds(2));
+        for (int i = 0; i < 6; i++) {
+            saveBacklog(train);
+        }
+        once = fleet.clients().saved();
+        fleet.network().setRoute(fellow, third, NetworkRoute.slow(10));
+        byte[] noise = new byte[120_000];
+        fleet.random().nextBytes(noise);
+        save(
+                fellow,
+                Op.PUT,
+                Merge.KEEP,
+                "photo",
+                Field.of("jpeg", '"' + Base64.getEncoder().encodeToString(noise) + '"'));
+        fleet.runFor(ofSeconds(1));
+        beginUpload();
+
+        wipe(lost);
+        mend.getLast().run();
+
+        isRestoredWhole(lost);
+    }
+
+    @RepeatedTest(SEEDS)
+    void aFollowersUploadToItsParentIsWaitedForToo() {
+        followersUploadIsWaitedFor("depot-1");
+    }
+
+    @RepeatedTest(SEEDS)
+    void alsoAtAnotherDepot() {
+        followersUploadIsWaitedFor("depot-2");
+    }
+
+    private void followersUploadIsWaitedFor(String wipedTrainsDepot) {
+        addDepots(2);
+        List<Machine> yard = addYard(2, "depot-1");
+        Machine fetcher = fetchersAmong(yard).getFirst();
+        Machine follower = yard.get(1 - yard.indexOf(fetcher));
+        fleet.neighbours(List.of(follower.toString()));
+        Machine wiped = fleet.addTrain("train-3", wipedTrainsDepot);
+        fleet.converge();
+        save(wiped, 5);
+        fleet.converge();
+        Runnable exit = fleet.cutOffFromDepots(List.of(wiped));
+        fleet.runFor(ofSeconds(20));
+        fleet.network().setRoute(follower, fetcher, NetworkRoute.slow(1));
+        saveBacklog(wiped);
+        saveBacklog(wiped);
+        runUntilCaughtUp(follower);
+        once = fleet.clients().saved();
+        fleet.network().separate(wiped, follower);
+        wipe(wiped);
+        fleet.runFor(ofSeconds(4));
+        assertEquals(fetcher.toString(), sourceOf(follower));
+
+        exit.run();
+
         isRestoredWhole(wiped);
     }
 

@@ -212,6 +212,29 @@ class BacklogTest extends StateScript {
         finish();
     }
 
+    @RepeatedTest(SEEDS)
+    void norOnceItsDepotAlsoTellsOfAFellowThatIsRestoring() {
+        List<Machine> depots = addChain(4);
+        Machine island = fleet.addDepot("depot-5", "depot-2");
+        fleet.addDepot("depot-6", "depot-5");
+        Machine train = fleet.addTrain("train-1", "depot-3", "depot-5");
+        fleet.converge();
+        Runnable arrive = fleet.network().separate(train, island);
+        fleet.network().separate(depots.get(1), island);
+        cutShort(depots.get(0), depots.get(1));
+        fleet.runFor(ofSeconds(20));
+        wipe(depots.get(3));
+        fleet.runFor(ofSeconds(15));
+
+        fleet.network().separate(train, depots.get(2));
+        arrive.run();
+        fleet.runUntil(() -> sourceOf(train).equals("depot-5"));
+        fleet.runFor(ofSeconds(1));
+
+        stay(CATCHING_UP, ofSeconds(30), train);
+        finish();
+    }
+
     @RepeatedTest(20)
     void aBacklogIsOnDiskBeforeItsFirstWriteIs() {
         List<Machine> depots = addDepots(3);

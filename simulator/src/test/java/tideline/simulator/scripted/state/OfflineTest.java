@@ -66,6 +66,51 @@ class OfflineTest extends StateScript {
         crashAsARetiredFellowReturns(true);
     }
 
+    @RepeatedTest(SEEDS)
+    void norDoesAThirdDepotGiveThatRetirementBackAndCancelItsBacklog() {
+        Machine hub = fleet.addDepot("depot-1");
+        Machine spoke = fleet.addDepot("depot-2", "depot-1");
+        Machine third = fleet.addDepot("depot-3", "depot-1");
+        fleet.converge();
+        Runnable exit = fleet.network().isolate(spoke);
+        fleet.runFor(ofSeconds(12));
+        fleet.retire("depot-2", hub);
+        fleet.runFor(ofSeconds(5));
+        saveBacklog(spoke);
+        Runnable back = fleet.network().isolate(third);
+        hub.leaveRoomFor(0);
+        exit.run();
+        fleet.runUntil(() -> hub.status().diskFull());
+        fleet.runFor(ofSeconds(2));
+        fleet.network().isolate(spoke);
+        hub.cutPower();
+        hub.freeDisk();
+        hub.start();
+
+        back.run();
+        fleet.runFor(ofSeconds(15));
+
+        stay(CATCHING_UP, ofSeconds(20), hub);
+        fleet.retire("depot-2", third);
+        become(CURRENT, hub);
+    }
+
+    @RepeatedTest(SEEDS)
+    void aRetiredFellowStaysOverIfItsNameIsGivenToATrain() {
+        List<Machine> depots = addDepots(2);
+        Machine survivor = depots.getFirst();
+        fleet.converge();
+        fleet.scrap(depots.getLast());
+        become(OFFLINE, survivor);
+        fleet.retire("depot-2", survivor);
+        become(CURRENT, survivor);
+
+        Machine train = fleet.add(new ReplicaSettings("depot-2", Role.TRAIN, "yard", List.of("depot-1"), null));
+        fleet.runFor(ofSeconds(15));
+
+        stay(CURRENT, ofSeconds(15), survivor, train);
+    }
+
     private void crashAsARetiredFellowReturns(boolean isDiskFull) {
         Machine hub = fleet.addDepot("depot-1");
         Machine spoke = fleet.addDepot("depot-2", "depot-1");

@@ -3,6 +3,7 @@ package tideline.simulator.scripted.state;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static tideline.sync.model.ReplicaState.CATCHING_UP;
 import static tideline.sync.model.ReplicaState.CURRENT;
 import static tideline.sync.model.ReplicaState.OFFLINE;
 import static tideline.sync.model.ReplicaState.RESTORING;
@@ -52,6 +53,39 @@ class RelayedWordTest extends StateScript {
         assertEquals(List.of(Wait.forCurrentNeighbour()), last.status().waitingFor());
         exit.run();
         become(OFFLINE, last);
+    }
+
+    @RepeatedTest(SEEDS)
+    void aFellowThatStaysRestoringAtTheEnginesDepotHoldsNoCoachUp() {
+        coupleUp();
+        fleet.addDepot("depot-4", "depot-1");
+        replaceAFellowWhileAnotherIsDead();
+        keepWriting(depot);
+
+        wipe(last);
+
+        become(OFFLINE, last);
+        assertEquals(CATCHING_UP, engine.state());
+    }
+
+    @RepeatedTest(SEEDS)
+    void unlessThatDepotHasNoOtherAndSoGivesNoWord() {
+        coupleUp();
+        replaceAFellowWhileAnotherIsDead();
+
+        wipe(last);
+
+        stay(RESTORING, ofSeconds(60), last);
+    }
+
+    private void replaceAFellowWhileAnotherIsDead() {
+        Machine replaced = fleet.addDepot("depot-2", "depot-1");
+        Machine dead = fleet.addDepot("depot-3", "depot-1");
+        become(CURRENT, replaced, dead);
+        fleet.runFor(ofSeconds(5));
+        dead.kill();
+        wipe(replaced);
+        stay(RESTORING, ofSeconds(15), replaced);
     }
 
     @RepeatedTest(SEEDS)
