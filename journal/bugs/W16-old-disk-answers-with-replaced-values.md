@@ -17,7 +17,7 @@ Nothing in a folder said where it had been written.
 
 `log/place` holds its own inode and time of birth, and is made anew at each start, stop and minute. A folder in which it does not fit starts as `restoring`. Only file systems that are known to keep these stable are judged.
 
-A folder with no `place`, as an older release's is, counts as copied if its `memo` was last changed before its file was born. `cp -a`, `rsync -a` and `tar` all leave that.
+A folder with no `place`, as an older release's is, counts as copied if every file of its log and store was last changed before it was born. `cp -a`, `rsync -a` and `tar` all leave that, and a start ends it.
 
 ## What is left, and why
 
@@ -35,13 +35,15 @@ Only a counter outside the disk, such as a TPM's, could tell them all apart, and
 
 ## Test
 
-Two cases of `CopyDetectorTest` failed with the detector switched off, and `aFolderWithNoSuchRecord…` before the memo was looked at. `rolled-back-image-answers-with-replaced-values` shows what is left.
+Two cases of `CopyDetectorTest` failed with the detector switched off, and `aFolderWithNoSuchRecord…` before those times were looked at. `rolled-back-image-answers-with-replaced-values` shows what is left.
 
 ## Attack
 
 A copy that was taken during a replica's last run, and written back over the same files, was not noticed, and the train answered with a replaced value. That was mended, and rechecked with real processes and a clean stop. A copy from the last minute before a crash still passes, as the limits say.
 
-A later attack: Folders that were put back by `cp -a`, `cp -r` or `tar`, also from a copy of a running replica, started as `restoring`, across a restart too. One that lacked `log/place` answered with the replaced value. That is now mended for copies that keep their times, which nobody has attacked.
+A later attack: Folders that were put back by `cp -a`, `cp -r` or `tar`, also from a copy of a running replica, started as `restoring`, across a restart too. One that lacked `log/place` answered with the replaced value. That is now mended for copies that keep their times.
+
+At first only `memo` was looked at, with 2 s of slack. A tester found both faults: a folder that had been moved and had since run passed for a copy at its upgrade, and a copy taken just after a stop did not. Both were mended, and the scripts pass.
 
 ## Cost
 

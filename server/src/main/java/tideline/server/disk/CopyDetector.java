@@ -7,13 +7,15 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import tideline.base.bytes.ByteWriter;
 import tideline.base.disk.ChecksummedFile;
 import tideline.base.disk.Disk;
-import tideline.sync.metadata.ReplicaMetadata;
 
 /**
  * Tells a log that was copied into place, and so may be old, from one that has only been restarted. The file {@code place}
@@ -28,9 +30,6 @@ public record CopyDetector(Path log) {
             Set.of("ext2", "ext3", "ext4", "xfs", "btrfs", "f2fs", "zfs", "bcachefs", "tmpfs", "overlay");
 
     private static final long NO_BIRTH = 0;
-
-    /** Time daemons step the wall clock by fractions of a second. */
-    private static final long CLOCK_STEP_MILLIS = 2_000;
 
     record Place(long inode, long birthNanos) {
         /** A copy is often given the inode that its original has just freed, so the birth counts where there is one. */
@@ -51,8 +50,7 @@ public record CopyDetector(Path log) {
             String fileSystem = Files.getFileStore(log).type();
             return saved.isPresent()
                     ? placeOf(file).differsFrom(saved.get(), fileSystem)
-                    : STABLE_FILE_SYSTEMS.contains(fileSystem)
-                            && isOlderThanItsBirth(log.resolve(ReplicaMetadata.FILE));
+                    : STABLE_FILE_SYSTEMS.contains(fileSystem) && isEveryFileOlderThanItsBirth();
         } catch (IOException _) {
             return false;
         }
@@ -75,12 +73,26 @@ public record CopyDetector(Path log) {
         }
     }
 
-    /** For a folder of an older release. Its memo is written once and renamed, but most ways of copying set its time back. */
-    private static boolean isOlderThanItsBirth(Path file) throws IOException {
-        BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
-        return attributes.creationTime().toMillis()
-                        - attributes.lastModifiedTime().toMillis()
-                > CLOCK_STEP_MILLIS;
+    /**
+     * For a folder of an older release. Most ways of copying set each file's time back, and any start since has made new
+     * files in the store.
+     */
+    private boolean isEveryFileOlderThanItsBirth() throws IOException {
+        List<Path> files = new ArrayList<>();
+        for (Path folder : List.of(log, log.resolveSibling("store"))) {
+            if (Files.isDirectory(folder)) {
+                try (Stream<Path> entries = Files.list(folder)) {
+                    entries.filter(Files::isRegularFile).forEach(files::add);
+                }
+            }
+        }
+        for (Path file : files) {
+            BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
+            if (attributes.lastModifiedTime().compareTo(attributes.creationTime()) >= 0) {
+                return false;
+            }
+        }
+        return !files.isEmpty();
     }
 
     private static Place placeOf(Path file) throws IOException {

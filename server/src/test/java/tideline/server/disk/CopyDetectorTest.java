@@ -79,14 +79,19 @@ class CopyDetectorTest {
     }
 
     @Test
-    void aFolderWithNoSuchRecordIsToldByAMemoThatIsOlderThanItsFile() throws Exception {
-        Path memo = Files.write(dir.resolve("memo"), new byte[1]);
-        assertFalse(new CopyDetector(dir).wasCopied());
+    void aFolderWithNoSuchRecordIsToldByFilesThatAreOlderThanTheirBirthsUntilItHasRun() throws Exception {
+        Path log = Files.createDirectory(dir.resolve("log"));
+        var copies = new CopyDetector(log);
+        Path memo = Files.write(log.resolve("memo"), new byte[1]);
+        assertFalse(copies.wasCopied());
+        Instant birth = ((FileTime) Files.getAttribute(memo, "creationTime")).toInstant();
 
-        Files.setLastModifiedTime(memo, FileTime.from(Instant.now().minus(Duration.ofHours(1))));
+        Files.setLastModifiedTime(memo, FileTime.from(birth.minus(Duration.ofMillis(100))));
 
         assumeFalse(Files.getAttribute(memo, "creationTime").equals(Files.getLastModifiedTime(memo)), "no births");
-        assertTrue(new CopyDetector(dir).wasCopied());
+        assertTrue(copies.wasCopied());
+        Files.write(Files.createDirectory(dir.resolve("store")).resolve("MANIFEST-000002"), new byte[1]);
+        assertFalse(copies.wasCopied());
     }
 
     @Test
