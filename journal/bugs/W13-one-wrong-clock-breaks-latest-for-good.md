@@ -29,6 +29,8 @@ A wider span was tried first. It did not wrap, but its step was of hours, and so
 **Whose clock is wrong is put to a vote.** To a slow replica every honest stamp seems far ahead, so it must go by others' time, and trains used to follow any depot. Now a depot takes the largest group of clocks that agree,
 and tells its trains (`FleetTime`, [the protocol](../../docs/protocol.md#heartbeats-and-the-state)). Clocks from before 2025 have no vote, so trains that all woke in 1970 take nobody with them. A replica whose time falls opens another clock, and so leaves its high stamps behind.
 
+A train that has agreed with one depot, and whose clock has not been set since, does not follow another, or another run, on its word alone. That is two clocks against one.
+
 **What is left cannot be mended.** Take a depot and one train, both started afresh, whose clocks differ by an hour. If the train is slow it must follow, or it loses to older readings. If the depot is ahead it must not.
 Every clock reading, message and file is the same in the two cases, but for a shift of true time that neither can see, so any rule is wrong in one. A jump of the wall clock decides nothing, since a clock that is put right jumps too. Nor does the time of the last save.
 The same holds if most clocks are wrong alike. The rule chosen bounds the harm: on one depot's word a train moves by at most a day, so nothing is spoilt for longer, and beyond that only a wrong clock's own writes can lose.
@@ -52,8 +54,11 @@ It also found a train following its depot for the second before its own vote bro
 
 A later attack: The vote held with a depot that was an hour or ten years ahead, also after it was put right while running, and reclaiming lost no write. In the wrong clock's own records an older reading still won if the error was under a day, which was mended and rechecked. It also won after a batch of 10,000 writes to such a record, which was not rechecked. A slow train that had restarted in an idle fleet lost to an older reading; that was mended and rechecked.
 
+The history check (seed 9121, D46) had a depot restart a day ahead, and hear only one train for 2 s. That train followed it, though it had agreed with the depot's last run. It no longer does (`aTrainThatHasAgreedWithAClock…`, which failed on every seed before). Nobody has attacked that.
+
 ## Cost
 
 Until the wall clock has caught up with such a stamp, every `latest` write reads its record, and gets 503 if that is damaged. Every `keep` write reads it twice. That was not measured.
 A write no longer outranks far-ahead writes to *other* records. A replica whose wall clock is far behind, and that has not linked since it started, stamps with its own time. So does one that is over a day slow, if no two clocks at its depot agree, or that depot runs an earlier release.
+A train whose clocks both stood still follows no new run of a depot until some other clock agrees with that.
 Protocol 5 has `FleetClock`, which is sent only while clocks differ. Trains of 85565ec still follow their depot.

@@ -46,11 +46,16 @@ public final class FleetTime {
 
     private record Vote(long offsetMillis, long heardMillis) {}
 
+    /** A run of a depot whose time a train's own wall clock agreed with. */
+    private record Witness(long instance, long offsetMillis) {}
+
     private final Loop loop;
     private final Map<String, Vote> votes = new HashMap<>();
 
     /** Null if nothing speaks for any clock but this one. The last stands while there is no link. */
     private @Nullable Reading reading;
+
+    private @Nullable Witness witness;
 
     public FleetTime(Loop loop) {
         this.loop = loop;
@@ -74,9 +79,14 @@ public final class FleetTime {
                 .toArray());
     }
 
-    /** On a train, with the time that its depot goes by. */
-    public void noteDepotsWord(long wallMillis, boolean isAgreed) {
+    /** On a train, with the time that this run of its depot goes by. */
+    public void noteDepotsWord(long instance, long wallMillis, boolean isAgreed) {
         Reading word = readingOf(offsetOf(wallMillis), isAgreed);
+        if (isOwnClockPossible() && agreesWithOwnClock(word.offsetMillis())) {
+            witness = new Witness(instance, word.offsetMillis());
+        } else if (!isAgreed && word.wasAhead() && isOutvoted(instance)) {
+            return;
+        }
         boolean isBelieved = isAgreed || !isOwnClockPossible() || leadOf(word) <= MOST_ON_ONE_WORD_MILLIS;
         reading = isBelieved ? word : null;
     }
@@ -140,6 +150,15 @@ public final class FleetTime {
 
     private Reading readingOf(long offsetMillis, boolean isAgreed) {
         return new Reading(offsetMillis, isAgreed, offsetMillis - offsetOf(loop.wallMillis()) >= AGREE_WITHIN_MILLIS);
+    }
+
+    /** A witness does not count against itself, since it may be this machine that has stood still. */
+    private boolean isOutvoted(long instance) {
+        return witness != null && witness.instance() != instance && agreesWithOwnClock(witness.offsetMillis());
+    }
+
+    private boolean agreesWithOwnClock(long offsetMillis) {
+        return Math.abs(offsetMillis - offsetOf(loop.wallMillis())) < AGREE_WITHIN_MILLIS;
     }
 
     private boolean isOwnClockPossible() {

@@ -24,7 +24,7 @@ final class TimeExchange {
 
     void on(FleetClock clock) {
         if (!env.isDepot() && !link.isNeighbour()) {
-            env.fleetTime().noteDepotsWord(clock.wallMillis(), clock.isAgreed());
+            env.fleetTime().noteDepotsWord(link.instance(), clock.wallMillis(), clock.isAgreed());
             wasTold = true;
         }
     }
@@ -42,7 +42,7 @@ final class TimeExchange {
             // A depot that is far ahead may not have counted this train's clock yet. If it can, it will say so once it
             // has.
             if (skew < FleetTime.AGREE_WITHIN_MILLIS || !link.canTake(FleetClock.class)) {
-                env.fleetTime().noteDepotsWord(heartbeat.wallMillis(), false);
+                env.fleetTime().noteDepotsWord(link.instance(), heartbeat.wallMillis(), false);
             }
         }
         wasTold = false;

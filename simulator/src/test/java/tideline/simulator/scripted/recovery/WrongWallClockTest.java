@@ -136,6 +136,31 @@ class WrongWallClockTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
+    void aTrainThatHasAgreedWithAClockDoesNotFollowADepotThatRestartsAhead() {
+        restartTheDepotAnHourAhead();
+        save(train, Op.PUT, Merge.LATEST, "wear", Field.of("um", "1"));
+        assertTrue(Stamps.millis(read(train, "wear").stamp()) <= train.wallMillis());
+    }
+
+    @RepeatedTest(SEEDS)
+    void unlessItsOwnHasBeenSetBackSince() {
+        restartTheDepotAnHourAhead();
+        train.jumpWallClock(-600_000);
+        fleet.runFor(ofSeconds(3));
+        save(train, Op.PUT, Merge.LATEST, "wear", Field.of("um", "1"));
+        assertTrue(Stamps.millis(read(train, "wear").stamp()) > train.wallMillis() + 600_000);
+    }
+
+    private void restartTheDepotAnHourAhead() {
+        fleet.runFor(ofSeconds(3));
+        depot.kill();
+        depot.jumpWallClock(3_600_000);
+        depot.start();
+        fleet.converge();
+        letDepotWriteFromAhead(0);
+    }
+
+    @RepeatedTest(SEEDS)
     void aTrainThatIsAYearSlowGoesByTheClocksThatAgree() {
         requireSlowTrainsToOutrankAnOlderReading(1, TEN_YEARS_MILLIS / 10);
     }
