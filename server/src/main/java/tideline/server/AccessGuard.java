@@ -38,8 +38,13 @@ final class AccessGuard {
         String name = config.replica().name();
         httpTls = config.security().httpTls();
         revocations = new RevocationStore(config.data());
-        credentials = tls == null ? null : watch("certificates", Credentials.files(tls), () -> read(tls, name));
-        tokens = tokenFile == null ? null : watch("tokens", List.of(tokenFile), () -> Tokens.read(tokenFile));
+        credentials = tls == null ? null : watch("certificates", Credentials.files(tls), _ -> read(tls, name));
+        tokens = tokenFile == null
+                ? null
+                : watch(
+                        "tokens",
+                        List.of(tokenFile),
+                        read -> Tokens.parse(tokenFile, read.getFirst().require()));
         origins = allowedOrigins(config.security());
         noTokens = Tokens.noneNeeded(new SameOriginPolicy(
                 ownNames(config), origins, config.security().insecure()));

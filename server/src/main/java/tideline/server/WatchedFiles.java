@@ -1,5 +1,7 @@
 package tideline.server;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
@@ -7,7 +9,6 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -23,14 +24,30 @@ final class WatchedFiles<T> implements Supplier<T> {
     /** A file that is rewritten in place is empty for a moment, and an empty file of tokens lets nobody in. */
     private static final int EMPTY_POLLS_PASSED_OVER = 3;
 
+    /** One file at one moment: its text, or else why it could not be read. */
+    record Reading(@Nullable String text, @Nullable String problem) {
+        String require() throws IOException {
+            if (text == null) {
+                throw new IOException(problem);
+            }
+            return text;
+        }
+
+        boolean isEmpty() {
+            return "".equals(text);
+        }
+    }
+
     interface Reader<T> {
-        T read() throws IOException, GeneralSecurityException;
+        /** @param files as they were when the change was noticed. A second reading may be of a later rewrite. */
+        T read(List<Reading> files) throws IOException, GeneralSecurityException;
     }
 
     private final String what;
     private final List<Path> files;
     private final Reader<T> reader;
-    private byte[][] contents;
+    private List<Reading> contents;
+    private List<Long> modifiedMillis = List.of();
     private int emptyPolls;
     private volatile T value;
     private volatile @Nullable String warning;
@@ -39,8 +56,8 @@ final class WatchedFiles<T> implements Supplier<T> {
         this.what = what;
         this.files = files;
         this.reader = reader;
-        this.contents = contents(files);
-        this.value = reader.read();
+        this.contents = readAll(files);
+        this.value = reader.read(contents);
     }
 
     @Override
@@ -50,16 +67,20 @@ final class WatchedFiles<T> implements Supplier<T> {
 
     /** Files that make no sense leave the last good value in force. */
     void refresh() {
-        byte[][] latest = contents(files);
-        boolean isEmptied = IntStream.range(0, latest.length)
-                .anyMatch(i -> latest[i].length == 0 && contents[i].length > 0 && Files.isReadable(files.get(i)));
-        emptyPolls = isEmptied ? emptyPolls + 1 : 0;
-        if (Arrays.deepEquals(latest, contents) || (isEmptied && emptyPolls <= EMPTY_POLLS_PASSED_OVER)) {
+        List<Reading> latest = readAll(files);
+        boolean isEmptied = IntStream.range(0, latest.size())
+                .anyMatch(i -> latest.get(i).isEmpty() && !contents.get(i).isEmpty());
+        // One that is rewritten all the time may happen to be empty at every poll.
+        List<Long> modified =
+                files.stream().map(file -> file.toFile().lastModified()).toList();
+        emptyPolls = !isEmptied ? 0 : modified.equals(modifiedMillis) ? emptyPolls + 1 : 1;
+        modifiedMillis = modified;
+        if (latest.equals(contents) || (isEmptied && emptyPolls <= EMPTY_POLLS_PASSED_OVER)) {
             return;
         }
         contents = latest;
         try {
-            value = reader.read();
+            value = reader.read(latest);
             warning = null;
             LOG.info("reloaded {}", what);
         } catch (IOException | GeneralSecurityException e) {
@@ -87,15 +108,15 @@ final class WatchedFiles<T> implements Supplier<T> {
     }
 
     // Contents, not times: copying tools preserve times, and a train's clock jumps.
-    private static byte[][] contents(List<Path> files) {
-        List<byte[]> contents = new ArrayList<>();
+    private static List<Reading> readAll(List<Path> files) {
+        List<Reading> readings = new ArrayList<>();
         for (Path file : files) {
             try {
-                contents.add(Files.readAllBytes(file));
-            } catch (IOException _) {
-                contents.add(new byte[0]);
+                readings.add(new Reading(Files.readString(file, ISO_8859_1), null));
+            } catch (IOException failure) {
+                readings.add(new Reading(null, explain(failure)));
             }
         }
-        return contents.toArray(byte[][]::new);
+        return readings;
     }
 }

@@ -1,6 +1,7 @@
 package tideline.server;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,7 +13,7 @@ class WatchedFilesTest {
     @Test
     void aFileThatIsRewrittenInPlaceIsTakenForEmptyOnlyIfItStaysSo(@TempDir Path dir) throws Exception {
         Path file = Files.writeString(dir.resolve("tokens"), "old");
-        var watched = new WatchedFiles<>("tokens", List.of(file), () -> Files.readString(file));
+        var watched = watch(file);
 
         Files.writeString(file, "");
         watched.refresh();
@@ -26,5 +27,27 @@ class WatchedFilesTest {
             watched.refresh();
         }
         assertEquals("", watched.get());
+    }
+
+    @Test
+    void evenIfItWasMissingInBetween(@TempDir Path dir) throws Exception {
+        Path file = Files.writeString(dir.resolve("tokens"), "old");
+        var watched = watch(file);
+        Files.delete(file);
+        watched.refresh();
+        assertEquals("old", watched.get());
+
+        Files.createFile(file);
+        for (int poll = 0; poll < 5; poll++) {
+            watched.refresh();
+        }
+
+        assertEquals("", watched.get());
+        assertNull(watched.warning());
+    }
+
+    private static WatchedFiles<String> watch(Path file) throws Exception {
+        return new WatchedFiles<>(
+                "tokens", List.of(file), read -> read.getFirst().require());
     }
 }

@@ -50,16 +50,20 @@ public final class Tokens {
         return new Tokens(Map.of(), policy);
     }
 
-    public static Tokens read(Path file) throws IOException {
+    public static Tokens parse(Path file, String text) throws IOException {
         Map<String, Access> byHash = new HashMap<>();
-        secretsIn(file).forEach((secret, access) -> byHash.put(hash(secret), access));
+        secretsIn(file, text).forEach((secret, access) -> byHash.put(hash(secret), access));
         return new Tokens(byHash, null);
     }
 
     /** Reads lines such as {@code write SECRET}. Blank lines and those that start with '#' are skipped. */
     public static Map<String, Access> secretsIn(Path file) throws IOException {
+        return secretsIn(file, Files.readString(file));
+    }
+
+    private static Map<String, Access> secretsIn(Path file, String text) throws IOException {
         Map<String, Access> secrets = new HashMap<>();
-        List<String> lines = Files.readAllLines(file);
+        List<String> lines = text.lines().toList();
         for (int i = 0; i < lines.size(); i++) {
             String line = lines.get(i).strip();
             Matcher entry = LINE.matcher(line);
