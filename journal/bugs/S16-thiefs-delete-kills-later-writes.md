@@ -2,7 +2,9 @@
 
 Status: partly mended
 
-Scripts: `thiefs-delete-reaches-into-a-tunnel`
+Scripts: `thiefs-delete-reaches-into-a-tunnel`, `thiefs-delete-reaches-into-a-tunnel --latest`
+
+Found by: a helper who attacked the mend of S1.
 
 ## How it showed
 
@@ -17,7 +19,16 @@ A tombstone removes a clock's values up to a tick, and nothing asked whether tha
 Such a write cannot be refused: earlier releases pass it on, in blocks and in snapshots, and the honest copies of disputed writes also name tags that their receiver lacks.
 So the store watches how far the tombstones that it is given reach into its writer's clock (`TombstoneWatch`), before it shows them. If one reaches the next tick, the writer takes another clock, which the thief cannot know. It needs no revocation.
 
-**What is left.** A write that is made *before* its replica has the delete, as in a tunnel, is still removed by it. That gives a thief nothing more: a `latest` delete with a late stamp hides the same writes by the merge rules, and cannot be told from an honest one with a wrong clock.
+**What is left.** A write that is made *before* its replica has the delete, as in a tunnel, is still removed by it. No fix can keep a thief from that. Take two runs:
+
+1. An honest train, whose wall clock is a minute fast, deletes a record with `merge=latest`, and is then scrapped and revoked. Within that minute a train in a tunnel saves that record.
+2. A thief sends the very same delete, and is revoked at the same moment.
+
+Every other replica gets the same bytes at the same times in both. In the first, the merge rules say that the delete wins, since its stamp is higher, and a revocation takes back nothing. So it wins in the second too (`thiefs-delete-reaches-into-a-tunnel --latest`).
+A thief only has to choose the lead, and any bound on that would refuse honest writes. Nor may the outcome depend on who is revoked, since replicas hear of that at different times, and drop a value for good once it has lost.
+
+The form that names unused ticks could be stopped by itself, if a train wrote all its unsent writes again whenever it heard of a revocation. That was the first mend of [S1](S1-forged-snapshot-erases-unsent-writes.md), and was given up.
+It changes the tags of every tunnel's writes in an honest fleet, and would save no write from a thief, who has the other form for the same records.
 
 ## Test
 
@@ -25,7 +36,7 @@ So the store watches how far the tombstones that it is given reach into its writ
 
 ## Attack
 
-The script passes since the mend. Writes that a train saves in a tunnel before it has the forged delete were only read, and are still lost, even if they come after the revocation.
+The script passes since the mend. Writes that a train saves in a tunnel before it has the forged delete are still lost, even if they come after the revocation. Both forms were run on real processes.
 
 ## Cost
 

@@ -24,7 +24,9 @@ The first shows in the view of the fleet, and the second in `clock_map_entries`.
 
 **An attempt that failed.** The room for known depots was cut from 80,000 to 7,000, which at 60 depots fits in a link. The script then passed, but only because its blocks are larger than that.
 With blocks of 980 writers the thief gave each of six depots 6,860, and 80 s after its revocation the hub still refused some of its fellows, with maps of 13,722 and 20,583 heads. So a smaller theft parted the depots, and `MapGrowthTest` failed too. It was undone.
-No size will do. A hub must take from callers all that the thief left at the other depots, and the thief, as a caller, can leave that much at each.
+No size will do, nor any other rule that a depot applies alone. Let *b* be the most that an unlisted depot takes from a caller that says it is a depot, after a revocation. A thief can then leave *b* at each of *k* depots.
+Once it is revoked, an honest depot that has gathered those must bring *k·b* to the next, or the two stay parted. But the thief could have sent that one the very same messages, after somebody else's revocation, since a certificate names no role and a list does not say who is a thief.
+So *b* is at least *k·b*: either some theft parts the depots, or nothing bounds the map. The present sizes only choose which thefts those are.
 What would mend it is a certificate that says which role its holder has, so that only a real depot gets the room. That is a new feature, and needs every certificate issued again.
 
 ## Test

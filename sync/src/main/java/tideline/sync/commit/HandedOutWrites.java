@@ -68,6 +68,10 @@ public final class HandedOutWrites {
         }
     }
 
+    ClockMap map() {
+        return map;
+    }
+
     public boolean covers(ClockMap own) {
         return own.notPlainlyIn(map).isEmpty() || env.causalContext(map).covers(own);
     }

@@ -163,7 +163,7 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
                 () -> heard.announcement().newest(),
                 this::heldByPeer,
                 revocations::isSettled);
-        witness = new TagWitness(env, link);
+        witness = new TagWitness(env, link, reclaimer);
         if (isOwnDepot() || (env.isDepot() && isDepot())) {
             confirmations.keepOnly(heldByPeer());
         } else if (env.isDepot()) {

@@ -3,6 +3,7 @@ package tideline.sync.retention;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -34,6 +35,9 @@ final class ReclaimCheckpoints {
     private long heldBySomePeer;
     private long savedMillis;
 
+    /** See {@link Reclaimer#unaccounted}. Null while that is all of the reclaimed map. */
+    private @Nullable ClockMap accounted;
+
     /** Starts afresh if the bytes are missing or damaged, which only puts reclaiming off. */
     static ReclaimCheckpoints parse(byte @Nullable [] bytes) {
         return ChecksummedFile.parse(bytes, ReclaimCheckpoints::readFrom).orElseGet(ReclaimCheckpoints::new);
@@ -53,7 +57,23 @@ final class ReclaimCheckpoints {
         out.varLong(depots.size());
         depots.forEach((name, depot) ->
                 out.string(name).signedLong(depot.heardMillis()).varLong(depot.heldThrough()));
-        return ChecksummedFile.toBytes(holds.writeTo(out.varLong(savedMillis)));
+        holds.writeTo(out.varLong(savedMillis));
+        if (accounted != null) {
+            accounted.writeTo(out);
+        }
+        return ChecksummedFile.toBytes(out);
+    }
+
+    @Nullable
+    ClockMap accounted() {
+        return accounted;
+    }
+
+    /** Returns whether that is news. */
+    boolean noteAccounted(@Nullable ClockMap map) {
+        boolean isNews = !Objects.equals(accounted, map);
+        accounted = map;
+        return isNews;
     }
 
     /** Oldest first. */
@@ -128,6 +148,7 @@ final class ReclaimCheckpoints {
         }
         read.savedMillis = in.varLong();
         read.holds.readFrom(in);
+        read.accounted = in.remaining() == 0 ? null : ClockMap.readFrom(in);
         return read;
     }
 }

@@ -2,10 +2,13 @@ package tideline.sync.retention;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
+import tideline.clock.Stamps;
+import tideline.record.Write;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
 import tideline.sync.model.ReplicaEvent;
@@ -45,6 +48,11 @@ public final class Reclaimer {
     private final ReclaimCheckpoints checkpoints;
     private final long runningOffsetMillis;
     private ClockMap reclaimedByDepot = ClockMap.EMPTY;
+
+    /** As much of the reclaimed map as this depot has raised itself. The rest came with whole snapshots. */
+    private ClockMap accounted;
+
+    private ClockMap lastReclaimed = ClockMap.EMPTY;
     private long nextCheckpointMillis;
     private boolean raising;
     private boolean saving;
@@ -59,6 +67,10 @@ public final class Reclaimer {
         // A store that was rebuilt after damage may hold less than it did.
         CausalContext applied = env.causalContext(env.store().applied());
         checkpoints.removeIf(checkpoint -> !isOn() || !applied.covers(checkpoint.map()));
+        accounted = checkpoints.accounted() instanceof ClockMap saved
+                        && env.lineage().knows(saved)
+                ? saved
+                : env.store().reclaimed();
         List<Checkpoint> pending = checkpoints.pending();
         nextCheckpointMillis =
                 pending.isEmpty() ? Long.MIN_VALUE : pending.getLast().takenMillis() + intervalMillis();
@@ -112,6 +124,19 @@ public final class Reclaimer {
         unsaved |= checkpoints.forgetDepot(name);
     }
 
+    /**
+     * Tells the writes that only a forged snapshot can have put in a depot's reclaimed map: it has not reclaimed them itself,
+     * and they are too young for any other to have done so. The result is for one other thread.
+     */
+    public Predicate<Write> unaccounted() {
+        CausalContext own = env.causalContext(accounted);
+        long wallMillis = env.loop().wallMillis();
+        long youngMillis = env.settings().neverReclaimedWithinMillis();
+        return write -> env.isDepot()
+                && !own.covers(write.tag())
+                && Math.abs(wallMillis - Stamps.millis(write.stamp())) < youngMillis;
+    }
+
     public void noteReclaimedByDepot(ClockMap map) {
         reclaimedByDepot = map;
     }
@@ -137,6 +162,7 @@ public final class Reclaimer {
                     .findFirst()
                     .ifPresent(this::raiseTo);
         }
+        noteWhatIsAccounted();
         long unsavedMillis = runningMillis - checkpoints.savedMillis();
         unsaved |= hasPending() && unsavedMillis >= Math.min(intervalMillis(), SAVE_INTERVAL_MILLIS);
         save();
@@ -151,6 +177,14 @@ public final class Reclaimer {
                 isOn() ? afterMillis / 1000 : null,
                 overdueMillis / 1000,
                 due.isEmpty() ? null : heldBackBy(due.getFirst()));
+    }
+
+    private void noteWhatIsAccounted() {
+        ClockMap reclaimed = env.store().reclaimed();
+        if (env.isDepot() && !reclaimed.equals(lastReclaimed)) {
+            unsaved |= checkpoints.noteAccounted(env.causalContext(accounted).covers(reclaimed) ? null : accounted);
+            lastReclaimed = reclaimed;
+        }
     }
 
     private long runningMillis() {
@@ -214,6 +248,7 @@ public final class Reclaimer {
 
     private void raiseTo(Checkpoint checkpoint) {
         raising = true;
+        accounted = accounted.join(checkpoint.map(), env.lineage());
         Runnable raise = () -> env.store().reclaim(checkpoint.map());
         env.runRetryable(Lane.UPKEEP, "reclaiming", raise, raised -> {
             raising = false;
