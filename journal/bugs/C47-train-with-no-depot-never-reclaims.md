@@ -24,7 +24,7 @@ A train that lists no depot reclaims what it applied two periods ago, if its nei
 
 ## Attack
 
-None yet.
+A tester ran such trains on real processes with three seeds, and found nothing. They did pass the depots while one was absent, as the cost below says.
 
 ## Cost
 

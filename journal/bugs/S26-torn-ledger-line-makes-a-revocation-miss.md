@@ -24,7 +24,7 @@ The three cases of `RevocationStoreTest.aLineThatAFullDiskCutShort…` failed be
 
 ## Attack
 
-None yet.
+A tester tore the ledger's last line in eleven ways, and found nothing. A torn line in front of an earlier release's shorter serial number was not tried.
 
 ## Cost
 

@@ -24,7 +24,7 @@ Every file of an authority, and of a replica's folder in it, is synced before it
 
 ## Attack
 
-None yet.
+A tester traced the system calls of `certs revoke`, and found nothing. Nobody but the finder has cut the power, and `init` and `issue` were not attacked.
 
 ## Cost
 

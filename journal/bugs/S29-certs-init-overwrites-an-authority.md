@@ -24,7 +24,8 @@ Only `ca.key` was taken to show that a folder has an authority, and nothing chec
 
 ## Attack
 
-None yet.
+A tester found no hole in this mend, but noticed one beside it. If another authority's list had been put in front of this one's in `revoked.pem`, as when one replaces the other, `certs revoke` dropped the earlier revocations.
+It now goes on from all the lists in that file. `anotherAuthoritysListInFront…` failed before that.
 
 ## Cost
 

@@ -29,6 +29,8 @@ A link with an earlier release has no checksums, and keeps the bug.
 A tester flipped a bit of a frame's length, so that it seemed to be over a megabyte. Its checksum was never reached, the heartbeats that it swallowed counted as signs of life, and the link carried nothing that way for the 100 s that it was watched (`flipped-length-stalls-a-plain-link`).
 A frame of 128 bytes or more now begins with two bytes that check its length. `aLengthThatDamageHasMadeLong…` failed before that, and the script passes once its relay looks past those.
 
+Another tester flipped about 615 bits under load. The longest stall was 10.3 s, and the data matched its model. Links with release 0.1.0 were not tried.
+
 ## Cost
 
 Four or six bytes for each frame of a link without TLS, and a CRC-32C of its bytes at each end.

@@ -213,10 +213,12 @@ public final class CertificateAuthority {
 
     private Set<BigInteger> revokedSoFar() throws IOException, GeneralSecurityException {
         Set<BigInteger> serials = new TreeSet<>();
-        X509CRL list = Pem.readRevocations(dir.resolve(Pem.REVOKED)).getFirst();
-        Set<? extends X509CRLEntry> entries = list.getRevokedCertificates();
-        if (entries != null) {
-            entries.forEach(entry -> serials.add(entry.getSerialNumber()));
+        // Lists are put end to end while an authority is being replaced. Another's numbers do no harm in this one's.
+        for (X509CRL list : Pem.readRevocations(dir.resolve(Pem.REVOKED))) {
+            Set<? extends X509CRLEntry> entries = list.getRevokedCertificates();
+            if (entries != null) {
+                entries.forEach(entry -> serials.add(entry.getSerialNumber()));
+            }
         }
         return serials;
     }

@@ -128,6 +128,20 @@ class RevocationStoreTest {
         assertThrows(IOException.class, () -> CertificateAuthority.open(authorityFolder));
     }
 
+    /** Lists are put end to end while an authority is being replaced. */
+    @Test
+    void anotherAuthoritysListInFrontDropsNoEarlierRevocation() throws Exception {
+        authority.revoke(List.of("first"));
+        CertificateAuthority.create(dir.resolve("other"), "fleet");
+        Path list = authorityFolder.resolve(Pem.REVOKED);
+        Files.writeString(list, Files.readString(dir.resolve("other").resolve(Pem.REVOKED)) + Files.readString(list));
+
+        authority.revoke(List.of("depot"));
+
+        assertEquals(
+                2, Pem.readRevocations(list).getFirst().getRevokedCertificates().size());
+    }
+
     @Test
     void ofSeveralWhoMakeAnAuthorityInOneFolderOnlyOneSucceeds() throws Exception {
         Callable<CertificateAuthority> init = () -> CertificateAuthority.create(dir.resolve("new"), "fleet");
