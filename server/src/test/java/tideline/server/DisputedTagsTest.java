@@ -261,7 +261,7 @@ class DisputedTagsTest {
         String kept = depot.get(note("saved-4")).tag();
         train.close();
         rollBack();
-        damageTrainsLog(0.99);
+        damageTrainsLog(0.8);
 
         restartBothWithARevocation(ProtocolVersions.NEWEST);
 
@@ -809,7 +809,8 @@ class DisputedTagsTest {
             while (bytes[end - 1] == 0) {
                 end--;
             }
-            bytes[(int) (end * part)] ^= 1;
+            int from = (int) (end * part);
+            Arrays.fill(bytes, from, from + 64, (byte) 0x55);
             Files.write(segment, bytes);
         }
     }
