@@ -823,6 +823,11 @@ class DisputedTagsTest {
     }
 
     private void forgeSnapshot(int ticks) throws Exception {
+        // A whole snapshot is thrown away if the store takes some of its writes meanwhile, and the forger sends only
+        // one.
+        eventually(
+                "the depot shows what it was sent",
+                () -> depot.storage().store().applied().headTick(lastSent.clock()) >= lastSent.tick());
         try (var thief = new Forger(depot, ClockMap.EMPTY)) {
             thief.installSnapshotOf(ClockMap.of(List.of(new Tag(lastSent.clock(), lastSent.tick() + ticks))));
         }
