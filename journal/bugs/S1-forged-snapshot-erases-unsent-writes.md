@@ -65,7 +65,7 @@ If it never does, they stay on that side (`train-writes`, which still fails). Th
 Writing again without a revocation was the other attempt, and copied writes in honest random fleets.
 No replica but the writer can mend that: only it knows that nobody has deleted its writes meanwhile, and 60 depots would each make a copy.
 
-*A second fault on top, by reading, and not tried.* Writes in `salvage/` are still lost under forged tags if the set-aside `memo` is unreadable too, or if only the set-aside store has them.
+*A second fault on top, by reading, and not tried.* Damage to the last frame of the log voids the account of what was sent, so only young writes are then kept. Writes in `salvage/` are still lost under forged tags if the set-aside `memo` is unreadable too, or if only the set-aside store has them.
 After damage to both the log and the store, a copy is made before the writes beyond a gap are back, so by reading it can outlive a delete among those.
 A thief can also erase records that the fleet already had, even at some replicas and not at others, hide a tunnel's writes in the records that it names, as a wrong wall clock can, and give two depots different writes under one tag.
 
@@ -109,6 +109,6 @@ Each revocation adds a clock to the lineage for each writer. Clients wait while 
 An image that is rolled back across a revocation, and by more than `--reclaim-after`, can bring back values that were replaced meanwhile.
 While a dispute waits for a backlog, none of that replica's writes counts as confirmed, and a clean stop leaves the copies for the next start. A set-aside log has one more file, `checked`, and restoring ends up to a second later, or after one read for each unsent write there.
 A writer whose tags were forged across a partition compares that span once with each depot that it meets. A dispute reads a record of very many fields twice.
-A peer whose log no longer has some unacknowledged writes is asked one more question. If its records show that it never had them, the writer also replaces its store. `log/reclaim` has a map at its end for about a period after a depot has taken a whole snapshot.
-In that time, a train that is rolled back by more than `--reclaim-after` can bring back deleted records there, if a wall clock is wrong by half of that too, or another depot's period is under half as long.
+A peer whose log no longer has some unacknowledged writes is asked one more question. If its records show that it never had them, the writer also replaces its store. `log/reclaim` has one more map at its end.
+For about a period after a depot has taken a whole snapshot, or has lost that file, a train that is rolled back by more than `--reclaim-after` can bring back deleted records there, if a wall clock is wrong by half of that too, or another depot's period is under half as long.
 After damage to a log, asking about the writes below it takes a pass over the store. Copying them takes another, for which clients' writes wait.

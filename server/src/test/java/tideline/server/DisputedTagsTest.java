@@ -151,13 +151,9 @@ class DisputedTagsTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void orBeforeAnybodyIsRevokedThoughTheClaimStopsShort(boolean depotRestarts) throws Exception {
-        byte[] before = depot.storage().disk().readIfAble("reclaim");
         forgeSnapshot(3);
         saveTen();
         if (depotRestarts) {
-            eventually(
-                    "it is saved",
-                    () -> !Arrays.equals(before, depot.storage().disk().readIfAble("reclaim")));
             restartDepotBehindANewTunnel();
         }
 

@@ -3,7 +3,6 @@ package tideline.sync.retention;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -34,9 +33,7 @@ final class ReclaimCheckpoints {
     private long lastNumber;
     private long heldBySomePeer;
     private long savedMillis;
-
-    /** See {@link Reclaimer#unaccounted}. Null while that is all of the reclaimed map. */
-    private @Nullable ClockMap accounted;
+    private ClockMap lastReclaimed = ClockMap.EMPTY;
 
     /** Starts afresh if the bytes are missing or damaged, which only puts reclaiming off. */
     static ReclaimCheckpoints parse(byte @Nullable [] bytes) {
@@ -57,23 +54,17 @@ final class ReclaimCheckpoints {
         out.varLong(depots.size());
         depots.forEach((name, depot) ->
                 out.string(name).signedLong(depot.heardMillis()).varLong(depot.heldThrough()));
-        holds.writeTo(out.varLong(savedMillis));
-        if (accounted != null) {
-            accounted.writeTo(out);
-        }
+        lastReclaimed.writeTo(holds.writeTo(out.varLong(savedMillis)));
         return ChecksummedFile.toBytes(out);
     }
 
-    @Nullable
-    ClockMap accounted() {
-        return accounted;
+    /** The last that this replica has reclaimed itself. Any more of its reclaimed map came with a whole snapshot. */
+    ClockMap lastReclaimed() {
+        return lastReclaimed;
     }
 
-    /** Returns whether that is news. */
-    boolean noteAccounted(@Nullable ClockMap map) {
-        boolean isNews = !Objects.equals(accounted, map);
-        accounted = map;
-        return isNews;
+    void noteReclaimed(ClockMap map) {
+        lastReclaimed = map;
     }
 
     /** Oldest first. */
@@ -148,7 +139,7 @@ final class ReclaimCheckpoints {
         }
         read.savedMillis = in.varLong();
         read.holds.readFrom(in);
-        read.accounted = in.remaining() == 0 ? null : ClockMap.readFrom(in);
+        read.lastReclaimed = in.remaining() == 0 ? ClockMap.EMPTY : ClockMap.readFrom(in);
         return read;
     }
 }

@@ -48,11 +48,6 @@ public final class Reclaimer {
     private final ReclaimCheckpoints checkpoints;
     private final long runningOffsetMillis;
     private ClockMap reclaimedByDepot = ClockMap.EMPTY;
-
-    /** As much of the reclaimed map as this depot has raised itself. The rest came with whole snapshots. */
-    private ClockMap accounted;
-
-    private ClockMap lastReclaimed = ClockMap.EMPTY;
     private long nextCheckpointMillis;
     private boolean raising;
     private boolean saving;
@@ -67,10 +62,9 @@ public final class Reclaimer {
         // A store that was rebuilt after damage may hold less than it did.
         CausalContext applied = env.causalContext(env.store().applied());
         checkpoints.removeIf(checkpoint -> !isOn() || !applied.covers(checkpoint.map()));
-        accounted = checkpoints.accounted() instanceof ClockMap saved
-                        && env.lineage().knows(saved)
-                ? saved
-                : env.store().reclaimed();
+        if (!applied.covers(checkpoints.lastReclaimed())) {
+            checkpoints.noteReclaimed(ClockMap.EMPTY);
+        }
         List<Checkpoint> pending = checkpoints.pending();
         nextCheckpointMillis =
                 pending.isEmpty() ? Long.MIN_VALUE : pending.getLast().takenMillis() + intervalMillis();
@@ -129,7 +123,7 @@ public final class Reclaimer {
      * and they are too young for any other to have done so. The result is for one other thread.
      */
     public Predicate<Write> unaccounted() {
-        CausalContext own = env.causalContext(accounted);
+        CausalContext own = env.causalContext(checkpoints.lastReclaimed());
         long wallMillis = env.loop().wallMillis();
         long youngMillis = env.settings().neverReclaimedWithinMillis();
         return write -> env.isDepot()
@@ -162,7 +156,6 @@ public final class Reclaimer {
                     .findFirst()
                     .ifPresent(this::raiseTo);
         }
-        noteWhatIsAccounted();
         long unsavedMillis = runningMillis - checkpoints.savedMillis();
         unsaved |= hasPending() && unsavedMillis >= Math.min(intervalMillis(), SAVE_INTERVAL_MILLIS);
         save();
@@ -177,14 +170,6 @@ public final class Reclaimer {
                 isOn() ? afterMillis / 1000 : null,
                 overdueMillis / 1000,
                 due.isEmpty() ? null : heldBackBy(due.getFirst()));
-    }
-
-    private void noteWhatIsAccounted() {
-        ClockMap reclaimed = env.store().reclaimed();
-        if (env.isDepot() && !reclaimed.equals(lastReclaimed)) {
-            unsaved |= checkpoints.noteAccounted(env.causalContext(accounted).covers(reclaimed) ? null : accounted);
-            lastReclaimed = reclaimed;
-        }
     }
 
     private long runningMillis() {
@@ -248,7 +233,7 @@ public final class Reclaimer {
 
     private void raiseTo(Checkpoint checkpoint) {
         raising = true;
-        accounted = accounted.join(checkpoint.map(), env.lineage());
+        checkpoints.noteReclaimed(env.isDepot() ? checkpoint.map() : ClockMap.EMPTY);
         Runnable raise = () -> env.store().reclaim(checkpoint.map());
         env.runRetryable(Lane.UPKEEP, "reclaiming", raise, raised -> {
             raising = false;
