@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -72,8 +71,8 @@ final class SalvagedOwnWrites {
 
     private @Nullable Round copying;
 
-    /** For each clock that a depot has been asked about, the first tick that it never had, if any. Shared with the lane. */
-    private final Map<Long, Long> firstLacked = new ConcurrentHashMap<>();
+    /** For each clock that a depot has been asked about, the first tick that it never had, if any. The loop and the lane take turns at it. */
+    private final Map<Long, Long> firstLacked = new HashMap<>();
 
     /** Blocks on the disk. No peer may have been heard yet. */
     SalvagedOwnWrites(Environment env, TagDisputes disputes, SalvagedLog log) {
