@@ -39,7 +39,7 @@ Each imported line was an ordinary write, which outranks and replaces whatever i
 The replica saves such a line with that stamp and that list, and reads no record (`SalvagedCopies`). Each batch gets a clock of its own, since a clock's value replaces its last one unasked. Two values of one field therefore go in two batches, which `import` sees to.
 
 - A line whose original has arrived meanwhile is not saved.
-- A line removes only values that its replica holds, since a tombstone must not come before its value ([W33](W33-imported-salvage-is-applied-a-second-time.md) shows why). It gets 409 if that replica lacks one that the damaged replica had.
+- A line removes only values that its replica holds, since a tombstone must not come before its value ([W33](W33-imported-salvage-is-applied-a-second-time.md) shows why). It gets 409 if that replica lacks one that the damaged replica had. Any other is removed if it ever arrives (`OwedByCopies`).
 - What the replica's own clients have replaced since the damage is left out, by the outlines that W34 keeps (`SavedBlindEdits`).
 - The live store now only spares lines, so damage to it cannot make one harmful. That is reported all the same.
 - Tables are first given back [the copies of their ends](W2-one-bad-block-empties-a-train-in-a-tunnel.md), as at a start. A tester had found a set-aside table with a bad end left out whole, though its copy lay beside it.
@@ -49,14 +49,17 @@ An edit that is made after `salvage` has run has not seen the stranded values, a
 
 ## Test
 
-`SalvageModelTest` has three real replicas edit 300 records at random, before the damage, before the print and after it. It damages the log, the store or both, imports at the train or at the depot, and demands the body and the conflicts that all the writes add up to. All six of its seeds failed on the first mend, and 60 passed on this one.
+`SalvageModelTest` has three real replicas edit 300 records at random, before the damage, before the print and after it. It damages the log, the store or both, imports at the train or at the depot, and demands the body and the conflicts that all the writes add up to. Six seeds of six failed on the first mend, and 60 passed on this one.
 Nine cases of `RecoveryFromDamageTest` failed on the first mend too, among them `anImportAtADepotLeaves…`, `orIsInATableThatCannotBeRead`, `aConflictThatAStrandedWriteSettled…`, `whatTheReplicaHasReplacedSince…` and `whichADepotsLogDoesNotTell…`. `SalvagedLinesTest` has the refusals.
 
 With real processes, the script of the third case and a tester's five pass, and that tester's twin fleets agreed in 1,500 random records. So did 200,000 records, with an index, a record of 5 MB and a put over 160,000 fields, from a log and from a store, while a client wrote on.
 
 ## Attack
 
-Its author stranded the copies by a second damage, and imported them again, which held. But where the log had been lost, nothing said whose the stranded clocks were, so a value that the crew had overwritten since came back as a conflict. `salvage` now reads the set-aside stores' lineage (`evenIfOnlyTheStore…`, which failed without that).
+A tester found that a stranded delete missed a value which lay in the gap, and which an absent train brought later: its tombstone was dropped in silence. It is now owed, as above, and the tester's script passes.
+
+The author stranded the copies by a second damage, and imported them again. In half of the runs that lost values and tombstones: the first set-aside store's originals ousted their copies in the merge, and were then left out as given up. Each store is now sifted by itself (`SalvageModelTest.andIfTheCopiesAreStranded…`, six seeds of which failed before).
+And where the log had been lost, nothing said whose the stranded clocks were, so a value that the crew had overwritten since came back as a conflict. `salvage` now reads the set-aside stores' lineage (`evenIfOnlyTheStore…`, which failed without that).
 
 ## Cost
 

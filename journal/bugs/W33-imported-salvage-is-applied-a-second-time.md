@@ -21,8 +21,6 @@ A set-aside log is no longer placed, at a start or later, once it has been print
 The log then gets an empty file `given-up`, and is no longer waited for or printed.
 The runbook now has `accept-loss` before `import`, so that the originals cannot return between the two.
 
-An original that some absent peer holds still arrives from that peer. It is a saved write, and nothing says that an import stood for it.
-
 ## Test
 
 `SalvageTest.writesThatWerePrintedAndGivenUp…` failed without the mend, and its restart failed on the mend's first form, which left out the start. `evenIfTheMemo…` failed before there was the file. The two cases after those test the opposite fault. The tester's script passes.
@@ -37,16 +35,19 @@ That attack also showed that the file `given-up` had made a worse bug: a later l
 **A print from a copy of the folder** leaves the log unmarked, and after `accept-loss --force` the bug was as before. Since [L29](L29-imported-salvage-undoes-a-later-write.md) each line names its original. A replica that is given one now marks the log that names it as printed, if that has been given up, before it saves the copy (`Salvager.noteImported`).
 `RecoveryFromDamageTest.anImportShowsThatWhatWasForced…` failed without that, and the script passes if it imports at the damaged replica. No replica copies a write that it holds, either.
 
-**What is left.** The originals still arrive after their copies if an absent peer holds them. So they do if the print was from a copy, the loss was forced, *and* the import was at another replica, as the script now has it.
-Two more mends were built, and neither was kept:
+**Originals that arrive all the same** do so from an absent peer, or after a forced loss and an import at another replica. The replica that imports notes in `owed/` each original that it has copied, and removes its values within a second of holding it (`OwedByCopies`).
+A `latest` copy needs none of that: it takes a higher clock than its original, and so hides it for good. `SalvageModelTest.andStillDoesIfTheOriginalsArrive…` failed before, and the script failed with every replica linked, which is now its control.
+
+**What is left.** Until the importing replica has the originals, and the others have its removals, those others show the originals, as the script now has it. They do for good if that replica has lost its disk. And an absent peer's own delete or overwrite names only the original, so the copy outlives it.
+Two mends for the first were built, and neither was kept:
 
 | way | why it lost |
 |---|---|
 | Take nothing back that was given up, printed or not. | The script passed, and so did 300 random fleets. But `SalvageTest.butThoseThatNobodyHasPrintedComeBack` failed: an operator who only forces `accept-loss`, to get a train answering again, strands its saved writes though their gap is filled later. That takes one wrong step where the bug takes three. Nor does it help against an absent peer. |
 | Let each copy carry a tombstone for its original. | The script passed. With `--reclaim-after 10s`, and the train away for 40 s, the deleted record was back on two replicas and gone on the third, and all three said `current` for the minute that was waited. The two had reclaimed the tombstone before its value came, and the third had not. That is worse than the bug. |
 
-Until they are linked, the damaged replica cannot tell this case from one with no import, in which it must take its writes back. From then on they are saved writes which the delete had not seen. Only a tombstone that is never reclaimed could hold them off, and earlier releases would reclaim it all the same.
+Until they are linked, the damaged replica cannot tell this case from one with no import, in which it must take its writes back. From then on they are saved writes which the delete had not seen. Only a tombstone that is never reclaimed could hold them off from the start, and earlier releases would reclaim it all the same.
 
 ## Cost
 
-An operator who prints writes and gives them up must import them: the replica no longer takes them back if their gap is filled later. They stay in `salvage/`, and can be printed again once `given-up` is deleted. Earlier releases ignore that file.
+An operator who prints writes and gives them up must import them: the replica no longer takes them back if their gap is filled later. They stay in `salvage/`, and can be printed again once `given-up` is deleted. Earlier releases ignore that file, and the folder `owed/`. That keeps the id and the field names of each imported line until its original arrives, which is usually never.

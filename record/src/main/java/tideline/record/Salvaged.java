@@ -14,6 +14,11 @@ import tideline.clock.Tag;
 public record Salvaged(Tag tag, long stamp, List<Replaced> replaces, List<Tag> after, boolean onlyRemoves) {
     private static final int ENTRY_BYTES = 60;
 
+    /** For a write that copies nothing, and only removes these values. Its original is of a clock that nobody has. */
+    public static Salvaged removing(List<Replaced> replaces) {
+        return new Salvaged(new Tag(0, Long.MAX_VALUE), 0, replaces, List.of(), true);
+    }
+
     /** Roughly. */
     public long heapBytes() {
         return replaces.stream()

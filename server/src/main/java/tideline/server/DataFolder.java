@@ -124,6 +124,10 @@ public final class DataFolder implements Closeable {
         return path.resolve("store");
     }
 
+    Path owedByCopies() {
+        return path.resolve("owed");
+    }
+
     public Quarantine quarantine() {
         return new Quarantine(path.resolve("salvage"));
     }

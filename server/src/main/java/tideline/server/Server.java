@@ -7,6 +7,7 @@ import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -30,6 +31,7 @@ import tideline.server.api.admin.Metrics;
 import tideline.server.api.auth.CrossOrigin;
 import tideline.server.api.call.BlockingReplica;
 import tideline.server.api.feeds.FeedEpochs;
+import tideline.server.api.records.OwedByCopies;
 import tideline.server.api.records.PutsWhileRestoring;
 import tideline.server.disk.CopyDetector;
 import tideline.server.disk.Quarantine;
@@ -54,6 +56,7 @@ import tideline.sync.model.ReplicaEvent;
 import tideline.sync.model.ReplicaSettings;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.Role;
+import tideline.sync.model.WriteOutcome;
 
 /** A running replica: its files, its loop, its links and its HTTP API, put together. */
 public final class Server implements AutoCloseable {
@@ -85,6 +88,7 @@ public final class Server implements AutoCloseable {
     private final Lineage lineage;
     private final DiskBudget disk;
     private final BlockingReplica blockingReplica;
+    private final OwedByCopies owed;
     private final HttpService http;
     private final ClientPort clients;
     private final Channel clientPort;
@@ -163,12 +167,14 @@ public final class Server implements AutoCloseable {
         disk.register(stored.store()::dropPreparedSnapshots);
         disk.register(tableEnds::giveWay);
         disk.register(blockingReplica::canMakeRoom);
+        owed = new OwedByCopies(folder.owedByCopies(), stored.store(), lineage);
         var api = new HttpApi(
                 config.replica().name(),
                 blockingReplica,
                 queries,
                 feedEpochs,
                 new PutsWhileRestoring(folder.putsWhileRestoring(), replica::restoringSpell),
+                owed,
                 guard::tokens,
                 new Metrics(this::vitals),
                 answers);
@@ -271,6 +277,7 @@ public final class Server implements AutoCloseable {
         loop.schedule(PLACE_MILLIS, this::renewPlace);
         loop.execute(this::watchRoom);
         loop.execute(this::copyTableEnds);
+        loop.execute(this::removeWhatIsOwed);
         if (config.replica().neighbours().contains(ReplicaSettings.AUTO)
                 && !config.security().isolated()) {
             resources.add(new NeighbourDiscovery(
@@ -328,6 +335,26 @@ public final class Server implements AutoCloseable {
             return true;
         };
         loop.offload(Lane.UPKEEP, round, _ -> loop.schedule(2_000, this::copyTableEnds));
+    }
+
+    private void removeWhatIsOwed() {
+        loop.offload(Lane.BULK, () -> Optional.ofNullable(owed.nextRound()), due -> {
+            if (due.isEmpty()) {
+                loop.schedule(1_000, this::removeWhatIsOwed);
+            } else if (due.get().removals().isEmpty()) {
+                endRound(due.get(), true);
+            } else {
+                replica.write(
+                        due.get().removals(), outcome -> endRound(due.get(), outcome instanceof WriteOutcome.Saved));
+            }
+        });
+    }
+
+    private void endRound(OwedByCopies.Round round, boolean isSaved) {
+        if (isSaved) {
+            round.done().run();
+        }
+        loop.schedule(isSaved ? 0 : 1_000, this::removeWhatIsOwed);
     }
 
     private void tidyUntilDone() {

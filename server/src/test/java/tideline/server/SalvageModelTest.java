@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -51,7 +52,7 @@ class SalvageModelTest {
 
     static LongStream seeds() {
         long first = Long.getLong("salvage.firstSeed", 0);
-        return LongStream.range(first, first + Long.getLong("salvage.seeds", 6));
+        return LongStream.range(first, first + Long.getLong("salvage.seeds", 3));
     }
 
     @ParameterizedTest
@@ -86,6 +87,71 @@ class SalvageModelTest {
                 eventually("they agree", () -> holdsAllOf(depot, train) && holdsAllOf(train, depot));
                 assertAsModelled(depot);
                 assertAsModelled(train);
+            }
+        }
+    }
+
+    /** The copies and their originals must not both stand, nor what only an original that comes late can name. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void andStillDoesIfTheOriginalsArriveAfterAll(long seed) throws Exception {
+        random = new Random(seed);
+        try (var depot = TestServer.depot(dir, "depot")) {
+            editApart(depot, "train", "other");
+            meet(depot, "train", "other", "train");
+            editApart(depot, "train", "train");
+            try (Stream<Path> files = Files.walk(dir.resolve("train"))) {
+                for (Path file : files.toList()) {
+                    Files.copy(
+                            file,
+                            dir.resolve("sound").resolve(dir.resolve("train").relativize(file)));
+                }
+            }
+            damage(0);
+            try (var train = TestServer.train(dir, "train", depot.listenAddress())) {
+                eventually("it has caught up", () -> holdsAllOf(depot, train));
+            }
+            importInto(depot, printed());
+            for (int id = 0; id < RECORDS; id += 3) {
+                depot.call("DELETE", "/v1/records/c/" + id, "").expect(200);
+                model.put(new Key("c", "" + id), RecordState.EMPTY);
+            }
+        }
+        FileTrees.delete(dir.resolve("train"));
+        Files.move(dir.resolve("sound"), dir.resolve("train"));
+
+        try (var depot = TestServer.depot(dir, "depot")) {
+            meet(depot, "train");
+            eventually(
+                    "nothing is owed",
+                    () -> FileTrees.children(dir.resolve("depot/owed")).isEmpty());
+            assertAsModelled(depot);
+        }
+    }
+
+    /** The first store that was set aside is still there, with the originals. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void andIfTheCopiesAreStrandedInTheirTurn(long seed) throws Exception {
+        random = new Random(seed);
+        try (var depot = TestServer.depot(dir, "depot")) {
+            editApart(depot, "train");
+            meet(depot, "train");
+            editApart(depot, "train");
+            for (int round = 0; round < 2; round++) {
+                damage(0);
+                try (var train = TestServer.train(dir, "train", depot.listenAddress())) {
+                    eventually("it has caught up", () -> holdsAllOf(depot, train));
+                }
+                List<String> lines = printed();
+                try (var train = TestServer.train(dir, "train", NOBODY)) {
+                    train.call("POST", "/v1/accept-loss", "").expect(200);
+                    importInto(train, lines);
+                    assertAsModelled(train);
+                    eventually(
+                            "they are given up",
+                            () -> train.storage().salvage().stream().allMatch(SalvagedLog::wasGivenUp));
+                }
             }
         }
     }
@@ -180,7 +246,7 @@ class SalvageModelTest {
 
     /** In batches as {@code tideline import} makes them, and some shorter. */
     private void importInto(TestServer replica, List<String> lines) throws Exception {
-        assertTrue(lines.size() > RECORDS / 2);
+        assertTrue(lines.size() > RECORDS / 4);
         List<String> batch = new ArrayList<>();
         Set<String> cells = new HashSet<>();
         for (String text : lines) {

@@ -111,7 +111,8 @@ public final class OwedRemovals {
         return scan.removal();
     }
 
-    static List<EntrySlice> namesWithValues(RecordVersion version) {
+    /** The claim that the record exists is among them, under no name. */
+    public static List<EntrySlice> namesWithValues(RecordVersion version) {
         List<EntrySlice> names = version.names().parts();
         List<EntrySlice> values = version.values().parts();
         return IntStream.range(0, names.size())

@@ -25,6 +25,9 @@ public final class SalvagedCopies {
             SalvagedCopies::originalOf,
             Comparator.comparing((Salvaged original) -> !original.onlyRemoves()).thenComparingLong(Salvaged::stamp));
 
+    /** With fewer ids to choose from, two imports could take the same. */
+    private static final long LEAST_CHOICE = 1L << 40;
+
     private SalvagedCopies() {}
 
     /**
@@ -55,8 +58,24 @@ public final class SalvagedCopies {
         return writes;
     }
 
-    /** The original replaced the earlier values of its own clock without naming them. */
-    private static List<Replaced> replacedBy(Edit edit) {
+    /**
+     * A clock for the copies. Of two writes with one stamp the one with the higher clock wins, so a {@code latest} copy then hides
+     * its original for good, should that arrive.
+     *
+     * @param unused is taken if it will do
+     */
+    public static long clockFor(List<Edit> edits, long unused) {
+        long highest = edits.stream()
+                .filter(edit -> edit.merge() == Merge.LATEST)
+                .mapToLong(edit -> originalOf(edit).tag().clock())
+                .filter(clock -> clock < Long.MAX_VALUE - LEAST_CHOICE)
+                .max()
+                .orElse(Long.MIN_VALUE);
+        return unused > highest ? unused : highest + 1 + Long.remainderUnsigned(unused, Long.MAX_VALUE - highest);
+    }
+
+    /** What the original named, and also the original itself, with the earlier values of its clock that it replaced unasked. */
+    public static List<Replaced> replacedBy(Edit edit) {
         Salvaged original = originalOf(edit);
         List<Replaced> replaces = new ArrayList<>(original.replaces());
         if (edit.merge() == Merge.KEEP && !edit.fields().isEmpty()) {
@@ -67,7 +86,7 @@ public final class SalvagedCopies {
     }
 
     /** A tombstone that came before its value could be reclaimed at some replicas and not at others by the time that came. */
-    private static List<Replaced> heldPartOf(List<Replaced> replaces, CausalContext held) {
+    public static List<Replaced> heldPartOf(List<Replaced> replaces, CausalContext held) {
         List<Replaced> part = new ArrayList<>();
         for (Replaced entry : replaces) {
             long tick = Math.min(entry.tag().tick(), held.tickOf(entry.tag().clock()));

@@ -23,6 +23,7 @@ import tideline.record.entry.RecordVersion;
 import tideline.record.entry.Tombstone;
 import tideline.record.merge.Entries;
 import tideline.record.merge.RecordState;
+import tideline.record.origin.OwedRemovals;
 
 /**
  * The {@link Salvaged} edits of one record: for each stranded write, what is left of its values and of its tombstones.
@@ -78,18 +79,6 @@ final class SalvagedEdits {
         return edits;
     }
 
-    /** The names that have a value. The claim that the record exists has none. */
-    static List<EntrySlice> namesWithValues(RecordVersion version) {
-        List<EntrySlice> names = new ArrayList<>();
-        var values = version.values().parts().iterator();
-        for (EntrySlice name : version.names().parts()) {
-            if (!values.next().isNone()) {
-                names.add(name);
-            }
-        }
-        return names;
-    }
-
     /** The live writes that lose a value by being named, which no copy can do before they have arrived. */
     private List<Tag> replacedIn(RecordState live, RecordState whole) {
         Set<Long> named = new HashSet<>();
@@ -116,7 +105,7 @@ final class SalvagedEdits {
                 fields.add(new Field(name.text(), value.isNone() ? null : value.content()));
             }
         }
-        boolean onlyRemoves = namesWithValues(version).isEmpty();
+        boolean onlyRemoves = OwedRemovals.namesWithValues(version).isEmpty();
         Op op = version.kind() != RecordVersion.LATEST_WHOLE ? Op.PATCH : onlyRemoves ? Op.DELETE : Op.PUT;
         Merge merge = version.kind() == RecordVersion.KEEP ? Merge.KEEP : Merge.LATEST;
         return new Edit(
@@ -125,8 +114,8 @@ final class SalvagedEdits {
 
     /** A delete and a patch do the same here. Which it is called matters to the person who reads it, and to a feed. */
     private Edit removal(Tag tag, List<Replaced> replaces) {
-        boolean isGone =
-                left.stream().allMatch(version -> namesWithValues(version).isEmpty());
+        boolean isGone = left.stream()
+                .allMatch(version -> OwedRemovals.namesWithValues(version).isEmpty());
         return new Edit(
                 isGone ? Op.DELETE : Op.PATCH, Merge.KEEP, key, List.of(), new Salvaged(tag, 0, replaces, after, true));
     }

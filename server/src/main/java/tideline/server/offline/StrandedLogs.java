@@ -26,6 +26,7 @@ import tideline.record.entry.EntrySlice;
 import tideline.record.entry.RecordVersion;
 import tideline.record.merge.Entries;
 import tideline.record.merge.RecordState;
+import tideline.record.origin.OwedRemovals;
 import tideline.server.http.Problem;
 
 /** What the stranded writes of the set-aside logs add up to, in some of the records. */
@@ -135,7 +136,7 @@ final class StrandedLogs {
             if (version.stamp() >= write.stamp() || !seen.covers(version.tag())) {
                 continue;
             }
-            List<EntrySlice> names = SalvagedEdits.namesWithValues(version);
+            List<EntrySlice> names = OwedRemovals.namesWithValues(version);
             List<String> lost = names.stream()
                     .filter(name ->
                             !name.isNone() && (write.op() == Op.PATCH ? removed.contains(name) : !set.contains(name)))

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +33,6 @@ import tideline.server.http.Problem;
 import tideline.store.StoreRemains;
 import tideline.store.rocks.TableEnds;
 import tideline.store.rocks.TableRemains;
-import tideline.store.row.MergedCursor;
 import tideline.store.row.RowCursor;
 import tideline.sync.commit.SavedBlindEdits;
 
@@ -149,20 +149,30 @@ public final class UnplacedWrites {
 
         RowCursor presentRows = present.rows();
         boolean hasPresent = !stores.isEmpty() && presentRows.next();
-        for (var rows = new MergedCursor(stores.stream().map(TableRemains::rows).toList()); rows.next(); ) {
-            Key key = rows.key();
-            if (isWanted.test(key) && !rows.state().isWithin(dealtWith)) {
-                while (hasPresent && presentRows.compareKeyTo(rows) < 0) {
+        // Not merged first, since an original that was given up could then oust its copy, and be left out itself.
+        List<RowCursor> cursors =
+                new ArrayList<>(stores.stream().map(TableRemains::rows).toList());
+        cursors.removeIf(rows -> !rows.next());
+        while (!cursors.isEmpty()) {
+            RowCursor lowest = Collections.min(cursors, RowCursor::compareKeyTo);
+            List<RowCursor> rows = cursors.stream()
+                    .filter(each -> each.compareKeyTo(lowest) == 0)
+                    .toList();
+            Key key = lowest.key();
+            if (isWanted.test(key)
+                    && !rows.stream().allMatch(each -> each.state().isWithin(dealtWith))) {
+                while (hasPresent && presentRows.compareKeyTo(lowest) < 0) {
                     hasPresent = presentRows.next();
                 }
-                boolean isPresent = hasPresent && presentRows.compareKeyTo(rows) == 0;
+                boolean isPresent = hasPresent && presentRows.compareKeyTo(lowest) == 0;
                 print(
                         key,
-                        lacking(rows.state()),
+                        rows.stream().map(each -> lacking(each.state())).reduce(RecordState.EMPTY, RecordState::merge),
                         Objects.requireNonNullElseGet(ofLogs.records().remove(key), StrandedLogs.Writes::new),
                         isPresent ? presentRows.state() : RecordState.EMPTY,
                         since);
             }
+            cursors.removeIf(each -> rows.contains(each) && !each.next());
         }
         for (var record : ofLogs.records().entrySet()) {
             print(record.getKey(), RecordState.EMPTY, record.getValue(), present.find(record.getKey()), since);

@@ -98,8 +98,12 @@ final class LogWriter {
             throws RequestFault {
         reviewClock(now);
         boolean isSalvaged = !requests.isEmpty() && requests.getFirst().isSalvaged();
-        if (isSalvaged && lastTick > 0) {
-            leaveClock(now);
+        if (isSalvaged) {
+            long clock =
+                    SalvagedCopies.clockFor(requests.getFirst().edits(), lastTick > 0 ? now.newClock() : running.id());
+            if (clock != running.id()) {
+                leaveClock(clock);
+            }
         }
         var preconditions =
                 new Preconditions(requests.stream().map(ClientRequest::edits).toList());

@@ -7,6 +7,7 @@ import java.util.Locale;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.CausalContext;
+import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.clock.Tag;
 import tideline.record.Edit;
@@ -36,6 +37,7 @@ public final class RecordWrites {
     private final Lineage lineage;
     private final PreconditionCost preconditions;
     private final PutsWhileRestoring ownPuts;
+    private final OwedByCopies owed;
     private final Metrics metrics;
     private final RepeatedWrites repeats;
 
@@ -44,7 +46,9 @@ public final class RecordWrites {
             RepeatedWrites repeats,
             PreconditionCost preconditions,
             PutsWhileRestoring ownPuts,
+            OwedByCopies owed,
             Metrics metrics) {
+        this.owed = owed;
         this.ownPuts = ownPuts;
         this.replica = replica;
         this.repeats = repeats;
@@ -152,6 +156,7 @@ public final class RecordWrites {
             throw PartialAnswers.refusal(replica);
         }
         long spell = ownPuts.spell();
+        ClockMap before = replica.storage().store().applied();
         long start = System.nanoTime();
         WriteOutcome outcome = replica.write(edits, identity);
         preconditions.release(call.request());
@@ -160,6 +165,8 @@ public final class RecordWrites {
                 metrics.countSaved(tags.size(), System.nanoTime() - start);
                 if (!isSalvaged(edits)) {
                     ownPuts.add(spell, edits, tags);
+                } else if (!tags.isEmpty()) {
+                    owed.add(edits, before, tags.getLast());
                 }
                 yield tags;
             }
