@@ -1,10 +1,10 @@
 # L29. An imported write from `salvage` undoes a later or a concurrent one
 
-Status: mended
+Status: partly mended
 
 Found by: the tester of the operator's tools, and for the third case another tester. The holes in the first mend, by three more.
 
-Scripts: none
+Scripts: `value-outlives-the-destroyed-write-that-replaced-it`
 
 ## How it showed
 
@@ -35,7 +35,7 @@ Each imported line was an ordinary write, which outranks and replaces whatever i
 
 **The invariant.** Importing what `salvage` prints leaves each record as if the stranded writes had arrived, on whichever replica and whenever that is done. So it replaces no value that they had not replaced, and brings back none that was. What it leaves out, it reports.
 
-`salvage` adds up the stranded writes of each record, from all logs and stores, and prints what is left of each write (`SalvagedEdits`). The line has a member `salvaged`, with the original's tag, its stamp, and the values that it replaces.
+`salvage` adds up the stranded writes of each record, from all logs and stores, and prints what is left of each write (`SalvagedEdits`). The line has `salvaged-` before its `op`, and a member `salvaged`, with the original's tag, its stamp, and the values that it replaces.
 The replica saves such a line with that stamp and that list, and reads no record (`SalvagedCopies`). Each batch gets a clock of its own, since a clock's value replaces its last one unasked. Two values of one field therefore go in two batches, which `import` sees to.
 
 - A line whose original has arrived meanwhile is not saved.
@@ -44,7 +44,10 @@ The replica saves such a line with that stamp and that list, and reads no record
 - The live store now only spares lines, so damage to it cannot make one harmful. That is reported all the same.
 - Tables are first given back [the copies of their ends](W2-one-bad-block-empties-a-train-in-a-tunnel.md), as at a start. A tester had found a set-aside table with a bad end left out whole, though its copy lay beside it.
 
-**What a destroyed write did is not known,** so a value that only such a write had replaced can stay. `salvage` infers one case, and warns of it: the replica's own write removes a field, names a write that is not held, and does not name a value that was logged before the gap (`StrandedLogs`).
+**What is left.** A value that only a destroyed write had replaced stays, though a stranded delete followed that write. `salvage` names such records (`StrandedLogs`).
+It first removed these values, if the replica had logged them before the gap. A tester then had a crew delete records during a catch-up, while the depot's values were logged and not yet shown, and the import erased all 920 of those.
+The two histories leave the same readable writes in the same order, since only the destroyed write could say which it was. The value must go in one and stay in the other, so it stays, which loses nothing.
+
 An edit that is made after `salvage` has run has not seen the stranded values, and is concurrent with them. The copies count as the importing replica's own values. A file that is imported twice gives each value a twin, and brings back what was deleted in between.
 
 ## Test
@@ -57,6 +60,7 @@ With real processes, the script of the third case and a tester's five pass, and 
 ## Attack
 
 A tester found that a stranded delete missed a value which lay in the gap, and which an absent train brought later: its tombstone was dropped in silence. It is now owed, as above, and the tester's script passes.
+That tester also found the guess that is described above, and two more. An earlier release's `import` dropped `salvaged` and made ordinary writes, so the `op` is now one that it refuses. And a wide `latest` patch, printed as nulls, passed 1 MiB (`noLineIsTooLong…`).
 
 The author stranded the copies by a second damage, and imported them again. In half of the runs that lost values and tombstones: the first set-aside store's originals ousted their copies in the merge, and were then left out as given up. Each store is now sifted by itself (`SalvageModelTest.andIfTheCopiesAreStranded…`, six seeds of which failed before).
 And where the log had been lost, nothing said whose the stranded clocks were, so a value that the crew had overwritten since came back as a conflict. `salvage` now reads the set-aside stores' lineage (`evenIfOnlyTheStore…`, which failed without that).

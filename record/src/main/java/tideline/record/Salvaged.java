@@ -12,6 +12,9 @@ import tideline.clock.Tag;
  * @param onlyRemoves whether the original no longer says that its record exists
  */
 public record Salvaged(Tag tag, long stamp, List<Replaced> replaces, List<Tag> after, boolean onlyRemoves) {
+    /** Before the {@code op} of such a line. An earlier release's import would otherwise take it for an ordinary write. */
+    public static final String OP_PREFIX = "salvaged-";
+
     private static final int ENTRY_BYTES = 60;
 
     /** For a write that copies nothing, and only removes these values. Its original is of a clock that nobody has. */

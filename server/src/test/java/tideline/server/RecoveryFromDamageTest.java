@@ -416,6 +416,25 @@ class RecoveryFromDamageTest {
     }
 
     @Test
+    void noLineIsTooLongForAReplicaThoughNullsAreLongerThanWhatTheyHide() throws Exception {
+        String path = "/v1/records/c/wide";
+        try (var train = train(NOBODY)) {
+            String wide =
+                    IntStream.range(0, 100_000).mapToObj("\"%d\":1"::formatted).collect(joining(",", "{", "}"));
+            train.call("PATCH", path + "?merge=latest", wide).expect(200);
+            train.put(path, "{\"a\":1}").expect(200);
+        }
+        FileTrees.delete(file("log"));
+        Files.delete(file("store/CURRENT"));
+        train(NOBODY).close();
+
+        try (var depot = TestServer.depot(dir, "depot")) {
+            depot.call("POST", "/v1/batch", printed()).expect(200);
+            assertEquals(List.of("{\"a\":1} []"), valuesIn(depot));
+        }
+    }
+
+    @Test
     void anImportAtADepotLeavesThatDepotsOwnValues() throws Exception {
         String path = "/v1/records/c/1";
         try (var depot = TestServer.depot(dir, "depot")) {

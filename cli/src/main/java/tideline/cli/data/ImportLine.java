@@ -43,6 +43,11 @@ record ImportLine(Edit edit, boolean hasConflicts, boolean isSalvaged) {
                 || !(string(members, "id") instanceof String id)) {
             throw new IllegalArgumentException("it needs a \"collection\" and an \"id\"");
         }
+        boolean isSalvaged = members.containsKey("salvaged");
+        if (isSalvaged && string(members, "op") instanceof String op) {
+            // The replica is given the line as it is, and checks the rest.
+            members.put("op", Json.of(op.replaceFirst("^salvaged-", "")));
+        }
         var edit = new Edit(
                 choice(members, "op", Edit.Op.class, Edit.Op.PUT),
                 collection,
@@ -54,7 +59,6 @@ record ImportLine(Edit edit, boolean hasConflicts, boolean isSalvaged) {
                 string(members, "if_match"),
                 string(members, "if_none_match"));
         boolean isPlain = edit.op() == Edit.Op.PUT && edit.ifMatch() == null && edit.ifNoneMatch() == null;
-        boolean isSalvaged = members.containsKey("salvaged");
         if (collection.equals(INDEXES) && !isPlain && !isSalvaged) {
             throw new IllegalArgumentException("an index can only be put, and without a condition");
         }

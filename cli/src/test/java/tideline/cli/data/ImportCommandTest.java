@@ -42,7 +42,8 @@ class ImportCommandTest {
 
     @Test
     void twoSalvagedValuesOfOneFieldGoInSeparateBatches(@TempDir Path folder) throws Exception {
-        String line = "{\"op\":\"patch\",\"collection\":\"c\",\"id\":\"%d\",\"body\":{\"a\":1},\"salvaged\":{}}\n";
+        String line =
+                "{\"op\":\"salvaged-patch\",\"collection\":\"c\",\"id\":\"%d\",\"body\":{\"a\":1},\"salvaged\":{}}\n";
         String lines = line.formatted(1) + line.formatted(2) + line.formatted(1) + line.formatted(2);
         Path file = Files.writeString(folder.resolve("saved.ndjson"), lines);
         List<String> batches = new CopyOnWriteArrayList<>();

@@ -86,7 +86,7 @@ final class SalvagePrinter {
 
     private void print(Edit edit) throws IOException {
         json.writeStartObject();
-        json.writeStringField("op", edit.op().name().toLowerCase(Locale.ROOT));
+        json.writeStringField("op", Salvaged.OP_PREFIX + edit.op().name().toLowerCase(Locale.ROOT));
         json.writeStringField("collection", edit.key().collection());
         json.writeStringField("id", edit.key().id());
         json.writeStringField("merge", edit.merge().name().toLowerCase(Locale.ROOT));

@@ -35,6 +35,8 @@ final class SalvagedEdits {
 
     private static final long CHARS_PER_TOMBSTONE = 50;
 
+    private static final long CHARS_PER_NULL = 8;
+
     private final Key key;
     private final Map<Tag, List<Tombstone>> tombstones = new TreeMap<>();
     private final List<RecordVersion> left;
@@ -73,7 +75,7 @@ final class SalvagedEdits {
                 .forEach(tag -> sharesOf(tag).forEach(share -> edits.add(removal(tag, share))));
         for (RecordVersion version : versions) {
             List<List<Replaced>> shares = sharesOf(version.tag());
-            edits.add(copyOf(version, shares.getFirst()));
+            edits.addAll(copiesOf(version, shares.getFirst()));
             shares.stream().skip(1).forEach(share -> edits.add(removal(version.tag(), share)));
         }
         return edits;
@@ -96,20 +98,38 @@ final class SalvagedEdits {
                 .toList();
     }
 
-    private Edit copyOf(RecordVersion version, List<Replaced> replaces) {
-        List<Field> fields = new ArrayList<>();
+    /** A value that is gone, and only hides older ones, can take more room as a null. So many of those are shared out. */
+    private List<Edit> copiesOf(RecordVersion version, List<Replaced> replaces) {
+        List<List<Field>> shares = new ArrayList<>(List.of(new ArrayList<>()));
+        long chars = (long) version.names().size() + version.values().size();
         var values = version.values().parts().iterator();
         for (EntrySlice name : version.names().parts()) {
             EntrySlice value = values.next();
-            if (!name.isNone()) {
-                fields.add(new Field(name.text(), value.isNone() ? null : value.content()));
+            if (name.isNone()) {
+                continue;
             }
+            if (!value.isNone()) {
+                shares.getFirst().add(new Field(name.text(), value.content()));
+                continue;
+            }
+            if (chars > LISTED_CHARS) {
+                shares.add(new ArrayList<>());
+                chars = 0;
+            }
+            shares.getLast().add(Field.tombstone(name.text()));
+            chars += CHARS_PER_NULL + name.size();
         }
         boolean onlyRemoves = OwedRemovals.namesWithValues(version).isEmpty();
         Op op = version.kind() != RecordVersion.LATEST_WHOLE ? Op.PATCH : onlyRemoves ? Op.DELETE : Op.PUT;
         Merge merge = version.kind() == RecordVersion.KEEP ? Merge.KEEP : Merge.LATEST;
-        return new Edit(
-                op, merge, key, fields, new Salvaged(version.tag(), version.stamp(), replaces, after, onlyRemoves));
+        List<Edit> edits = new ArrayList<>();
+        for (List<Field> fields : shares) {
+            var original = edits.isEmpty()
+                    ? new Salvaged(version.tag(), version.stamp(), replaces, after, onlyRemoves)
+                    : new Salvaged(version.tag(), version.stamp(), List.of(), after, true);
+            edits.add(new Edit(op, merge, key, fields, original));
+        }
+        return edits;
     }
 
     /** A delete and a patch do the same here. Which it is called matters to the person who reads it, and to a feed. */

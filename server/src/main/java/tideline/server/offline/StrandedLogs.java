@@ -1,9 +1,7 @@
 package tideline.server.offline;
 
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
@@ -17,13 +15,10 @@ import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.log.SalvagedLog;
 import tideline.record.Key;
-import tideline.record.Merge;
 import tideline.record.Op;
-import tideline.record.Replaced;
 import tideline.record.Write;
 import tideline.record.block.Block;
 import tideline.record.entry.EntrySlice;
-import tideline.record.entry.RecordVersion;
 import tideline.record.merge.Entries;
 import tideline.record.merge.RecordState;
 import tideline.record.origin.OwedRemovals;
@@ -48,9 +43,8 @@ final class StrandedLogs {
         }
 
         /** Reducing at each write would take the square of the time, for a record that grows. */
-        private void add(Write write, List<Replaced> alsoReplaced) {
+        private void add(Write write) {
             Entries.append(write, entries);
-            Entries.appendTombstones(write.tag().clock(), write.tag().tick(), alsoReplaced, entries);
             if (++count > 1 && entries.size() > 2 * reducedBytes) {
                 entries = new ByteWriter(0).raw(state().reduced().bytes());
                 reducedBytes = entries.size();
@@ -109,50 +103,37 @@ final class StrandedLogs {
     private void add(Write write) {
         if (!held.covers(write.tag()) && isWanted.test(write.key())) {
             Writes writes = records.computeIfAbsent(write.key(), _ -> new Writes());
-            writes.add(write, beforeGap == null ? List.of() : unnamedLosses(write, writes, beforeGap));
+            writes.add(write);
+            if (beforeGap != null) {
+                reportDoubt(write, writes, beforeGap);
+            }
         }
     }
 
     /**
-     * A write that removes a field names every value that it finds there. So one from before the gap that it does not name
-     * had been replaced by a write which is destroyed, and would otherwise come back. Where a write sets a field, such a
-     * value may as well have been a conflict, and stays as one.
-     *
-     * <p>That goes only for the replica's own writes, since this log says nothing of what any other writer had seen.
+     * A write that removes a field names every value that it finds there. One from before the gap that it does not name had
+     * either been replaced by a write which is destroyed, or was logged and not yet shown. Nothing says which, so it stays.
+     * Of another writer this log does not even say what it could have seen.
      */
-    private List<Replaced> unnamedLosses(Write write, Writes earlier, CausalContext seen) {
+    private void reportDoubt(Write write, Writes soFar, CausalContext logged) {
         Set<EntrySlice> set = new HashSet<>();
         Set<EntrySlice> removed = new HashSet<>();
         write.fields().forEach(field -> (field.json() == null ? removed : set).add(EntrySlice.of(field.name())));
         if ((write.op() == Op.PATCH && removed.isEmpty())
-                || write.merge() == Merge.LATEST
                 || write.replaces().stream().allMatch(replaced -> held.covers(replaced.tag()))
                 || !replica.equals(lineage.writerOf(write.tag().clock()))) {
-            return List.of();
+            return;
         }
-        List<Replaced> losses = new ArrayList<>();
-        RecordState record = stored.apply(write.key()).merge(earlier.state()).merge(RecordState.of(write));
-        for (RecordVersion version : record.survivors()) {
-            if (version.stamp() >= write.stamp() || !seen.covers(version.tag())) {
-                continue;
-            }
-            List<EntrySlice> names = OwedRemovals.namesWithValues(version);
-            List<String> lost = names.stream()
-                    .filter(name ->
-                            !name.isNone() && (write.op() == Op.PATCH ? removed.contains(name) : !set.contains(name)))
-                    .map(EntrySlice::text)
-                    .toList();
-            if (write.op() == Op.DELETE && !names.isEmpty()) {
-                losses.add(new Replaced(version.tag(), List.of(), true));
-            } else if (!lost.isEmpty()) {
-                losses.add(new Replaced(version.tag(), lost, false));
-            }
-        }
-        if (!losses.isEmpty()) {
+        boolean isInDoubt = stored.apply(write.key()).merge(soFar.state()).survivors().stream()
+                .filter(version -> version.stamp() < write.stamp() && logged.covers(version.tag()))
+                .flatMap(version -> OwedRemovals.namesWithValues(version).stream())
+                .anyMatch(name -> name.isNone()
+                        ? write.op() == Op.DELETE
+                        : write.op() == Op.PATCH ? removed.contains(name) : !set.contains(name));
+        if (isInDoubt) {
             LOG.warn(
-                    "a write to {} also removes values that it does not name, since a destroyed write had replaced them",
+                    "look at {} after the import: it keeps values that a destroyed write may have replaced",
                     Problem.quote(write.key().collection() + "/" + write.key().id()));
         }
-        return losses;
     }
 }

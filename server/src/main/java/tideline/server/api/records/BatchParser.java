@@ -122,6 +122,7 @@ final class BatchParser {
         private @Nullable String ifMatch;
         private @Nullable String ifNoneMatch;
         private @Nullable Salvaged salvaged;
+        private boolean saysSalvaged;
 
         Line(Merge merge) {
             this.merge = merge;
@@ -153,7 +154,7 @@ final class BatchParser {
                 throw badRequest("Give " + quote(member) + " as a string.");
             }
             switch (member) {
-                case "op" -> op = InputChecks.op(json.word());
+                case "op" -> readOp(json.word());
                 case "collection" -> collection = json.word();
                 case "id" -> id = json.string();
                 case "body" -> body = BodyParser.fields(json);
@@ -164,6 +165,11 @@ final class BatchParser {
                 case "salvaged" -> salvaged = SalvagedLines.read(json);
                 default -> resolves = tags(json);
             }
+        }
+
+        private void readOp(String word) {
+            saysSalvaged = word.startsWith(Salvaged.OP_PREFIX);
+            op = InputChecks.op(saysSalvaged ? word.substring(Salvaged.OP_PREFIX.length()) : word);
         }
 
         private static Set<String> names(JsonInput json) {
@@ -195,6 +201,9 @@ final class BatchParser {
         private Edit edit() {
             if (op == null || collection == null || id == null) {
                 throw badRequest("Give every line an 'op', a 'collection' and an 'id'.");
+            }
+            if (saysSalvaged != (salvaged != null)) {
+                throw badRequest("A line has 'salvaged' if its 'op' begins with 'salvaged-', and not otherwise.");
             }
             if (op != Op.DELETE && body == null) {
                 throw badRequest("Give a put or a patch a 'body'.");

@@ -58,7 +58,7 @@ final class SalvagedLines {
                 || (isKeep && edit.fields().stream().anyMatch(field -> field.json() == null))
                 || (setsValue && original.onlyRemoves())) {
             throw badRequest(
-                    "A salvaged line does only what its original did. To do something else, leave out 'salvaged'.");
+                    "A salvaged line does only what its original did. To do something else, make it an ordinary one.");
         }
     }
 

@@ -40,6 +40,8 @@ class SalvagedLinesTest {
                     line + line,
                     line + "{\"op\":\"delete\",\"collection\":\"c\",\"id\":\"2\"}",
                     line.replace("patch", "put"),
+                    line.replace("salvaged-", ""),
+                    line.replaceFirst(",\"salvaged\":.*", "}"),
                     line.replace("\"a\":1", "\"a\":null"),
                     line.replace("\"5\"", "\"-5\""),
                     line.replace("\"body\"", "\"if_none_match\":\"*\",\"body\""),
@@ -88,7 +90,7 @@ class SalvagedLinesTest {
 
     private static String line(String tag, String more) {
         return """
-                {"op":"patch","collection":"c","id":"1","body":{"a":1},"salvaged":{"tag":"%s","stamp":"5"%s}}
+                {"op":"salvaged-patch","collection":"c","id":"1","body":{"a":1},"salvaged":{"tag":"%s","stamp":"5"%s}}
                 """.formatted(tag, more);
     }
 }
