@@ -53,7 +53,7 @@ An edit that is made after `salvage` has run has not seen the stranded values, a
 ## Test
 
 `SalvageModelTest` has three real replicas edit 300 records at random, before the damage, before the print and after it. It damages the log, the store or both, imports at the train or at the depot, and demands the body and the conflicts that all the writes add up to. Six seeds of six failed on the first mend, and 60 passed on this one.
-Nine cases of `RecoveryFromDamageTest` failed on the first mend too, among them `anImportAtADepotLeaves…`, `orIsInATableThatCannotBeRead`, `aConflictThatAStrandedWriteSettled…`, `whatTheReplicaHasReplacedSince…` and `whichADepotsLogDoesNotTell…`. `SalvagedLinesTest` has the refusals.
+Nine cases of `RecoveryFromDamageTest` failed on the first mend too, among them `anImportAtADepotLeaves…`, `orIsInATableThatCannotBeRead`, `aConflictThatAStrandedWriteSettled…`, `whatTheReplicaHasReplacedSince…` and `andOneThatADepotLogged…`. `SalvagedLinesTest` has the refusals.
 
 With real processes, the script of the third case and a tester's five pass, and that tester's twin fleets agreed in 1,500 random records. So did 200,000 records, with an index, a record of 5 MB and a put over 160,000 fields, from a log and from a store, while a client wrote on.
 

@@ -558,9 +558,12 @@ class RecoveryFromDamageTest {
         }
     }
 
-    /** The first write replaced the depot's values, so those that follow it do not name them. */
+    /**
+     * The first write replaced the depot's values, so those that follow it do not name them.
+     * Nor would they, had those been logged and not yet shown.
+     */
     @Test
-    void butItReplacesWhatItsWriterHadSeenThoughTheWriteThatSaidSoIsDestroyed() throws Exception {
+    void butItLeavesAValueThatOnlyADestroyedWriteCouldHaveNamed() throws Exception {
         try (var depot = TestServer.depot(dir, "depot")) {
             List<String> paths = List.of("/v1/records/c/changed", "/v1/records/c/deleted");
             for (String path : paths) {
@@ -583,14 +586,12 @@ class RecoveryFromDamageTest {
 
             depot.call("POST", "/v1/batch", printed()).expect(200);
 
-            assertEquals(
-                    "[{\"a\":2}]",
-                    depot.get("/v1/records/c").json().findValues("body").toString());
+            assertEquals(List.of("{\"a\":2} [0]", "{\"a\":0} []"), valuesIn(depot));
         }
     }
 
     @Test
-    void whichADepotsLogDoesNotTellOfATrainsWrite() throws Exception {
+    void andOneThatADepotLoggedBeforeATrainsDelete() throws Exception {
         String path = "/v1/records/c/1";
         try (var depot = TestServer.depot(dir, "depot")) {
             depot.put(path, "{\"b\":1}").expect(200);
