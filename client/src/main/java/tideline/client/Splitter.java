@@ -50,7 +50,7 @@ final class Splitter {
 
     private static List<String> nullsIn(Map<String, Json> part) {
         return part.keySet().stream()
-                .filter(name -> part.get(name).equals(NULL))
+                .filter(name -> NULL.equals(part.get(name)))
                 .toList();
     }
 
