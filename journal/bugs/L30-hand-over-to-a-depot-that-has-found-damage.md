@@ -33,6 +33,9 @@ A tester of damaged stores found two holes. The scripts are lost, and both were 
 - `passing-refusal-makes-a-depot-forget-its-bad-sector`: only the last refusal was kept, so one that passed cleared one that had not. Each table now has its own account and its own mark (`StoreHealth`), and its refusal has passed only once all of it has been read.
   `StoreReplacementTest.aRefusalThatPassesLeavesABadSector…` failed with one account for all.
 
+An attack on that found **lost data**, `passing-refusal-hides-a-bad-block-of-the-same-table`: the table was read again without its checksums, so a refusal that passed hid wrong bytes. They are now checked, and what that finds is noted.
+`RocksFailuresTest.aRefusedPlaceCanBeReadAgain` failed without that, and the script passes in all three modes.
+
 ## Cost
 
 A refused read of the store that passes costs each link that was up meanwhile one reconnection. It also costs one reading of each table that refused. A start reads each suspect table.

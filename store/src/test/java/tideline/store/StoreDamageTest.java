@@ -120,6 +120,24 @@ class StoreDamageTest {
     }
 
     @Test
+    void aBadBlockRefusesHardlyAnyKeyThatOnlySortsWithinIt() throws IOException {
+        flip(files(".sst").getFirst(), Byte.SIZE * 100);
+        try (Store store = RocksStore.open(folder, lineage);
+                View view = store.view()) {
+            assertThrows(StoreDamagedException.class, () -> view.get(TestReplica.key("r0")));
+            int refused = 0;
+            for (int i = 0; i < 200; i++) {
+                try {
+                    view.get(TestReplica.key("r0-" + i));
+                } catch (StoreDamagedException _) {
+                    refused++;
+                }
+            }
+            assertTrue(refused < 10, refused + " of 200");
+        }
+    }
+
+    @Test
     void aSnapshotOfADamagedStoreNeverEnds() throws IOException {
         Path table = files(".sst").getFirst();
         flip(table, Byte.SIZE * (int) Files.size(table) / 2);

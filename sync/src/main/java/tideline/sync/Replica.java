@@ -261,7 +261,7 @@ public final class Replica {
 
     /** Whether a peer that is linked now is known to hold all these writes. */
     public boolean isHeldByPeer(ClockMap writes) {
-        return links.isHeldByPeer(writes);
+        return links.isHeldByPeer(writes, wantsRoom());
     }
 
     /** Whether snapshots on their way in or out are on the disk. They are dropped once a write has found it full. */

@@ -29,6 +29,7 @@ public final class MemoryDisk implements Disk {
     private @Nullable String failingName;
     private long bytesRead;
     private boolean cutsNeedRoom;
+    private @Nullable String unreachableName;
     private int sectorBytes = 1;
 
     /** Loses or tears what was not synced, and turns the power back on. */
@@ -80,6 +81,11 @@ public final class MemoryDisk implements Disk {
         cutsNeedRoom = true;
     }
 
+    /** Until this is called with null, such files can be neither opened nor deleted, as if no descriptor were free. */
+    public synchronized void lackDescriptorsFor(@Nullable String namePart) {
+        unreachableName = namePart;
+    }
+
     public synchronized void flipBit(String name, long offset) {
         existing(name).flipBit((int) offset);
     }
@@ -128,6 +134,7 @@ public final class MemoryDisk implements Disk {
 
     @Override
     public synchronized File open(String name) {
+        requireDescriptor(name);
         if (!visible.containsKey(name)) {
             Inode created = new Inode(new FileContents());
             changeFolder(files -> files.put(name, created));
@@ -156,6 +163,7 @@ public final class MemoryDisk implements Disk {
 
     @Override
     public synchronized void delete(String name) {
+        requireDescriptor(name);
         if (visible.containsKey(name)) {
             changeFolder(files -> files.remove(name));
         }
@@ -172,6 +180,12 @@ public final class MemoryDisk implements Disk {
     public synchronized long usableBytes() {
         long capacityBytes = capacity.getAsLong();
         return capacityBytes == Long.MAX_VALUE ? capacityBytes : Math.max(0, capacityBytes - usedBytes());
+    }
+
+    private void requireDescriptor(String name) {
+        if (unreachableName instanceof String part && name.contains(part)) {
+            throw new UncheckedIOException(new IOException("Too many open files"));
+        }
     }
 
     private Inode existing(String name) {

@@ -53,7 +53,7 @@ public final class StoreDamagedException extends RuntimeException {
         return mayPass;
     }
 
-    /** Asks the disk again, blocking, and says whether it now gives all of that file. Null if its place is unknown. */
+    /** Asks the disk again, blocking, and says whether all of that file is now sound. It throws if the bytes are wrong. Null if its place is unknown. */
     public @Nullable BooleanSupplier readsAgain() {
         return readsAgain;
     }

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import tideline.base.disk.DescriptorShortage;
 import tideline.base.disk.DiskFullException;
 import tideline.base.disk.FileTrees;
 import tideline.store.api.StoreDamagedException;
@@ -177,7 +178,7 @@ public final class RocksDatabase implements AutoCloseable {
                     .ingestExternalFile(files, options.setMoveFiles(true).setWriteGlobalSeqno(false));
         } catch (RocksDBException e) {
             RuntimeException failure = RocksFailures.of(e);
-            boolean isInDoubt = failure instanceof UncheckedIOException && !RocksFailures.isForLackOfDescriptors(e);
+            boolean isInDoubt = failure instanceof UncheckedIOException && !DescriptorShortage.isBehind(e);
             throw isInDoubt || rocksOptions.errors().hasStopped() ? new StoreFailedException(failure) : failure;
         }
     }

@@ -58,11 +58,6 @@ final class RocksFailures {
                 : READ_FAILED.matcher(status).find() ? refusal(failure) : null;
     }
 
-    /** The process, or the machine, had no descriptor to spare. That says nothing about the disk. */
-    static boolean isForLackOfDescriptors(RocksDBException failure) {
-        return String.valueOf(failure.getMessage()).contains("Too many open files");
-    }
-
     /** An iterator that meets a bad checksum looks just like one that has finished. */
     static void requireCleanEnd(RocksIterator iterator) {
         try {
@@ -83,7 +78,7 @@ final class RocksFailures {
         return new StoreDamagedException("the store is damaged: " + failure.getMessage(), failure).in(tableIn(failure));
     }
 
-    /** Only one refusal of a table is kept, so it has not passed until all of the table has been read. */
+    /** Only one refusal of a table is kept, so it has not passed until all of the table has been checked. */
     private static StoreDamagedException refusal(RocksDBException failure) {
         Matcher place = PLACE.matcher(String.valueOf(failure.getMessage()));
         if (!place.find()) {
@@ -92,9 +87,16 @@ final class RocksFailures {
         Path table = Path.of(place.group(3));
         long offset = Long.parseLong(place.group(1));
         long length = Long.parseLong(place.group(2));
-        return StoreDamagedException.ofRefusal(
-                        failure, () -> answers(table, offset, length) && answers(table, 0, Long.MAX_VALUE))
+        return StoreDamagedException.ofRefusal(failure, () -> answers(table, offset, length) && isSound(table))
                 .in(tableIn(failure));
+    }
+
+    private static boolean isSound(Path table) {
+        RuntimeException failure = SuspectTables.damageIn(table);
+        if (failure instanceof StoreDamagedException damage && !damage.mayPass()) {
+            throw damage;
+        }
+        return failure == null;
     }
 
     private static String tableIn(RocksDBException failure) {

@@ -32,7 +32,8 @@ final class RocksOptions implements AutoCloseable {
                         .setBlockSize(8 * KIB)
                         .setBlockCache(cache)
                         .setFilterPolicy(filter))
-                .setOptimizeFiltersForHits(true)
+                // Without filters in the last level, a bad block would refuse every key that merely sorts within it.
+                .setOptimizeFiltersForHits(false)
                 .setCompressionType(CompressionType.LZ4_COMPRESSION)
                 .setLevel0FileNumCompactionTrigger(CompactionTuner.Threshold.STEADY.files())
                 .setMaxBytesForLevelBase(CompactionTuner.Threshold.STEADY.bytes())

@@ -54,7 +54,7 @@ public final class SuspectTables {
     }
 
     /** Null if it is sound, or has gone. */
-    private static @Nullable RuntimeException damageIn(Path table) {
+    static @Nullable RuntimeException damageIn(Path table) {
         try (var options = new RocksOptions();
                 var reader = new SstFileReader(options.options())) {
             reader.open(table.toString());

@@ -63,6 +63,8 @@ import tideline.sync.wire.UpstreamLag;
 
 /** A link that is up: a stream each way if either end wants them, and the heartbeats and maps that go beside them. */
 public final class Session implements Link.Handler, Inbound.Listener, Surroundings.LinkedPeer {
+    private static final long SCAN_MILLIS = 40_000;
+
     /** Decides what needs a view of all the links. */
     public interface Owner {
         boolean isRestoring();
@@ -280,6 +282,10 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
                 owner.onInvitedElsewhere(this);
             }
             case ToRequester toRequester -> inbound.on(toRequester);
+            case Message.StoreUnsound unsound -> {
+                hasUnsoundStore = true;
+                owner.onComparison(link, unsound);
+            }
             case ReclaimedMap _, HoldReclaiming _, Comparison _, GapNews _
             when link.isNeighbour() -> throw new MalformedException("a neighbour speaks as a depot");
             case TreePlace place -> neighbouring.on(place);
@@ -291,10 +297,7 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
                     told.sendMap(false);
                 }
             }
-            case Comparison comparison -> {
-                hasUnsoundStore |= comparison instanceof Message.StoreUnsound;
-                owner.onComparison(link, comparison);
-            }
+            case Comparison comparison -> owner.onComparison(link, comparison);
             case MapAnnouncement announcement -> {
                 heard.on(announcement);
                 notePeerHolds(announcement);
@@ -532,6 +535,11 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
     @Override
     public boolean mayBeUnableToServe() {
         return hasUnsoundStore && inbound().snapshotOfferedMillis() != null;
+    }
+
+    /** A source goes on with a scan for half a minute after its taker has run out of room. */
+    public boolean hasHadTimeToScan() {
+        return link.heardMillis() - upMillis >= SCAN_MILLIS;
     }
 
     /** A peer that knows of damage to its store says so just after its map, and not in it. */

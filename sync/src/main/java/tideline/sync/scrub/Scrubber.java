@@ -25,7 +25,7 @@ public final class Scrubber {
     public interface Peers {
         List<Peer> depots();
 
-        List<Peer> mayRefillStore();
+        List<Peer> all();
 
         /**
          * Whether these hold, between them, every write which has left the log or cannot be read there. No one of them may
@@ -62,7 +62,7 @@ public final class Scrubber {
 
     /** Takes the steps that are due. */
     public void advance(ReplicaState state, Peers peers) {
-        replacement.tellOfDamage(peers::mayRefillStore);
+        replacement.tellOfDamage(peers::all);
         if (isCatchingUp(state)) {
             return;
         }
@@ -82,7 +82,7 @@ public final class Scrubber {
     }
 
     public void tick(ReplicaState state, Peers peers) {
-        replacement.tick(peers::mayRefillStore, peers::holdCutoff);
+        replacement.tick(peers::all, peers::holdCutoff);
         if (!env.storeHealth().isLasting() && !isCatchingUp(state)) {
             server.tick();
         }

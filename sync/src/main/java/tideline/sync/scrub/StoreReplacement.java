@@ -102,7 +102,7 @@ final class StoreReplacement {
     }
 
     private static boolean isTold(Peer peer) {
-        return peer.canTake(StoreUnsound.class) && !peer.isNeighbour();
+        return peer.canTake(StoreUnsound.class);
     }
 
     private void reportIfNew(StoreDamagedException damage) {

@@ -37,9 +37,11 @@ import tideline.sync.wire.Message.Fellows;
 import tideline.sync.wire.Message.FleetNews;
 import tideline.sync.wire.Message.LetOff;
 import tideline.sync.wire.Message.MapAnnouncement;
+import tideline.sync.wire.Message.TreePlace;
 import tideline.sync.wire.Message.WaitQuoted;
 import tideline.sync.wire.Message.WaitWanted;
 import tideline.sync.wire.Peer;
+import tideline.sync.wire.Upstream;
 
 /** All of a replica's links, and the decisions that need a view of them all. */
 public final class LinkManager implements Link.Owner, Session.Owner, SnapshotInstallation.Barrier, Scrubber.Peers {
@@ -274,16 +276,20 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
                         session.isDepot() && session.link().isAnswering() && session.knowsPeersRevocations());
     }
 
-    public boolean isHeldByPeer(ClockMap writes) {
-        return heldByPeers().stream().anyMatch(held -> held.covers(writes));
+    /**
+     * For deleting a store that was set aside. A peer may find its own damaged only as it scans it for the snapshot.
+     *
+     * @param wantsRoom whether that snapshot cannot come until the store has gone
+     */
+    public boolean isHeldByPeer(ClockMap writes, boolean wantsRoom) {
+        return soundRefillers()
+                .filter(session -> session.inbound().hasShownItCanServe() || (wantsRoom && session.hasHadTimeToScan()))
+                .anyMatch(session -> session.heldByPeer().covers(writes));
     }
 
     /** Of those whose word is good enough to delete a copy here. */
     public List<CausalContext> heldByPeers() {
-        return table.withoutNeighbours().stream()
-                .filter(Session::seemsToHaveSoundStore)
-                .map(Session::heldByPeer)
-                .toList();
+        return soundRefillers().map(Session::heldByPeer).toList();
     }
 
     /** A train and its depot exchange maps only when they meet. After that, it is the stream that tells. */
@@ -300,8 +306,8 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
     }
 
     @Override
-    public List<Peer> mayRefillStore() {
-        return refillers().stream().<Peer>map(Session::link).toList();
+    public List<Peer> all() {
+        return table.sessions().stream().<Peer>map(Session::link).toList();
     }
 
     @Override
@@ -496,8 +502,20 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
                 .filter(session -> !session.link().isNeighbour()
                         || (env.settings().peers().isEmpty()
                                 && session.isWanted()
+                                && offersWayToDepot(session)
                                 && session.link().canSwapSnapshots()))
                 .toList();
+    }
+
+    private Stream<Session> soundRefillers() {
+        return refillers().stream().filter(Session::seemsToHaveSoundStore);
+    }
+
+    /** Only such a neighbour is followed across a gap in its log. */
+    private static boolean offersWayToDepot(Session session) {
+        return session.neighbouring().peerPlace() instanceof TreePlace place
+                && place.offered() instanceof Upstream upstream
+                && upstream.reachesDepot();
     }
 
     private Link dial(String address, boolean isNeighbour) {

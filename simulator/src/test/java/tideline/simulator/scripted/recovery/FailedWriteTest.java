@@ -1,7 +1,9 @@
 package tideline.simulator.scripted.recovery;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
 import tideline.simulator.scripted.Script;
@@ -26,5 +28,20 @@ class FailedWriteTest extends Script {
             finish();
             assertFalse(victim.disk().awaitsFailingWrite(), file);
         }
+    }
+
+    @RepeatedTest(SEEDS)
+    void norDoesAPassingLackOfDescriptorsForASnapshot() {
+        Machine depot = addDepotWithWitness();
+        Machine train = fleet.addTrain("train-1", "depot-1");
+        fleet.converge();
+        keepWriting(depot);
+        keepInTunnel(BEYOND_RETENTION, train);
+        train.disk().lackDescriptorsFor("incoming-snapshot");
+        fleet.runFor(Duration.ofSeconds(15));
+        assertEquals(0, snapshotsInstalled());
+
+        train.disk().lackDescriptorsFor(null);
+        finish();
     }
 }

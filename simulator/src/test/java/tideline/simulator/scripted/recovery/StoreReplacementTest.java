@@ -152,6 +152,16 @@ class StoreReplacementTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
+    void norOnThatOfOneWhichHasYetToReadItsStoreThrough() {
+        depot.slowDown(Lane.BULK, Integer.MAX_VALUE);
+        train.loseStore();
+        train.start();
+        fleet.runFor(ofSeconds(20));
+
+        assertFalse(train.replica().isHeldByPeer(ClockMap.EMPTY));
+    }
+
+    @RepeatedTest(SEEDS)
     void peersThatHoldItAllOnlyBetweenThemAreEnough() {
         Machine other = fleet.addTrain("train-2", "depot-1");
         keepWriting();

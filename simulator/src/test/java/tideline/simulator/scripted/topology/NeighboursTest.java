@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -268,6 +269,32 @@ class NeighboursTest extends Yard {
         coach.replica().noteDamage(new StoreDamagedException("a bad block"));
         fleet.runFor(ofSeconds(20));
         assertTrue(wasReported(ReplicaEvent.StoreGivenUp.class));
+    }
+
+    @RepeatedTest(SEEDS)
+    void butNotForAParentThatIsInATunnelOrIsDamagedItself() {
+        for (boolean isDamaged : List.of(false, true)) {
+            startAfresh();
+            depot = addDepotWithWitness();
+            List<Machine> trains = addYard(2, "depot-1");
+            Machine coach = trains.getLast();
+            takeDepotsOffItsList(coach);
+            keepWriting(depot);
+            fleet.runFor(BEYOND_RETENTION);
+            assertTrue(coach.replica().isHeldByPeer(ClockMap.EMPTY));
+
+            if (isDamaged) {
+                // Or the parent would give up its own for the depot's.
+                depot.replica().noteDamage(StoreDamagedException.ofRefusal(new IOException("Input/output error")));
+                trains.getFirst().replica().noteDamage(new StoreDamagedException("a bad block"));
+            } else {
+                fleet.cutOffFromDepots(trains);
+            }
+            fleet.runFor(ofSeconds(20));
+            coach.replica().noteDamage(new StoreDamagedException("a bad block"));
+            fleet.runFor(ofSeconds(20));
+            assertFalse(wasReported(ReplicaEvent.StoreGivenUp.class));
+        }
     }
 
     @RepeatedTest(SEEDS)

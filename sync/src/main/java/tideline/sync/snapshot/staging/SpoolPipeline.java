@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.MalformedException;
+import tideline.base.disk.DescriptorShortage;
 import tideline.base.disk.DiskFullException;
 import tideline.clock.ClockMap;
 import tideline.store.api.StoreDamagedException;
@@ -20,6 +21,9 @@ import tideline.sync.snapshot.staging.SpoolLoader.Loaded;
  * never waits for the store and a kill loses only what was on the wire. On the loop.
  */
 final class SpoolPipeline {
+    /** Whatever follows a failure for lack of descriptors would fail likewise. */
+    private static final long SHORTAGE_MILLIS = 1_000;
+
     private record Unwritten(SpoolEntry entry, Runnable onWritten) {}
 
     private record Rewind(long keptEntries, Consumer<TransferPosition> then) {}
@@ -181,20 +185,22 @@ final class SpoolPipeline {
         }
     }
 
-    /** The answer to any other failure is to come here, so this one has none. */
+    /** The answer to any other failure is to come here, so this one has none, unless it will pass. */
     private void discard(SpoolLoader old) {
         try {
             old.discard();
             spool.delete();
         } catch (UncheckedIOException failure) {
-            throw new IllegalStateException("the disk will not even delete a file", failure);
+            throw DescriptorShortage.isBehind(failure)
+                    ? failure
+                    : new IllegalStateException("the disk will not even delete a file", failure);
         }
     }
 
     /** @param ended runs even if there has been a rewind since, which {@code then} does not */
     private <T> void offload(Lane lane, Supplier<T> work, Runnable ended, Consumer<T> then) {
         long startedIn = generation;
-        env.loop().offload(lane, () -> attempt(work, lane), attempt -> {
+        Consumer<Attempt<T>> finish = attempt -> {
             ended.run();
             if (attempt.fault() instanceof RuntimeException fault) {
                 env.noteFailure("receiving a snapshot", fault);
@@ -206,6 +212,13 @@ final class SpoolPipeline {
             }
             pump();
             env.changed();
+        };
+        env.loop().offload(lane, () -> attempt(work, lane), attempt -> {
+            if (attempt.fault() instanceof RuntimeException fault && DescriptorShortage.isBehind(fault)) {
+                env.loop().schedule(SHORTAGE_MILLIS, () -> finish.accept(attempt));
+            } else {
+                finish.accept(attempt);
+            }
         });
     }
 
