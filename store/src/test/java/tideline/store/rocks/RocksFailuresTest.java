@@ -11,10 +11,12 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.rocksdb.Env;
+import org.rocksdb.EnvOptions;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileManager;
+import org.rocksdb.SstFileWriter;
 import tideline.base.disk.DiskFullException;
 import tideline.store.api.StoreDamagedException;
 
@@ -34,7 +36,8 @@ class RocksFailuresTest {
     }
 
     @Test
-    void aRefusedPlaceCanBeReadAgain(@TempDir Path folder) throws IOException {
+    void aRefusedPlaceCanBeReadAgain(@TempDir Path folder) throws IOException, RocksDBException {
+        RocksDB.loadLibrary();
         // Every read of a folder is refused, as one of a bad sector is.
         Path table = Files.createDirectory(folder.resolve("000007.sst"));
         var refusal = (StoreDamagedException) RocksFailures.of(
@@ -42,7 +45,19 @@ class RocksFailuresTest {
         assertFalse(refusal.readsAgain().getAsBoolean());
 
         Files.delete(table);
-        Files.write(table, new byte[25]);
+        try (var options = new Options();
+                var envOptions = new EnvOptions();
+                var writer = new SstFileWriter(envOptions, options)) {
+            writer.open(table.toString());
+            writer.put(new byte[] {1}, new byte[] {1});
+            writer.finish();
+        }
         assertTrue(refusal.readsAgain().getAsBoolean());
+
+        byte[] spoilt = Files.readAllBytes(table);
+        spoilt[3] ^= 1;
+        Files.write(table, spoilt);
+        assertFalse(assertThrows(StoreDamagedException.class, refusal.readsAgain()::getAsBoolean)
+                .mayPass());
     }
 }
