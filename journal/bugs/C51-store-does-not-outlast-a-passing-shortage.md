@@ -23,7 +23,8 @@ Any IO error in an ingest counted as leaving the store in doubt. `BackgroundTask
 
 ## Attack
 
-None yet.
+An attacker lowered a real train's limit for five seconds, and it stopped: the snapshot that it was receiving had to be thrown away, and that failed likewise. That is now tried again each second (`SpoolPipeline`).
+`FailedWriteTest.norDoesAPassingLackOfDescriptors…` failed without that, and `passing-lack-of-descriptors-ends-a-snapshots-receiver` passes.
 
 ## Cost
 

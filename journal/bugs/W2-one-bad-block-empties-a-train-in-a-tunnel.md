@@ -1,10 +1,10 @@
 # W2. One bad block empties a train in a tunnel
 
-Status: mended
+Status: partly mended
 
 Found by: the search for bugs at the start of the round. The refused scans, and the table ends, by the history check.
 
-Scripts: `bad-label-table-refuses-every-scan`, `bad-table-end-refuses-its-whole-range`
+Scripts: `bad-label-table-refuses-every-scan`, `bad-table-end-refuses-its-whole-range`, `train-gives-up-its-store-on-a-one-way-link`
 
 ## How it showed
 
@@ -60,13 +60,20 @@ An attack on the copies found a regression, `restored-table-end-hides-the-rest-o
 `StoreFaultTest.butRowsThatTheSameFaultTook…` failed without that. The script is lost.
 
 The tester of the core found `train-gives-up-its-store-on-a-silent-link`: in a tunnel's first seconds the link still counts as up, and 3 s without an objection passed for a sound peer. The peer must now have been heard 3 s after it was told, and still be answering.
-`StoreReplacementTest.aLinkThatHasJustFallenSilent…` failed without that, and the script passes. A link can still be cut just after the store has been given up.
+`StoreReplacementTest.aLinkThatHasJustFallenSilent…` failed without that, and the script passes.
+
+An attack on that found a coach that gave its store up for an engine in a tunnel, which then sent it nothing. A parent now counts only if it reaches a depot, and has not said that its own store is damaged. `NeighboursTest.butNotForAParent…` failed without that, and the script passes.
+It also found `train-gives-up-its-store-on-a-one-way-link`, **which is open**. A longer wait would pass that script, and help no train: a link can as well fail a moment later, or at any time while the snapshot comes. The mend would be to serve from the old store until the new one is whole, which was not tried.
+
+The history check (seed 9203) found that one bad block refused every key which merely sorted within it, so a whole collection, and new records too. RocksDB had been told to do without the filters of its last level, and now has them.
+`StoreDamageTest.aBadBlockRefusesHardlyAnyKey…` failed without that. A filter is wrong about one key in a hundred, so `bad-block-refuses-records-that-never-lay-in-it` still fails, with 1 refusal in 100 calls where it had 100. Tables that an earlier release compacted into that level have none until they are rewritten.
 
 ## Cost
 
 Records in the bad block give 503 until a sound peer is linked, and so do scans across it. One new message, of version 4; an older peer, or one that has yet to find its own damage, is taken to be sound. A replacement waits 3 s longer.
 While a store is replaced, new requests wait for those under way, for 10 s at most, and then for the start.
 A scan that has met damage opens its own copy of each table, and reads each row by its key, so it is slower until the store is replaced. That was not measured.
+The last level's filters take ten bits of memory and of disk for each record, so 125 MB for 100 million, by arithmetic and not by measurement.
 The copies take as much disk again as the tables' filters and indexes, which was not measured, and give way on a full disk.
 
 A table has no copy in its first seconds, while a backlog is being applied, or if under 128 MB were free, and a copy is no help if the disk goes on refusing the sector. Damage to its end then still refuses its range of keys until a peer can refill the store, since only that table can say that it lacks a key.
