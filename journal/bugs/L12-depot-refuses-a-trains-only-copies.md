@@ -31,6 +31,8 @@ Such a train is now tried. After 10 s its turn goes on only if it would be done 
 
 **What is left.** Only one transfer is staged at a time, so a second train waits for the first one's turn and the pause after it (`only-copies-wait-behind-a-fellows-snapshot second`). Letting it take the permit at once is the attempt that failed above.
 Nor is there a turn before the fellow's first bytes, in its last 15 s, or after a trial has failed. Such a train is invited elsewhere, and nothing is lost unless it is.
+Each of these waits ends with the fellow's snapshot, which gets half of the time. One that cannot end is not waited for ([C50](C50-damaged-fellow-keeps-out-the-train-that-could-refill-it.md)).
+Meeting the 30 s for any number of trains would take a staged transfer for each, and so as many times the disk. That has not been built.
 
 ## Test
 
