@@ -45,7 +45,6 @@ Since then, an index reads each block by a system call (W40).
 | A clean stop takes up to 15 s. `--until-synced` never passes on a lone depot with no train. | L1, L16 |
 | A train that brings skipped writes across a partition of over 25 s, or can reach only a depot that is behind its log for that long, costs every replica on that side a snapshot. | L12 |
 | A fellow's snapshot over a thin link can take twice as long, while trains with only copies take turns. One over a fast link loses up to 30 s to a train's trial. | L12 |
-| A replica whose unsent writes a forged snapshot has claimed replaces its store. If damage has taken them from its log, its clients' writes first wait for one pass over the store. | S1 |
 | A fellow that takes over 30 s to begin a snapshot can lose its place to a train. | C50 |
 | After a link that ended with writes unacknowledged, confirmations wait for one more round trip. | S1, L17 |
 | A replica whose tags a peer holds and cannot show confirms nothing until it has that peer's backlog. After a log is set aside, restoring also waits for one read of each unsent write. | S1 |
@@ -100,7 +99,6 @@ Since then, an index reads each block by a system call (W40).
 | Heartbeats give new meanings to lags with no hop or one left, and to the radius between neighbours, and reports to the run that a sighting names. `log/memo` has one more byte, and an empty `log/memo-seal` beside it. | W22, W24, C31, W28 |
 | New files, which earlier releases ignore: `checked` in a set-aside log, `log/incoming-caller` and `log/incoming-parked`. | S1, S24, L12 |
 | A name's certificates share the upper half of their serial numbers. Earlier releases refuse only the very numbers in a list. | S25 |
-| `log/reclaim` has one more map at its end, which earlier releases ignore. | S1 |
 | An authority's folder has a file `.lock~`. | S28 |
 | Without TLS, each frame between two replicas of this release has four or six bytes of checksum. | W38 |
 | Batch lines and change events have `nulls`, which earlier releases refuse. A feed's ids carry a fingerprint, and an earlier release answers them with `reset`. | L24, W37 |

@@ -11,9 +11,7 @@ But a disk that was merely rolled back hears the very same map from honest peers
 | has the same writes in its log, or its records show that it had them | they are confirmed |
 | has other writes in its log | it sends what stands of those. The writer writes both sets again under new clocks, and each copy does away with its original, so replicas agree whichever set they were given. |
 | no longer has them in its log, and its records show that it never had the writer's | the writer writes its own again. It can get the other set only with a new store, so it then cuts its log, and gives its store up as if that were damaged. |
-| cannot tell: it is of an older release, or may have reclaimed the tombstones of those writes | see below |
-
-A forged snapshot can claim that anything has been reclaimed. So a depot does not believe that of a write which is younger than half of `--reclaim-after`, unless it has reclaimed the write itself.
+| cannot tell: it is of an older release, or has reclaimed tombstones beyond those ticks | see below |
 
 **When nobody can tell,** the writer goes by what it knows that it never handed out. It saves that in `memo` whenever it is cut off, and after a crash believes it only if no link was up ([W28](bugs/W28-crash-and-revocation-bring-back-a-deleted-record.md)). It writes again if the peer's claim goes beyond that, and a disk that was rolled back or copied is not the likely cause:
 either somebody has been revoked since the writer was last in contact, or the claim has ticks beyond the last of a clock that is this process's, or whose process stopped cleanly. It first catches up, so as to copy only what still stands. While it knows of a backlog that it lacks, only a whole snapshot or a full disk ends that wait. Otherwise a clean stop does too, or 30 s.
@@ -21,8 +19,7 @@ either somebody has been revoked since the writer was last in contact, or the cl
 An open dispute is saved too, and taken up again after a crash. A replica also leaves its clock when it hears of a revocation, so that nothing which the thief said of that clock can touch a later write.
 And it keeps in mind the writes that it made while it was out of touch before that (`ExposedWrites`), since a peer on its own side of a partition may confirm them. If ticks beyond the last of their clock turn up later, it writes them again.
 
-Writes in a log that was set aside cannot be shown to a peer, since the new log has yet to take them. They are held against the replica's own store instead, once a peer has given it their tags (`SalvagedOwnWrites`), and a depot is asked where that cannot tell.
-Those that damage has left only in the store are rebuilt from there (`StoredOriginals`).
+Writes in a log that was set aside cannot be shown to a peer, since the new log has yet to take them. They are held against the replica's own store instead, once a peer has given it their tags (`SalvagedOwnWrites`).
 
 | option | why it lost |
 |---|---|
@@ -33,16 +30,19 @@ Those that damage has left only in the store are rebuilt from there (`StoredOrig
 
 ## What no rule can tell
 
-A train is in a tunnel, saves the write *w*, and stops. Its disk is then *I*. More than `--reclaim-after` later it starts on *I* and links. Two things may have happened in between:
+A train is in a tunnel, saves the write *w*, and crashes. Its disk is then *I*. Later it starts on *I* and links. Two things may have happened in between:
 
-1. It had started, uploaded *w* and perhaps more, and was rolled back to *I*. Meanwhile somebody deleted those records, and the depot reclaimed the tombstones.
-2. It stayed off. A thief's snapshot gave the depot the same ticks, with no records, and after a period the depot had reclaimed that map itself.
+1. It had started, uploaded *w* and perhaps more, and was rolled back to *I*. Somebody deleted those records, and the depot reclaimed the tombstones. If a link was up at the crash, a lost acknowledgement does as well as the rollback.
+2. It stayed off. A thief's snapshot gave the depot the same ticks, with no records.
 
-The train's disk is the same in both. So are the depot's maps and records, its log has none of those ticks, and in both any certificate may have been revoked. A thief can also copy whatever else an honest train would have left at the depot, since it relays others' writes under its own name, as a neighbour does.
+The train's disk is the same in both. So are the depot's maps and records, its log has none of those ticks, and in both any certificate may have been revoked.
+Nor does it help to know how the depot came by its map. In the first run that may have been a whole snapshot from a train that had been at another depot, which is just what the thief sends.
 In the first run, writing *w* again undoes a delete. In the second, not writing it loses a saved write. So every rule is wrong in one of them, and only writes that their writers sign could tell them apart.
-With a depot of an older release the same holds at any age, since all that it tells of either run is its map. The rule above errs so:
 
-- It *loses* writes that a forged snapshot claims, if they are older than half of `--reclaim-after`, or the depot has since reclaimed that map itself, or is of an older release, and also one of these holds. The writer crashed while a link was up, had handed them to a neighbour, or has started on a disk that may be old. Or it links before anybody is revoked, and has crashed or made more writes than were claimed.
+The first run takes at least one `--reclaim-after`, so the age of *w* seems to tell them apart. But that period is each depot's own, and may be seconds, and wall clocks may be wrong by any amount. A rule that went by age [was tried, and undid deletes](bugs/S1-forged-snapshot-erases-unsent-writes.md).
+The rule above errs so:
+
+- It *loses* writes that a forged snapshot claims, if the writer crashed while any link was up, or had already handed them to a neighbour or a dying link. So it does if it has started since on a disk that may be old, or if damage to its log took that write or a later one. And so it does if it links before anybody is revoked, and has crashed or made more writes than were claimed.
 - It *loses* writes of a reverted machine that made more of them before it linked than it lost, if that was longer ago than `--reclaim-after`, or its depot is of an older release.
 - It *brings back* replaced values, on an image that was taken while it was cut off with unsent writes, and is rolled back across a revocation and by more than `--reclaim-after`.
 

@@ -2,7 +2,7 @@
 
 Status: partly mended
 
-Scripts: `forged-snapshot-erases-unsent-writes --late`, `forged-tags-meet-confirmed-writes train-writes`, `rolled-back-train-brings-back-a-deleted-record`
+Scripts: `forged-snapshot-erases-unsent-writes --early`, `forged-tags-meet-confirmed-writes train-writes`, `forged-snapshot-erases-writes-after-log-damage unsent`, `forged-snapshot-erases-writes-of-a-lost-store`, `rolled-back-train-brings-back-a-deleted-record`
 
 Found by: the owner's list of bugs, and then the helpers who attacked its mends.
 
@@ -42,30 +42,29 @@ Of such a record, only the fields that the writes name are now read, with a cell
 if it was stopped or crashed during that snapshot (`rolled-back-train-brings-back-a-deleted-record older-restart`, by the same helper), or lost its link for 30 s. No such copy is now made while the replica knows of a backlog that it lacks, which outlives a link and a restart.
 Disputing there only before a whole snapshot would have mended that too, but would lose the writes whose tags a forged delta has taken.
 
-**Without a revocation, or an account of what was sent.** A train that linked before anybody was revoked, had crashed with a link up, or had handed its writes to a neighbour still lost them to a forged snapshot. This file said that nothing could tell that from a disk that was rolled back.
-That overlooked time: an honest depot reclaims a write only a whole `--reclaim-after` after it was made. So a depot now disbelieves its reclaimed map for a write that is younger than half of that, unless it has reclaimed that write itself (`Reclaimer.unaccounted`), and answers by its records.
-The writer asks for that answer even about writes that it may have sent.
+**Three more mends were built, landed and undone** (3b8bc933 to 71a6543a), since they brought deleted records back with no thief.
 
-**With damage among the unsent writes,** the new log starts after the bad sector, and only the later ones were copied: 7 of 20 in `forged-snapshot-erases-writes-after-log-damage unsent`.
-The earlier ones are now rebuilt from what they left in the store, which takes one pass over it, and are asked about and copied like any others (`StrandedWrites`, `StoredOriginals`).
-If the store was lost too, the depot is asked about the writes in `salvage/`, since the new store has the forged reclaimed map (`SalvageQuestion`).
+| attempt | what it mended | why it was undone |
+|---|---|---|
+| A depot disbelieves its reclaimed map for a write that is younger than half of `--reclaim-after`, unless it has reclaimed that write itself. The writer asks even about writes that it may have sent. | `forged-snapshot-erases-unsent-writes --early`, and a crash with a link up | A depot does not know under which period others have reclaimed. After the period was raised, a train that had only lost an acknowledgement undid a delete (`lost-acknowledgement-and-a-longer-period-undo-a-delete`). Believing the map that a depot is refilled with passed that script, but leaves the same for a depot that was rolled back or long away, or a wrong wall clock. |
+| A train whose store is lost asks its depot about the writes in `salvage/`. | `forged-snapshot-erases-writes-of-a-lost-store` | The depot can answer only by that rule. |
+| Writes that damage has taken from the log are rebuilt from the store, asked about and copied. | `forged-snapshot-erases-writes-after-log-damage` | A write that had left only a tombstone was taken for a forgery, and a delete was undone (`rebuilt-write-passes-for-a-forgery`). Asking only about values passed that script. But against a forged reclaimed map no answer can be had without the first rule, and copying without one undoes deletes on a disk that was rolled back across a revocation, where today the damage prevents that. |
 
-**What is left** is in three parts.
+A tester found both scripts within minutes of the landing.
 
-*Old writes: no fix is possible.* [The journal](../disputed-tags.md#what-no-rule-can-tell) gives two runs that the writer cannot tell apart, in one of which it must write again, and in the other must not.
-They need writes that are older than `--reclaim-after`, or a wall clock that is wrong by the difference, or a depot of an older release, which answers no question. The rule errs towards keeping the writes if somebody has been revoked and they never left the disk (`rolled-back-train-brings-back-a-deleted-record`), and otherwise towards losing them (`forged-snapshot-erases-unsent-writes --late`).
-Depots of an older release also never give a train the forged writes, so it differs from them in those records.
-
-*Partitions: two attempts have failed.* Writes that a peer confirmed across a partition from the forgery are [saved in most cases](../disputed-tags.md), and the writer now also asks the peer that shows it the forgery for the forged writes.
+**What is left** mostly cannot be told from an honest fleet: [the journal](../disputed-tags.md#what-no-rule-can-tell) has the proof. A forged snapshot still erases the writes of a train that crashed while any link was up, or that had handed them to a neighbour or a dying link, if its claim stops short. Depots of an older release never give a train the forged writes, so it differs from them in those records.
+So it does if the train links before anybody is revoked, and has crashed or made more writes than were claimed, which the script shows.
+Writes that a peer confirmed across a partition from the forgery are [saved in most cases](../disputed-tags.md), and the writer now also asks the peer that shows it the forgery for the forged writes.
 So both sides end up alike if the writer itself links with a replica that holds those: a depot whose fellow was misled (`forged-tags-meet-confirmed-writes depot-writes`, which now passes), or a train that crosses the partition.
 At first the comparison was made only once, so a reset of that link ended it (`forged-tags-are-not-fetched-after-a-reset-in-the-comparison`, by the last tester).
 The writer now keeps the span in mind. Once its own copies are made it asks that peer again on each link, from where it had got to, and asks every other depot that it links with, once (`SoughtForgeries`). A restart ends that.
 That was also the attempt on the last case, and it mends only half of it. A train that hears of the forgery through its own depot is shown its own writes there. It now fetches the forged ones if it later links with a depot on their side.
 If it never does, they stay on that side (`train-writes`, which still fails). The honest writes are everywhere, unless the forgery stopped short of them or the thief was revoked only after the partition had healed. Then each side keeps its own, and the runbook says how to find and mend them.
-Writing again without a revocation was the other attempt, and copied writes in honest random fleets.
+Writing again without a revocation was tried too, and copied writes in honest random fleets.
 No replica but the writer can mend that: only it knows that nobody has deleted its writes meanwhile, and 60 depots would each make a copy.
-
-*A second fault on top, by reading, and not tried.* Damage to the last frame of the log voids the account of what was sent, so only young writes are then kept. Writes in `salvage/` are still lost under forged tags if the set-aside `memo` is unreadable too, or if only the set-aside store has them.
+By reading, writes in `salvage/` are still lost under forged tags if the set-aside `memo` is unreadable too, or if only the set-aside store has them. A forged snapshot erases those of a train that restarts while it is restoring for any reason but damage.
+If damage takes one of the unsent writes themselves, the new log starts after it, and only the later ones are copied: 7 of 20 in `forged-snapshot-erases-writes-after-log-damage unsent`. The rest are only in the store, and copying them from there is the third attempt above.
+A train that loses its store, and links before anybody is revoked, loses them all.
 After damage to both the log and the store, a copy is made before the writes beyond a gap are back, so by reading it can outlive a delete among those.
 A thief can also erase records that the fleet already had, even at some replicas and not at others, hide a tunnel's writes in the records that it names, as a wrong wall clock can, and give two depots different writes under one tag.
 
@@ -78,9 +77,7 @@ By reading too, a train that is rolled back across a revocation, at a depot of a
 So did `aDisputeIsSavedWhileItWaits`, `aDisputeThatACrashCutShort…`, `afterACleanStopAClaim…`, and `copiesAreRefused…`, which has a case for each of the two bounds on a peer's copies.
 `RollbackAcrossARevocationTest` (a crash, a stop and a tunnel) and the three cases of `DisputedTagsTest.writesInALogThatWasSetAside…` and `andAForgedSnapshot…` failed before their mends, and those two scripts pass since. So did `aWriterThatCrossesThePartition…`, the two cases with a large record, and `HandedOutWritesTest.norDoesAGapInItsLog`. `evenIfItRestartsOnceMore…` failed on one seed of its three.
 `aPatchToARecordOfVeryManyFields…`, both cases of `writesThatANewLogHasTakenBack…` and `andSoDoesOneThatReachesThatSideOnlyOnALaterLink` failed before their mends, and the three scripts passed after. `WriteRemainsTest` holds a copy from a few fields against one from the whole record.
-`HandedOutWritesTest.norAGapThatComesOnceItsLastLinkHasEnded` has the honest case of an inherited account. `orBeforeAnybodyIsRevoked…`, `orAfterACrashThatLeftNoAccount…`, `soDoWritesThatDamageHasTakenFromTheLog` and `orEvenBeforeThat` failed before the last three mends, as did the scripts `forged-snapshot-erases-unsent-writes --early`, `forged-snapshot-erases-writes-after-log-damage` and `forged-snapshot-erases-writes-of-a-lost-store`, which now pass.
-`butNotIfTheDepotHadThem…` is the honest case, and `WriteRemainsTest.evenIfTheOriginalsAreRebuilt…` holds rebuilt writes against the merge rules.
-The earlier testers' scripts of deleted records that came back were run again after these three mends, and none brought anything back.
+`HandedOutWritesTest.norAGapThatComesOnceItsLastLinkHasEnded` has the honest case of an inherited account. The earlier testers' scripts of deleted records that came back were run again after these three mends, and none brought anything back.
 `forged-snapshot-erases-unsent-writes` passes, also with `--restart`. So do `no-room-for-the-copies`, also with no room at all, `claim-stops-short-of-the-last-tick` and `thiefs-delete-kills-later-writes`.
 
 ## Attack
@@ -109,6 +106,3 @@ Each revocation adds a clock to the lineage for each writer. Clients wait while 
 An image that is rolled back across a revocation, and by more than `--reclaim-after`, can bring back values that were replaced meanwhile.
 While a dispute waits for a backlog, none of that replica's writes counts as confirmed, and a clean stop leaves the copies for the next start. A set-aside log has one more file, `checked`, and restoring ends up to a second later, or after one read for each unsent write there.
 A writer whose tags were forged across a partition compares that span once with each depot that it meets. A dispute reads a record of very many fields twice.
-A peer whose log no longer has some unacknowledged writes is asked one more question. If its records show that it never had them, the writer also replaces its store. `log/reclaim` has one more map at its end.
-For about a period after a depot has taken a whole snapshot, or has lost that file, a train that is rolled back by more than `--reclaim-after` can bring back deleted records there, if a wall clock is wrong by half of that too, or another depot's period is under half as long.
-After damage to a log, asking about the writes below it takes a pass over the store. Copying them takes another, for which clients' writes wait.

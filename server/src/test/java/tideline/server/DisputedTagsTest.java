@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Random;
@@ -147,34 +146,6 @@ class DisputedTagsTest {
         }
     }
 
-    /** No depot reclaims a write on the day that it is made, so the depot's records say that it never had these. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void orBeforeAnybodyIsRevokedThoughTheClaimStopsShort(boolean depotRestarts) throws Exception {
-        forgeSnapshot(3);
-        saveTen();
-        if (depotRestarts) {
-            restartDepotBehindANewTunnel();
-        }
-
-        tunnel.leave();
-
-        awaitBothHold(10);
-    }
-
-    @Test
-    void orAfterACrashThatLeftNoAccountOfWhatWasSent() throws Exception {
-        forgeSnapshot(30);
-        saveTen();
-        train.close();
-        replaceLastContact("train-1", null);
-        train = TestServer.train(dir, "train-1", tunnel.address());
-
-        tunnel.leave();
-
-        awaitBothHold(10);
-    }
-
     /** The train can place only those that the forgery does not reach, and none of its copies may undo those. */
     @ParameterizedTest
     @ValueSource(ints = {3, 30})
@@ -213,58 +184,6 @@ class DisputedTagsTest {
         awaitBothHold(10);
     }
 
-    /** The new log starts after the bad bytes, so only the store has the writes up to there. */
-    @ParameterizedTest
-    @CsvSource({"5, 30, true", "9, 30, true", "5, 30, false", "9, 5, false"})
-    void soDoWritesThatDamageHasTakenFromTheLog(int damaged, int forgedTicks, boolean isThiefRevoked) throws Exception {
-        forgeSnapshot(forgedTicks);
-        byte[] noise = new byte[20_000];
-        for (int i = 0; i < 10; i++) {
-            new Random(i).nextBytes(noise);
-            train.put(
-                            note("saved-" + i),
-                            "{\"n\":1,\"jpeg\":\"%s\"}"
-                                    .formatted(Base64.getEncoder().encodeToString(noise)))
-                    .expect(200);
-            if (i == 2) {
-                train.call("DELETE", note("saved-0"), "").expect(200);
-                train.call("PATCH", note("saved-1"), "{\"n\":null}").expect(200);
-            }
-        }
-        train.close();
-        damageTrainsLog((damaged + 0.5) / 10);
-
-        if (isThiefRevoked) {
-            depot.close();
-            revokeThief();
-            train = new TestServer(secured("train-1", Role.TRAIN, restartDepot(ProtocolVersions.NEWEST)));
-        } else {
-            train = TestServer.train(dir, "train-1", tunnel.address());
-            tunnel.leave();
-        }
-
-        awaitBothHold(9);
-        assertEquals(1, depot.get(note("saved-1")).json().get("body").size());
-    }
-
-    @Test
-    void butNotIfTheDepotHadThemFromALaterStateOfThatDisk() throws Exception {
-        saveTen();
-        takeImage();
-        tunnel.leave();
-        awaitBothHold(11);
-        depot.call("DELETE", note("saved-0"), "").expect(200);
-        String kept = depot.get(note("saved-4")).tag();
-        train.close();
-        rollBack();
-        damageTrainsLog(0.8);
-
-        restartBothWithARevocation(ProtocolVersions.NEWEST);
-
-        awaitBothHold(10);
-        assertEquals(kept, train.get(note("saved-4")).tag());
-    }
-
     @Test
     void andAForgedSnapshotOnceTheThiefIsRevoked() throws Exception {
         enterTunnelWithALogThatWasCut();
@@ -277,20 +196,6 @@ class DisputedTagsTest {
         depot.close();
         revokeThief();
         train = new TestServer(secured("train-1", Role.TRAIN, restartDepot(ProtocolVersions.NEWEST)));
-
-        awaitBothHold(10);
-    }
-
-    /** Its new store has the forged reclaimed map too, so only the depot can tell. */
-    @Test
-    void orEvenBeforeThat() throws Exception {
-        enterTunnelWithALogThatWasCut();
-        forgeSnapshot(5);
-        saveTen();
-        loseStore();
-        train = TestServer.train(dir, "train-1", tunnel.address());
-
-        tunnel.leave();
 
         awaitBothHold(10);
     }
@@ -621,13 +526,26 @@ class DisputedTagsTest {
     void aDisputeThatACrashCutShortIsTakenUpAgain() throws Exception {
         Tag saved = Lineage.parse(depot.put(note("crack"), "{}").tag());
         depot.close();
+        var log = new FileDisk(dir.resolve("depot-1/log"));
+        ReplicaMetadata memo = Memo.load(log);
         var contact = new LastContact(
                 ClockMap.of(List.of(saved)),
                 0,
                 List.of(),
                 new LastContact.Unfinished(List.of(saved), List.of(), false),
                 false);
-        replaceLastContact("depot-1", contact);
+        new ReplicaMetadata(
+                        memo.restoring(),
+                        memo.membership(),
+                        memo.contacts(),
+                        memo.confirmed(),
+                        memo.leases(),
+                        memo.depots(),
+                        memo.doubted(),
+                        memo.confirmer(),
+                        memo.gaps(),
+                        contact)
+                .save(log);
 
         depot = TestServer.depot(dir, "depot-1");
 
@@ -764,51 +682,9 @@ class DisputedTagsTest {
         }
     }
 
-    private void restartDepotBehindANewTunnel() throws Exception {
-        train.close();
-        depot.close();
-        tunnel.close();
-        depot = TestServer.depot(dir, "depot-1");
-        tunnel = new Tunnel(depot.listenAddress());
-        train = TestServer.train(dir, "train-1", tunnel.address());
-    }
-
-    private void replaceLastContact(String replica, LastContact contact) {
-        var log = new FileDisk(dir.resolve(replica).resolve("log"));
-        ReplicaMetadata memo = Memo.load(log);
-        new ReplicaMetadata(
-                        memo.restoring(),
-                        memo.membership(),
-                        memo.contacts(),
-                        memo.confirmed(),
-                        memo.leases(),
-                        memo.depots(),
-                        memo.doubted(),
-                        memo.confirmer(),
-                        memo.gaps(),
-                        contact)
-                .save(log);
-    }
-
     private void loseStore() throws Exception {
         train.close();
         Files.createFile(dir.resolve("train-1/store/DAMAGED"));
-    }
-
-    private void damageTrainsLog(double part) throws Exception {
-        try (Stream<Path> files = Files.list(dir.resolve("train-1/log"))) {
-            Path segment = files.filter(file -> file.getFileName().toString().matches("0.*\\.log"))
-                    .findFirst()
-                    .orElseThrow();
-            byte[] bytes = Files.readAllBytes(segment);
-            int end = bytes.length;
-            while (bytes[end - 1] == 0) {
-                end--;
-            }
-            int from = (int) (end * part);
-            Arrays.fill(bytes, from, from + 64, (byte) 0x55);
-            Files.write(segment, bytes);
-        }
     }
 
     private void setLogAside() throws Exception {

@@ -33,7 +33,6 @@ public final class Confirmations {
 
     private final HandedOutWrites handedOut;
     private final ExposedWrites exposed;
-    private final StrandedWrites stranded;
     private final TagDisputes disputes;
 
     /** Writes whose tags a peer holds, and which it has yet to show to be the same. */
@@ -81,7 +80,6 @@ public final class Confirmations {
                 ? new ExposedWrites(
                         env, handedOut, written, env.host().revocations().digest())
                 : new ExposedWrites(env, handedOut, this.confirmed, account.revocations());
-        stranded = new StrandedWrites(env, account == null || account.hadLinks() ? this.confirmed : handedOut.map());
         disputes = new TagDisputes(env, handedOut, exposed);
         if (lastContact != null) {
             disputes.reopen(lastContact.unfinished(), gaps.backlogs());
@@ -193,12 +191,7 @@ public final class Confirmations {
         return overtakenAt.remove(peer) instanceof List<TickSpan> spans ? spans : List.of();
     }
 
-    /** See {@link StrandedWrites}. They come before those that the log has. */
-    public List<TickSpan> strandedAmong(ClockMap own) {
-        return stranded.among(own, confirmed);
-    }
-
-    /** Those that the log has. */
+    /** Those that have left the log are past helping. */
     public List<TickSpan> unconfirmedAmong(ClockMap own) {
         return TickSpan.between(settled(), own, env);
     }
@@ -254,8 +247,7 @@ public final class Confirmations {
     public boolean allowInstalling(ClockMap map, boolean isWhole) {
         CausalContext held = env.causalContext(map);
         env.runningClock().notePeerHolds(held);
-        List<TickSpan> claimed = new ArrayList<>(strandedAmong(written.meet(held)));
-        claimed.addAll(unconfirmedAmong(written.meet(held)));
+        List<TickSpan> claimed = unconfirmedAmong(written.meet(held));
         if (!claimed.isEmpty() && !unchecked.isEmpty()) {
             return false;
         }

@@ -43,9 +43,6 @@ public final class DisputedWrites {
     private final Queue<Block> theirs;
     private TickSpan left;
 
-    /** Null unless the log has failed to give the next write. */
-    private @Nullable StoredOriginals inStore;
-
     DisputedWrites(Environment env, TickSpan own, List<Block> theirs, boolean areLacked, long chance) {
         this.areLacked = areLacked;
         this.env = env;
@@ -80,16 +77,14 @@ public final class DisputedWrites {
         return new Tag(left.clock(), left.afterTick());
     }
 
-    /** The next few. Null once all are logged. */
+    /** The next few. Null once all are logged that the log could give. */
     @Nullable
     Batch next() {
-        if (!left.isEmpty()) {
+        List<Write> originals = left.isEmpty() ? List.of() : left.readFirst(env, MOST_WRITES, MOST_BYTES);
+        if (!originals.isEmpty()) {
             try (View view = env.store().view()) {
-                List<Write> originals = nextOriginals(view);
-                if (!originals.isEmpty()) {
-                    List<Write> copies = copiesOf(originals, agreedTick, lastOf(ownClock), view, areLacked);
-                    return new Batch(ownClock, copies, originals.getLast().tag().tick());
-                }
+                List<Write> copies = copiesOf(originals, agreedTick, lastOf(ownClock), view, areLacked);
+                return new Batch(ownClock, copies, originals.getLast().tag().tick());
             }
         }
         return theirs.isEmpty() ? null : new Batch(theirClock, adopt(theirs.element()), left.afterTick());
@@ -99,22 +94,6 @@ public final class DisputedWrites {
         left = left.after(batch.throughTick());
         if (batch.clock() == theirClock) {
             theirs.remove();
-        }
-    }
-
-    private List<Write> nextOriginals(View view) {
-        if (inStore == null) {
-            List<Write> logged = left.readFirst(env, MOST_WRITES, MOST_BYTES);
-            if (!logged.isEmpty()) {
-                return logged;
-            }
-            inStore = new StoredOriginals(env, left, view);
-        }
-        try {
-            return inStore.readAfter(left.afterTick(), view, MOST_WRITES, MOST_BYTES);
-        } catch (StoreDamagedException damage) {
-            env.storeHealth().note(damage);
-            return List.of();
         }
     }
 

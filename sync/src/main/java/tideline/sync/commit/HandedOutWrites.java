@@ -68,10 +68,6 @@ public final class HandedOutWrites {
         }
     }
 
-    ClockMap map() {
-        return map;
-    }
-
     public boolean covers(ClockMap own) {
         return own.notPlainlyIn(map).isEmpty() || env.causalContext(map).covers(own);
     }

@@ -15,7 +15,6 @@ import tideline.base.bytes.ByteWriter;
 import tideline.base.disk.ChecksummedFile;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
-import tideline.clock.Stamps;
 import tideline.clock.Tag;
 import tideline.log.SalvagedLog;
 import tideline.record.Key;
@@ -46,14 +45,8 @@ final class SalvagedOwnWrites {
     private static final int MOST_WRITES = 10_000;
     private static final long MOST_BYTES = 8 << 20;
 
-    private static final int MOST_ASKED = 256;
-
-    /**
-     * Once these copies of one clock's writes are logged, all is checked up to that write.
-     *
-     * @param question unless it is empty, a depot must first be asked about these, and the round made again
-     */
-    private record Round(Tag last, List<Block> copies, List<Write> question) {}
+    /** Once these copies of one clock's writes are logged, all is checked up to that write. */
+    private record Round(Tag last, List<Block> copies) {}
 
     private final Environment env;
     private final TagDisputes disputes;
@@ -70,9 +63,6 @@ final class SalvagedOwnWrites {
     private boolean hasFailed;
 
     private @Nullable Round copying;
-
-    /** For each clock that a depot has been asked about, the first tick that it never had, if any. The loop and the lane take turns at it. */
-    private final Map<Long, Long> firstLacked = new HashMap<>();
 
     /** Blocks on the disk. No peer may have been heard yet. */
     SalvagedOwnWrites(Environment env, TagDisputes disputes, SalvagedLog log) {
@@ -134,22 +124,11 @@ final class SalvagedOwnWrites {
     }
 
     private void begin(Round round) {
-        if (!round.question().isEmpty()) {
-            ask(round.question());
-        } else if (round.copies().isEmpty()) {
+        if (round.copies().isEmpty()) {
             finish(round);
         } else if (disputes.onSalvaged(round.last().clock(), round.copies())) {
             copying = round;
         }
-    }
-
-    private void ask(List<Write> writes) {
-        isBusy = true;
-        disputes.ask(new SalvageQuestion(writes, had -> {
-            Tag first = writes.getFirst().tag();
-            firstLacked.put(first.clock(), had < writes.size() ? first.tick() + had : Long.MAX_VALUE);
-            isBusy = false;
-        }));
     }
 
     /** If that cannot be saved, the next start only checks them again. */
@@ -170,17 +149,6 @@ final class SalvagedOwnWrites {
             CausalContext reclaimed = env.causalContext(env.store().reclaimed());
             CausalContext mayHaveLeft = mayHaveLeft();
             var store = new RecordOutlines(view, List.of());
-            Predicate<Write> isUnknown = write -> reclaimed.covers(write.tag())
-                    && mayHaveLeft.covers(write.tag())
-                    && write.tag().tick() < firstLacked.getOrDefault(span.clock(), Long.MAX_VALUE);
-            List<Write> question = firstLacked.containsKey(span.clock())
-                            || !reclaimed.covers(span.clock(), span.afterTick() + 1)
-                    ? List.of()
-                    : questionAbout(
-                            span, write -> isUnknown.test(write) && isYoung(write) && wouldChange(write, store));
-            if (!question.isEmpty()) {
-                return new Round(question.getLast().tag(), List.of(), question);
-            }
             List<Write> lacked = new ArrayList<>();
             long[] bytes = {0};
             Predicate<Write> fillsRound = write -> {
@@ -188,42 +156,15 @@ final class SalvagedOwnWrites {
                 bytes[0] += write.heapBytes();
                 return lacked.size() >= MOST_WRITES || bytes[0] >= MOST_BYTES;
             };
-            boolean isFull = writesOf(span)
-                    .filter(isUnknown.negate())
+            boolean isFull = writesFrom(span)
+                    .filter(write -> write.tag().clock() == span.clock())
+                    .takeWhile(write -> write.tag().tick() <= span.lastTick())
+                    .filter(write -> !(reclaimed.covers(write.tag()) && mayHaveLeft.covers(write.tag())))
                     .filter(write -> wouldChange(write, store))
                     .anyMatch(fillsRound);
             Tag last = isFull ? lacked.getLast().tag() : new Tag(span.clock(), span.lastTick());
-            return new Round(last, copiesOf(lacked, span, store), List.of());
+            return new Round(last, copiesOf(lacked, span, store));
         }
-    }
-
-    /** A few writes, from the first that is in doubt. */
-    private List<Write> questionAbout(TickSpan span, Predicate<Write> isInDoubt) {
-        List<Write> run = new ArrayList<>();
-        long bytes = 0;
-        for (var writes = writesOf(span).dropWhile(isInDoubt.negate()).iterator();
-                run.size() < MOST_ASKED && bytes < MOST_BYTES / 8 && writes.hasNext(); ) {
-            Write write = writes.next();
-            if (!run.isEmpty() && write.tag().tick() != run.getLast().tag().tick() + 1) {
-                break;
-            }
-            run.add(write);
-            bytes += write.heapBytes();
-        }
-        return run;
-    }
-
-    /** Only a depot can tell whether a forged snapshot is the cause, since its period may be shorter. */
-    private boolean isYoung(Write write) {
-        return env.loop().wallMillis() - Stamps.millis(write.stamp())
-                        < env.settings().neverReclaimedWithinMillis()
-                && env.settings().neverReclaimedWithinMillis() > 0;
-    }
-
-    private Stream<Write> writesOf(TickSpan span) {
-        return writesFrom(span)
-                .filter(write -> write.tag().clock() == span.clock())
-                .takeWhile(write -> write.tag().tick() <= span.lastTick());
     }
 
     /**

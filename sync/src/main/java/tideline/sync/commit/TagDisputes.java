@@ -1,11 +1,9 @@
 package tideline.sync.commit;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +46,6 @@ public final class TagDisputes {
     /** For each clock that was found to differ, the last tick whose other write has been fetched. */
     private final Map<Long, Long> settledThrough = new HashMap<>();
 
-    private final Queue<SalvageQuestion> questions = new ArrayDeque<>();
     private long copyByMillis;
     private boolean isUrgent;
     private boolean lacksTheirs;
@@ -162,16 +159,6 @@ public final class TagDisputes {
         env.report(new ReplicaEvent.TagsDisputed());
         env.changed();
         return true;
-    }
-
-    /** The next link that is free takes it, and gives it back if it ends first. */
-    public void ask(SalvageQuestion question) {
-        questions.add(question);
-        env.changed();
-    }
-
-    public @Nullable SalvageQuestion takeQuestion() {
-        return questions.poll();
     }
 
     /** It waits for any dispute that a comparison has opened, since that brings the peer's writes too. */

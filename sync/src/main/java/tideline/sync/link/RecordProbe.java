@@ -1,8 +1,8 @@
 package tideline.sync.link;
 
 import java.util.List;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import tideline.clock.CausalContext;
 import tideline.clock.Tag;
 import tideline.record.Field;
 import tideline.record.Write;
@@ -11,7 +11,6 @@ import tideline.record.block.Blocks;
 import tideline.record.merge.RecordState;
 import tideline.store.api.View;
 import tideline.sync.commit.RecordOutlines;
-import tideline.sync.commit.StoredOriginals;
 import tideline.sync.commit.TickSpan;
 import tideline.sync.host.Environment;
 import tideline.sync.wire.Message.CompareWrites;
@@ -36,34 +35,24 @@ final class RecordProbe {
 
     /** The first few writes, without their values. Null if the log cannot give them, or no frame hold them. */
     static @Nullable Block questionAbout(TickSpan span, Environment env) {
-        return questionAbout(span.readFirst(env, CompareWrites.MOST_HASHES, MOST_BYTES), env);
-    }
-
-    /** Likewise for writes that only the store has, which takes a pass over it. They may not be the span's very first. */
-    static @Nullable Block questionAboutStranded(TickSpan span, Environment env) {
-        return questionAbout(StoredOriginals.firstRunOf(span, env, CompareWrites.MOST_HASHES, MOST_BYTES), env);
-    }
-
-    static @Nullable Block questionAbout(List<Write> originals, Environment env) {
-        List<Write> writes = originals.stream().map(RecordProbe::withoutValues).toList();
+        List<Write> writes = span.readFirst(env, CompareWrites.MOST_HASHES, MOST_BYTES).stream()
+                .map(RecordProbe::withoutValues)
+                .toList();
         return Blocks.encode(writes, env.lineage()).stream()
                 .findFirst()
                 .filter(block -> block.bytes().length <= TagWitness.MOST_PACKED_BYTES)
                 .orElse(null);
     }
 
-    /**
-     * @param view it must show the writes' tags
-     * @param mayBeReclaimed whether a tombstone that did away with a write may have been dropped
-     */
-    static WritesCompared answer(List<Write> writes, View view, Predicate<Write> mayBeReclaimed) {
+    /** @param view it must show the writes' tags */
+    static WritesCompared answer(List<Write> writes, View view, CausalContext reclaimed) {
         var records = new RecordOutlines(view, writes);
-        List<Finding> findings = RecordOutlines.byRecord(writes, write -> find(write, records, mayBeReclaimed));
+        List<Finding> findings = RecordOutlines.byRecord(writes, write -> find(write, records, reclaimed));
         int same = (int) findings.stream().takeWhile(Finding.HELD::equals).count();
         return new WritesCompared(same, findings.contains(Finding.LACKED) ? writes.size() - same : 0, List.of());
     }
 
-    private static Finding find(Write write, RecordOutlines records, Predicate<Write> mayBeReclaimed) {
+    private static Finding find(Write write, RecordOutlines records, CausalContext reclaimed) {
         if (!(records.of(write) instanceof RecordState state)) {
             return Finding.UNKNOWN;
         }
@@ -71,7 +60,7 @@ final class RecordProbe {
         if (before.stream().anyMatch(version -> version.tag().equals(write.tag()))) {
             return before.contains(new Version(write.tag(), write.stamp())) ? Finding.HELD : Finding.LACKED;
         }
-        if (mayBeReclaimed.test(write)) {
+        if (reclaimed.covers(write.tag())) {
             return Finding.UNKNOWN;
         }
         return versionsOf(state.merge(RecordState.of(write))).equals(before) ? Finding.HELD : Finding.LACKED;

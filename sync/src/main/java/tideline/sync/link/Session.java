@@ -165,7 +165,7 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
                 () -> heard.announcement().newest(),
                 this::heldByPeer,
                 revocations::isSettled);
-        witness = new TagWitness(env, link, reclaimer);
+        witness = new TagWitness(env, link);
         if (isOwnDepot() || (env.isDepot() && isDepot())) {
             confirmations.keepOnly(heldByPeer());
         } else if (env.isDepot()) {

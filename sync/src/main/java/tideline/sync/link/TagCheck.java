@@ -16,12 +16,10 @@ import tideline.clock.Tag;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
 import tideline.sync.commit.Confirmations;
-import tideline.sync.commit.SalvageQuestion;
 import tideline.sync.commit.TagDisputes;
 import tideline.sync.commit.TickSpan;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
-import tideline.sync.model.Role;
 import tideline.sync.wire.Message.CompareWrites;
 import tideline.sync.wire.Message.ProbeWrites;
 import tideline.sync.wire.Message.WritesCompared;
@@ -51,8 +49,6 @@ final class TagCheck {
     /** The peer's writes cannot be seen, and what that means may depend on who is revoked. */
     private record Unseen(long atMillis) implements Phase {}
 
-    private record AskedOfSalvage(SalvageQuestion question, long atMillis) implements Phase {}
-
     private record Closed() implements Phase {}
 
     /** What has been gathered since the first write that differed. */
@@ -71,9 +67,6 @@ final class TagCheck {
 
     /** Those of the spans that need no dispute from here if the peer cannot show its writes. */
     private List<TickSpan> overtaken = List.of();
-
-    /** Those that only the store has. */
-    private List<TickSpan> stranded = List.of();
 
     /** Whether this replica's writes in the span have their copies, and only the peer's are sought. */
     private boolean isSearch;
@@ -107,19 +100,11 @@ final class TagCheck {
             }
             case Unseen(long atMillis)
             when knowsRevocations.getAsBoolean() || env.nowMillis() - atMillis >= PATIENCE_MILLIS -> giveUp();
-            case AskedOfSalvage(var _, long atMillis)
-            when env.nowMillis() - atMillis >= PATIENCE_MILLIS -> peer.drop("it does not say which writes it holds");
-            case Asked _, AskedOfSalvage _, Unseen _, Working _, Closed _ -> {}
+            case Asked _, Unseen _, Working _, Closed _ -> {}
         }
     }
 
     void on(WritesCompared answer) {
-        if (phase instanceof AskedOfSalvage(var question, long _)) {
-            int writes = question.writes().size();
-            phase = new Ready();
-            question.onAnswer().accept(answer.different() == 0 ? writes : Math.clamp(answer.same(), 0, writes));
-            return;
-        }
         if (!(phase instanceof Asked asked) || answer.same() + answer.different() > asked.writes()) {
             throw new MalformedException("a comparison that nobody asked for");
         }
@@ -139,9 +124,6 @@ final class TagCheck {
 
     /** What has been proved stands, and the rest is asked again on the next link. */
     void close() {
-        if (phase instanceof AskedOfSalvage(var question, long _)) {
-            disputes.ask(question);
-        }
         if (left != null && difference != null) {
             TickSpan compared = compared(difference);
             if (!peer.isCaller()) {
@@ -162,13 +144,6 @@ final class TagCheck {
             List<TickSpan> all = checking.isEmpty() ? List.of() : confirmations.unconfirmedAmong(checking);
             overtaken = confirmations.takeOvertakenAt(peer);
             spans.addAll(overtaken);
-            stranded = checking.isEmpty()
-                    ? List.of()
-                    : confirmations.strandedAmong(checking).stream()
-                            .map(disputes::unsettledPartOf)
-                            .filter(span -> !span.isEmpty())
-                            .toList();
-            spans.addAll(stranded);
             // If all were handed out, it is the oldest clock that others knew before, and can have gone on with.
             boolean isRoutine = !all.isEmpty() && confirmations.handedOut().covers(checking);
             all.stream()
@@ -188,29 +163,12 @@ final class TagCheck {
         } else if (!checking.isEmpty()) {
             confirmations.noteChecked(peer, checking);
             checking = ClockMap.EMPTY;
-        } else if ((peer.role() == Role.DEPOT || env.settings().peers().isEmpty())
-                && disputes.takeQuestion() instanceof SalvageQuestion question) {
-            ask(question);
-        }
-    }
-
-    private void ask(SalvageQuestion question) {
-        if (peer.canTake(ProbeWrites.class)
-                && RecordProbe.questionAbout(question.writes(), env) instanceof Block block) {
-            phase = new AskedOfSalvage(question, env.nowMillis());
-            peer.send(new ProbeWrites(block.bytes()));
-        } else {
-            question.onAnswer().accept(question.writes().size());
         }
     }
 
     private void ask(TickSpan span) {
         if (!peer.canTake(CompareWrites.class)) {
             onUnseen(span);
-            return;
-        }
-        if (stranded.contains(span)) {
-            probe(span, Lane.BULK, () -> RecordProbe.questionAboutStranded(span, env));
             return;
         }
         phase = new Working();
@@ -227,13 +185,13 @@ final class TagCheck {
         });
     }
 
-    private void probe(TickSpan span, Lane lane, Supplier<@Nullable Block> writes) {
+    private void probe(TickSpan span) {
         phase = new Working();
-        env.offloadRetryable(lane, "comparing writes", () -> Optional.ofNullable(writes.get()), question -> {
+        env.loop().offload(Lane.LIVE, () -> Optional.ofNullable(RecordProbe.questionAbout(span, env)), question -> {
             if (phase instanceof Closed) {
                 return;
             }
-            if (question.flatMap(read -> read).orElse(null) instanceof Block block) {
+            if (question.orElse(null) instanceof Block block) {
                 phase = new Asked(block.writeCount(), true, env.nowMillis());
                 peer.send(new ProbeWrites(block.bytes()));
             } else {
@@ -246,16 +204,11 @@ final class TagCheck {
         TickSpan span = span();
         boolean isRoutine = confirmations.handedOut().covers(checking);
         if (answer.same() + answer.different() == 0) {
-            if (isProbe || difference != null || isOvertaken(span)) {
+            if (isProbe || isRoutine || difference != null || isOvertaken(span)) {
                 onUnseen(span);
             } else {
-                probe(span, Lane.LIVE, () -> RecordProbe.questionAbout(span, env));
+                probe(span);
             }
-            return;
-        }
-        if (stranded.contains(span) && answer.different() == 0) {
-            // Each further question would take another pass over the store.
-            endSpan();
             return;
         }
         if (difference == null && answer.same() > 0) {

@@ -4,7 +4,6 @@ import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import tideline.base.bytes.ByteWriter;
 import tideline.base.bytes.Checksums;
@@ -20,7 +19,6 @@ import tideline.sync.commit.DisputedWrites;
 import tideline.sync.commit.TickSpan;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
-import tideline.sync.retention.Reclaimer;
 import tideline.sync.wire.Message.CompareWrites;
 import tideline.sync.wire.Message.ProbeWrites;
 import tideline.sync.wire.Message.WritesCompared;
@@ -38,12 +36,10 @@ final class TagWitness {
 
     private final Environment env;
     private final Peer peer;
-    private final Reclaimer reclaimer;
     private boolean isBusy;
     private boolean isClosed;
 
-    TagWitness(Environment env, Peer peer, Reclaimer reclaimer) {
-        this.reclaimer = reclaimer;
+    TagWitness(Environment env, Peer peer) {
         this.env = env;
         this.peer = peer;
     }
@@ -67,8 +63,7 @@ final class TagWitness {
                 block.writeCount() <= CompareWrites.MOST_HASHES
                         && block.ranges().size() == 1,
                 "too large a comparison");
-        Predicate<Write> isUnaccounted = reclaimer.unaccounted();
-        begin(() -> probe(block, isUnaccounted));
+        begin(() -> probe(block));
     }
 
     void close() {
@@ -93,7 +88,7 @@ final class TagWitness {
         });
     }
 
-    private Optional<WritesCompared> probe(Block block, Predicate<Write> isUnaccounted) {
+    private Optional<WritesCompared> probe(Block block) {
         Tag last = block.ranges().lastTags().getFirst();
         if (!peer.name().equals(env.lineage().writerOf(last.clock()))
                 || !env.causalContext(env.newest()).covers(last)) {
@@ -102,8 +97,7 @@ final class TagWitness {
         try (View view = env.store().view()) {
             CausalContext reclaimed = env.causalContext(env.store().reclaimed());
             return env.causalContext(view.applied()).covers(last)
-                    ? Optional.of(RecordProbe.answer(
-                            block.writes(), view, write -> reclaimed.covers(write.tag()) && !isUnaccounted.test(write)))
+                    ? Optional.of(RecordProbe.answer(block.writes(), view, reclaimed))
                     : Optional.empty();
         } catch (MalformedException _) {
             return Optional.of(CANNOT_TELL);

@@ -54,11 +54,6 @@ public record ReplicaSettings(
         return !neighbours.isEmpty();
     }
 
-    /** No depot reclaims a write whose stamp is younger. Half of the period, and at least an hour, is left for wrong clocks. */
-    public long neverReclaimedWithinMillis() {
-        return reclaimAfterMillis - Math.max(reclaimAfterMillis / 2, 3_600_000);
-    }
-
     public ReplicaSettings withNeighbours(List<String> others) {
         return new ReplicaSettings(
                 name,

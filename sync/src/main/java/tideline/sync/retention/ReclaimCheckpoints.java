@@ -33,7 +33,6 @@ final class ReclaimCheckpoints {
     private long lastNumber;
     private long heldBySomePeer;
     private long savedMillis;
-    private ClockMap lastReclaimed = ClockMap.EMPTY;
 
     /** Starts afresh if the bytes are missing or damaged, which only puts reclaiming off. */
     static ReclaimCheckpoints parse(byte @Nullable [] bytes) {
@@ -54,17 +53,7 @@ final class ReclaimCheckpoints {
         out.varLong(depots.size());
         depots.forEach((name, depot) ->
                 out.string(name).signedLong(depot.heardMillis()).varLong(depot.heldThrough()));
-        lastReclaimed.writeTo(holds.writeTo(out.varLong(savedMillis)));
-        return ChecksummedFile.toBytes(out);
-    }
-
-    /** The last that this replica has reclaimed itself. Any more of its reclaimed map came with a whole snapshot. */
-    ClockMap lastReclaimed() {
-        return lastReclaimed;
-    }
-
-    void noteReclaimed(ClockMap map) {
-        lastReclaimed = map;
+        return ChecksummedFile.toBytes(holds.writeTo(out.varLong(savedMillis)));
     }
 
     /** Oldest first. */
@@ -139,7 +128,6 @@ final class ReclaimCheckpoints {
         }
         read.savedMillis = in.varLong();
         read.holds.readFrom(in);
-        read.lastReclaimed = in.remaining() == 0 ? ClockMap.EMPTY : ClockMap.readFrom(in);
         return read;
     }
 }

@@ -2,13 +2,10 @@ package tideline.sync.retention;
 
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
-import tideline.clock.Stamps;
-import tideline.record.Write;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
 import tideline.sync.model.ReplicaEvent;
@@ -62,9 +59,6 @@ public final class Reclaimer {
         // A store that was rebuilt after damage may hold less than it did.
         CausalContext applied = env.causalContext(env.store().applied());
         checkpoints.removeIf(checkpoint -> !isOn() || !applied.covers(checkpoint.map()));
-        if (!applied.covers(checkpoints.lastReclaimed())) {
-            checkpoints.noteReclaimed(ClockMap.EMPTY);
-        }
         List<Checkpoint> pending = checkpoints.pending();
         nextCheckpointMillis =
                 pending.isEmpty() ? Long.MIN_VALUE : pending.getLast().takenMillis() + intervalMillis();
@@ -116,19 +110,6 @@ public final class Reclaimer {
     /** A depot that is revoked comes back only on a new disk, if it was ever a depot at all. */
     public void forgetDepot(String name) {
         unsaved |= checkpoints.forgetDepot(name);
-    }
-
-    /**
-     * Tells the writes that only a forged snapshot can have put in a depot's reclaimed map: it has not reclaimed them itself,
-     * and they are too young for any other to have done so. The result is for one other thread.
-     */
-    public Predicate<Write> unaccounted() {
-        CausalContext own = env.causalContext(checkpoints.lastReclaimed());
-        long wallMillis = env.loop().wallMillis();
-        long youngMillis = env.settings().neverReclaimedWithinMillis();
-        return write -> env.isDepot()
-                && !own.covers(write.tag())
-                && Math.abs(wallMillis - Stamps.millis(write.stamp())) < youngMillis;
     }
 
     public void noteReclaimedByDepot(ClockMap map) {
@@ -233,7 +214,6 @@ public final class Reclaimer {
 
     private void raiseTo(Checkpoint checkpoint) {
         raising = true;
-        checkpoints.noteReclaimed(env.isDepot() ? checkpoint.map() : ClockMap.EMPTY);
         Runnable raise = () -> env.store().reclaim(checkpoint.map());
         env.runRetryable(Lane.UPKEEP, "reclaiming", raise, raised -> {
             raising = false;
