@@ -49,8 +49,9 @@ final class Splitter {
     }
 
     private static List<String> nullsIn(Map<String, Json> part) {
-        return part.keySet().stream()
-                .filter(name -> NULL.equals(part.get(name)))
+        return part.entrySet().stream()
+                .filter(field -> field.getValue().equals(NULL))
+                .map(Map.Entry::getKey)
                 .toList();
     }
 
