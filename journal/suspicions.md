@@ -94,3 +94,13 @@ Leads from the last testers, and from one experiment:
   Of 20,000 fleets at 5b4c47cd, four ended so. Two waited for a depot of the oldest version that was in fact in reach, one was that known issue, and one had a founder that was cloned before anybody took its word. W24's file has all three causes.
 - In a chain of depots, thirds' reports came about 10 s late five times, mostly to a wiped depot just after a revocation, which was `current` for 7 s with two depots missing from its view. It looks like the wait of [S24](bugs/S24-thiefs-leavings-outlast-its-revocation.md) running out. Three more runs did not show it, and the cause was not found.
   Nor did a later search, in chains of five with a revocation just before each wipe: every view was whole within 3 s, in 60 simulated wipes and 36 with real processes. None of those had a partition.
+
+Leads from the testers of `c562c56b` and after, each seen once or only read:
+
+- One export was older than the queries that followed it, just after a snapshot, though `/v1/clocks` had not changed. That map is what a replica holds, and it runs ahead of what reads show during a catch-up, as 24 tries of 24 confirmed. So the checker was probably wrong, but those tries met no snapshot.
+- The status page drops a key that comes twice in a selector, where the API would refuse it.
+- A power cut just after `restore` kept the data, but left the files owned by root.
+- What a replica has recorded as sent may be stale after it goes back to an earlier release and returns. Revoking a depot that another does not list may undo the retirements that it passed on.
+- A table's end is not restored if its mark cannot be made, and L33 holds up the cut of the log that a dispute of tags waits for.
+- Beside a frozen fellow, a catch-up took 24 to 26 s in eight runs, and 57 s once under heavy load.
+- A depot that keeps falling behind may prolong a restoring replica's wait without end, and a queue of 2.5 to 4.5 s on its link may hide the news of an upload (W22).

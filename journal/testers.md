@@ -14,3 +14,18 @@ Nine more each spent up to half an hour on mends that had just been made. Each [
 Others were mended again: a lost write in W33's mend, a stall in L12's, and an undone delete in W34's. Two were kept and are known issues, since the old bug was worse: S1's mend loses a write to a very wide record, and W24's widens C39.
 
 **Not tried.** Systemd, browsers other than Chromium, ZFS and XFS, tokens and `--http-tls` under faults, records of over 32 MB beside snapshots, and power cuts during `restore` or `certs`. Leads that nobody reproduced are among [the suspicions](suspicions.md#not-settled-yet).
+
+## Later that day
+
+Two more rounds followed, on `5b4c47cd` and on `c562c56b`. A restart of the machine cut the first short. It took the testers' notes, and their scripts for finds that were not yet mended, which were then reproduced again.
+The scripts that the files of mended bugs name were run by hand and are not in the project, since ordinary tests have replaced them.
+
+| round | part | found | what held |
+|---|---|---|---|
+| first | all four parts, and one tester who followed up leads | L24 to L31, W37 to W45, S26 to S29, C46 to C50, with the attacks on their mends | The notes are lost. [The check against the promises](checks/2027-01-06-third.md) was saved. |
+| second | the core, and the record against each promise | L32, L33, W46, C53, and holes in W2 and W34 | About 105 trials of damage against an exact model, but for two double faults. 9,400 writes to large records through snapshots and kills. [The histories](checks/2027-01-06-fourth.md). |
+| second | clients and connectors | L34, W48, W49, W51 | 1.2 million writes, 2,079 indexed queries and 6.9 million events of feeds, under faults. Both clients' feeds through 592 cuts. |
+| second | the operator's tools | S30, C52, and five faults of `salvage` that led to its new design (L29) | Eleven random fleets with 450,000 confirmed writes, which upgraded from both earlier releases, went back, restored, rotated and revoked. 39 backups taken amid snapshots. |
+
+In the second round eight more testers attacked mends, and **each of them found something.** Several finds were bugs that a mend had made. Three new mends of S1 were undone for that, since they brought back deleted records with no thief.
+So the testers have not run dry, least of all around `salvage`, damaged stores, and what a replica that has lost its disk waits for.

@@ -24,7 +24,7 @@ The later parts name their nulls, and the refusal is gone.
 
 ## Attack
 
-None yet.
+A tester imported, exported and again imported three records of up to 300,000 nulls, and found nothing.
 
 ## Cost
 

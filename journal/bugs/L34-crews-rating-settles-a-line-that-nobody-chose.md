@@ -24,7 +24,7 @@ The patch leaves the line out while its values differ.
 
 ## Attack
 
-None yet.
+A tester only read the change, and ran the script again.
 
 ## Cost
 

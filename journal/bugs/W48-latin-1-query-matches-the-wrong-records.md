@@ -24,7 +24,7 @@ With its table of names turned off, Jackson reads bytes through a reader that pu
 
 ## Attack
 
-None yet.
+A tester sent Latin-1, surrogates and overlong forms, and each got 400.
 
 ## Cost
 

@@ -24,7 +24,7 @@ The second call throws. The Javadoc also says that a feed and the status never w
 
 ## Attack
 
-None yet.
+A tester only read the change, and ran the script again.
 
 ## Cost
 

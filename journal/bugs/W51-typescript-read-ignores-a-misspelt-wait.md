@@ -24,7 +24,7 @@ Reads, feeds and live queries check theirs too, and throw before anything is sen
 
 ## Attack
 
-None yet.
+A tester tried all nine reading calls, and each refused a misspelt wait.
 
 ## Cost
 
