@@ -36,9 +36,12 @@ That attack also showed that the file `given-up` had made a worse bug: a later l
 `RecoveryFromDamageTest.anImportShowsThatWhatWasForced…` failed without that, and the script passes if it imports at the damaged replica. No replica copies a write that it holds, either.
 
 **Originals that arrive all the same** do so from an absent peer, or after a forced loss and an import at another replica. The replica that imports notes in `owed/` each original that it has copied, and removes its values within a second of holding it (`OwedByCopies`).
-A `latest` copy needs none of that: it takes a higher clock than its original, and so hides it for good. `SalvageModelTest.andStillDoesIfTheOriginalsArrive…` failed before, and the script failed with every replica linked, which is now its control.
+A copy also takes a higher clock than its original, so it stays the value that is shown, and a `latest` one hides its original for good. `SalvageModelTest.andStillDoesIfTheOriginalsArrive…` failed before, and the script failed with every replica linked, which is now its control.
 
-**What is left.** Until the importing replica has the originals, and the others have its removals, those others show the originals, as the script now has it. They do for good if that replica has lost its disk. And an absent peer's own delete or overwrite names only the original, so the copy outlives it.
+A tester had originals arrive in five random fleets of 1,500 records, with kills, reclaiming, snapshots and an older peer, and that held. Two finds were mended, and have not been attacked since. On a full disk the import was saved and its note dropped: it now gets 507, and a note that fails all the same is tried again.
+And only `latest` copies outranked their originals, so a patch could replace an original and leave its copy. Each has a case in `SalvagedLinesTest`, which failed before.
+
+**What is left.** Until the importing replica has the originals, and the others have its removals, those others show the originals, as the script now has it. They do for good if that replica has lost its disk, or stopped between saving a batch and its note. And an absent peer's own delete or overwrite names only the original, so the copy outlives it.
 Two mends for the first were built, and neither was kept:
 
 | way | why it lost |
@@ -50,4 +53,4 @@ Until they are linked, the damaged replica cannot tell this case from one with n
 
 ## Cost
 
-An operator who prints writes and gives them up must import them: the replica no longer takes them back if their gap is filled later. They stay in `salvage/`, and can be printed again once `given-up` is deleted. Earlier releases ignore that file, and the folder `owed/`. That keeps the id and the field names of each imported line until its original arrives, which is usually never.
+An operator who prints writes and gives them up must import them: the replica no longer takes them back if their gap is filled later. They stay in `salvage/`, and can be printed again once `given-up` is deleted. Earlier releases ignore that file, and the folder `owed/`. That keeps the id and the field names of each imported line until its original arrives, which is usually never. A batch gets 507 unless some 4 MB are free beside it.

@@ -59,14 +59,13 @@ public final class SalvagedCopies {
     }
 
     /**
-     * A clock for the copies. Of two writes with one stamp the one with the higher clock wins, so a {@code latest} copy then hides
-     * its original for good, should that arrive.
+     * A clock for the copies. Of two writes with one stamp the one with the higher clock wins. So should an original arrive, its
+     * copy is still the value that is shown, and that a later write replaces. A {@code latest} copy hides it for good.
      *
      * @param unused is taken if it will do
      */
     public static long clockFor(List<Edit> edits, long unused) {
         long highest = edits.stream()
-                .filter(edit -> edit.merge() == Merge.LATEST)
                 .mapToLong(edit -> originalOf(edit).tag().clock())
                 .filter(clock -> clock < Long.MAX_VALUE - LEAST_CHOICE)
                 .max()

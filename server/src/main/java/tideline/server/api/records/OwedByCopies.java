@@ -48,14 +48,13 @@ import tideline.store.api.View;
 public final class OwedByCopies {
     private static final Logger LOG = LoggerFactory.getLogger(OwedByCopies.class);
 
-    private static final String CONSEQUENCE =
-            "so values that imported writes had replaced will stay if they ever arrive";
-
     /**
      * The files of the originals that set no value, and only say that their record exists. Such a claim can be removed only
      * with all the earlier values of its clock, so these come last by name, and remove nothing if one of those stands.
      */
     private static final String CLAIMS = "record-claims-";
+
+    private static final long SPARE_BYTES = 4 << 20;
 
     /** @param done to be run once the removals, if there are any, are saved */
     public record Round(List<Edit> removals, Runnable done) {}
@@ -84,12 +83,24 @@ public final class OwedByCopies {
     private final Store store;
     private final Lineage lineage;
     private final Map<Path, Account> accounts = new ConcurrentSkipListMap<>();
+
+    /** What the disk has yet to take. No more is imported meanwhile, which bounds it. */
+    private final Map<Path, Batch> unsaved = new ConcurrentSkipListMap<>();
+
     private volatile boolean hasReadFolder;
 
     public OwedByCopies(Path folder, Store store, Lineage lineage) {
         this.folder = folder;
         this.store = store;
         this.lineage = lineage;
+    }
+
+    /** To be asked before these are saved, since the log can have room for them where the disk has none for a new file. */
+    boolean hasRoomFor(List<Edit> edits) {
+        return unsaved.isEmpty()
+                && folder.resolveSibling(".").toFile().getUsableSpace()
+                        >= SPARE_BYTES
+                                + edits.stream().mapToLong(Edit::heapBytes).sum();
     }
 
     /**
@@ -131,25 +142,39 @@ public final class OwedByCopies {
                 .filter(clock -> heldBefore.covers(clock, 1))
                 .map(clock -> new Tag(clock, heldBefore.tickOf(clock)))
                 .toList();
-        var batch = new Batch(lastCopy, held, debts);
-        String name = prefix + "%016x".formatted(lastCopy.clock());
+        unsaved.put(folder.resolve(prefix + "%016x".formatted(lastCopy.clock())), new Batch(lastCopy, held, debts));
+        if (!saveAll()) {
+            LOG.warn("cannot write to {} yet, so do not stop this replica until it has room", folder);
+        }
+    }
+
+    /** Returns whether it could. */
+    private synchronized boolean saveAll() {
         try {
-            new FileDisk(folder).replace(name, ChecksummedFile.toBytes(bytesOf(batch)));
-            accounts.put(folder.resolve(name), accountOf(batch));
-        } catch (DiskFullException | UncheckedIOException failure) {
-            LOG.warn("cannot write to {}, {}", folder, CONSEQUENCE, failure);
+            for (var batch : List.copyOf(unsaved.entrySet())) {
+                String name = String.valueOf(batch.getKey().getFileName());
+                new FileDisk(folder).replace(name, ChecksummedFile.toBytes(bytesOf(batch.getValue())));
+                accounts.put(batch.getKey(), accountOf(batch.getValue()));
+                unsaved.remove(batch.getKey());
+            }
+            return true;
+        } catch (DiskFullException | UncheckedIOException _) {
+            return false;
         }
     }
 
     /** Null if nothing is due, or the disk will not say. */
     public @Nullable Round nextRound() {
+        saveAll();
         try {
             if (!hasReadFolder) {
                 FileTrees.children(folder)
                         .forEach(file -> read(file)
                                 .ifPresentOrElse(
                                         batch -> accounts.putIfAbsent(file, accountOf(batch)),
-                                        () -> LOG.warn("{} cannot be read, {}", file, CONSEQUENCE)));
+                                        () -> LOG.warn(
+                                                "{} cannot be read, so the values that it names stay if they ever arrive",
+                                                file)));
                 hasReadFolder = true;
             }
             var held = new CausalContext(lineage, accounts.isEmpty() ? ClockMap.EMPTY : store.applied());

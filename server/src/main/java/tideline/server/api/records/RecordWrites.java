@@ -158,7 +158,9 @@ public final class RecordWrites {
         long spell = ownPuts.spell();
         ClockMap before = replica.storage().store().applied();
         long start = System.nanoTime();
-        WriteOutcome outcome = replica.write(edits, identity);
+        WriteOutcome outcome = isSalvaged(edits) && !owed.hasRoomFor(edits)
+                ? new WriteOutcome.DiskFull()
+                : replica.write(edits, identity);
         preconditions.release(call.request());
         return switch (outcome) {
             case WriteOutcome.Saved(var tags) -> {

@@ -8,6 +8,8 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tideline.base.disk.FileTrees;
+import tideline.clock.Lineage;
 import tideline.server.Config.Security;
 import tideline.server.TestServer;
 import tideline.sync.model.Role;
@@ -85,6 +87,34 @@ class SalvagedLinesTest {
             assertEquals(first.replaceFirst("1$", "2"), second);
             assertEquals(
                     "{\"a\":1,\"b\":2}", train.get(RECORD).json().get("body").toString());
+        }
+    }
+
+    @Test
+    void whatIsOwedIsSavedOnceItCanBeAndNothingMoreIsImportedTillThen() throws Exception {
+        try (var depot = TestServer.depot(dir, "depot")) {
+            Path owed = Files.writeString(dir.resolve("depot/owed"), "in the way");
+            depot.call("POST", "/v1/batch", line(STRANDED, "")).expect(200);
+            String next = line(STRANDED + "0", "");
+            depot.call("POST", "/v1/batch", next).expect(507);
+
+            Files.delete(owed);
+
+            TestServer.eventually(
+                    "it is saved", () -> depot.call("POST", "/v1/batch", next).status() == 200);
+            assertEquals(2, FileTrees.children(owed).size());
+        }
+    }
+
+    /** Or a write that was made between the original's arrival and its removal would replace it, and leave the copy. */
+    @Test
+    void aCopyOutranksItsOriginal() throws Exception {
+        long clock = Long.MAX_VALUE - (1L << 42);
+        try (var depot = TestServer.depot(dir, "depot")) {
+            var answer = depot.call("POST", "/v1/batch", line("train:%016x:7".formatted(clock), ""));
+            assertTrue(Lineage.parse(answer.expect(200).json().at("/tags/0").asText())
+                            .clock()
+                    > clock);
         }
     }
 
