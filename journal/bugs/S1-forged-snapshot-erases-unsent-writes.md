@@ -99,6 +99,9 @@ It now goes through the whole span. The second case of `aWriterThatCrossesThePar
 Against the mend for wide records: 200 patches to two of them by turns had each copy read its record again, so other writes waited for over a minute (`copies-for-two-wide-records-stop-all-writes`). They had before that mend too.
 A batch is now gone through a record at a time. `DisputedWritesTest` failed before that, and the script passes. The check of writes in `salvage/` still reads in the log's order, on a lane that holds up no client.
 
+A tester found that a delete of a `latest` value passed for held, in a peer's records and in the check of `salvage/`, since it leaves the value's tag and name. So it was lost under a forged tag. Values are now counted too.
+Both cases of `aDeleteOfALatestValueDoesNotPassForHeld` failed before that. The tester's script, `delete-of-a-latest-value-passes-for-held`, has a forged snapshot and no revocation, and so belongs to what is left.
+
 ## Cost
 
 After a link that ended with writes unacknowledged, confirmations wait for one more round trip, and the depot decodes a block of its log. Three messages in version 5, and more fields at the end of `memo`, which is saved once more when a replica is cut off, when it links, and at a clean stop.

@@ -184,6 +184,32 @@ class DisputedTagsTest {
         awaitBothHold(10);
     }
 
+    /** Such a delete takes only the value, and leaves its tag, stamp and name. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDeleteOfALatestValueDoesNotPassForHeld(boolean isStoreLost) throws Exception {
+        train.close();
+        depot.close();
+        tunnel.close();
+        depot = startWithShortLog("depot-1", Role.DEPOT);
+        tunnel = new Tunnel(depot.listenAddress());
+        train = TestServer.train(dir, "train-1", tunnel.address());
+        train.call("PATCH", note("order") + "?merge=latest&wait_for=peer", "{\"kmh\":20}")
+                .expect(200);
+        enterTunnelWithALogThatWasCut();
+        forge(3);
+        awaitCutOf(depot, new Tag(lastSent.clock(), lastSent.tick() + 3));
+        train.call("DELETE", note("order"), "").expect(200);
+        if (isStoreLost) {
+            loseStore();
+            train = TestServer.train(dir, "train-1", tunnel.address());
+        }
+
+        tunnel.leave();
+
+        eventually("the depot has the delete", () -> depot.get(note("order")).status() == 404);
+    }
+
     @Test
     void andAForgedSnapshotOnceTheThiefIsRevoked() throws Exception {
         enterTunnelWithALogThatWasCut();

@@ -44,6 +44,11 @@ public record RecordVersion(int kind, long stamp, long clock, long tick, EntrySl
         return names.size() > 0 && names.bytes()[names.to() - 1] == 0;
     }
 
+    /** A {@code latest} value that is removed leaves its name, which goes on hiding older ones. */
+    public long countValues() {
+        return values.parts().stream().filter(value -> !value.isNone()).count();
+    }
+
     public Tag tag() {
         return new Tag(clock, tick);
     }

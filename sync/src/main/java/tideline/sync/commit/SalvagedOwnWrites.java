@@ -48,6 +48,8 @@ final class SalvagedOwnWrites {
     /** Once these copies of one clock's writes are logged, all is checked up to that write. */
     private record Round(Tag last, List<Block> copies) {}
 
+    private record Shape(Tag tag, EntrySlice names, long values) {}
+
     private final Environment env;
     private final TagDisputes disputes;
     private final SalvagedLog log;
@@ -234,9 +236,9 @@ final class SalvagedOwnWrites {
     }
 
     /** Which fields are left of which writes. */
-    private static List<Map.Entry<Tag, EntrySlice>> shapeOf(RecordState state) {
+    private static List<Shape> shapeOf(RecordState state) {
         return state.survivors().stream()
-                .map(version -> Map.entry(version.tag(), version.names()))
+                .map(version -> new Shape(version.tag(), version.names(), version.countValues()))
                 .toList();
     }
 

@@ -29,7 +29,7 @@ final class RecordProbe {
         UNKNOWN
     }
 
-    private record Version(Tag tag, long stamp) {}
+    private record Version(Tag tag, long stamp, long values) {}
 
     private RecordProbe() {}
 
@@ -58,7 +58,9 @@ final class RecordProbe {
         }
         List<Version> before = versionsOf(state);
         if (before.stream().anyMatch(version -> version.tag().equals(write.tag()))) {
-            return before.contains(new Version(write.tag(), write.stamp())) ? Finding.HELD : Finding.LACKED;
+            boolean isSame = before.stream()
+                    .anyMatch(version -> version.tag().equals(write.tag()) && version.stamp() == write.stamp());
+            return isSame ? Finding.HELD : Finding.LACKED;
         }
         if (reclaimed.covers(write.tag())) {
             return Finding.UNKNOWN;
@@ -68,7 +70,7 @@ final class RecordProbe {
 
     private static List<Version> versionsOf(RecordState state) {
         return state.survivors().stream()
-                .map(version -> new Version(version.tag(), version.stamp()))
+                .map(version -> new Version(version.tag(), version.stamp(), version.countValues()))
                 .toList();
     }
 
