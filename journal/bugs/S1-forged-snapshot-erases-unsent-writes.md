@@ -50,7 +50,15 @@ Disputing there only before a whole snapshot would have mended that too, but wou
 | A train whose store is lost asks its depot about the writes in `salvage/`. | `forged-snapshot-erases-writes-of-a-lost-store` | The depot can answer only by that rule. |
 | Writes that damage has taken from the log are rebuilt from the store, asked about and copied. | `forged-snapshot-erases-writes-after-log-damage` | A write that had left only a tombstone was taken for a forgery, and a delete was undone (`rebuilt-write-passes-for-a-forgery`). Asking only about values passed that script. But against a forged reclaimed map no answer can be had without the first rule, and copying without one undoes deletes on a disk that was rolled back across a revocation, where today the damage prevents that. |
 
-A tester found both scripts within minutes of the landing.
+A tester found both scripts within minutes of the landing. A narrower version, with the two changes that the table names, passed five of that tester's six scripts, and was not landed. Two of its own tests failed, both after a restart of the depot, for a cause that was not found.
+By reading, it still undoes a delete with no thief in two cases:
+
+1. *By age.* A depot takes a whole snapshot while it counts as sound, as after a rollback of its image or a very long absence, or it loses `log/reclaim`. That map was reclaimed under a period of less than half its own, or a wall clock is wrong by half a period. And a train then brings a write that was delivered, never acknowledged, and deleted.
+2. *By rebuilding.* A train is rolled back across a revocation, by more than `--reclaim-after` or at a depot of an older release, and its log is damaged too. Without the damage it does so already.
+
+**Is a fix left to try?** Not by age. A snapshot could say under which period it was reclaimed, but a thief's would name a short one.
+Rebuilding alone is left, with no question to the depot and only where a dispute is opened anyway. It would keep the writes of `forged-snapshot-erases-writes-after-log-damage unsent`, at the price of the second case. That is the trade which is already made for writes in the log, so it is a choice, and not a proof.
+Not tried either: writes in `salvage/` whose `memo` is unreadable or that only the set-aside store has, and comparing two depots' writes under one tag, which a partition needs.
 
 **What is left** mostly cannot be told from an honest fleet: [the journal](../disputed-tags.md#what-no-rule-can-tell) has the proof. A forged snapshot still erases the writes of a train that crashed while any link was up, or that had handed them to a neighbour or a dying link, if its claim stops short. Depots of an older release never give a train the forged writes, so it differs from them in those records.
 So it does if the train links before anybody is revoked, and has crashed or made more writes than were claimed, which the script shows.
