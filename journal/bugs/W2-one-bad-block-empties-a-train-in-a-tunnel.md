@@ -4,7 +4,7 @@ Status: partly mended
 
 Found by: the search for bugs at the start of the round. The refused scans, and the table ends, by the history check.
 
-Scripts: `bad-label-table-refuses-every-scan`, `bad-table-end-refuses-its-whole-range`, `train-gives-up-its-store-on-a-one-way-link`
+Scripts: `bad-label-table-refuses-every-scan`, `bad-table-end-refuses-its-whole-range`, `train-gives-up-its-store-on-a-one-way-link`, `store-is-given-up-for-a-snapshot-that-cannot-fit`
 
 ## How it showed
 
@@ -64,6 +64,8 @@ The tester of the core found `train-gives-up-its-store-on-a-silent-link`: in a t
 
 An attack on that found a coach that gave its store up for an engine in a tunnel, which then sent it nothing. A parent now counts only if it reaches a depot, and has not said that its own store is damaged. `NeighboursTest.butNotForAParent…` failed without that, and the script passes.
 It also found `train-gives-up-its-store-on-a-one-way-link`, **which is open**. A longer wait would pass that script, and help no train: a link can as well fail a moment later, or at any time while the snapshot comes. The mend would be to serve from the old store until the new one is whole, which was not tried.
+
+Another attacker found `store-is-given-up-for-a-snapshot-that-cannot-fit`, **which is open** too. A snapshot needs its room twice, so a train whose store takes 60% of its disk gives that up and is never refilled. Keeping the store in that case was not tried, for lack of time.
 
 The history check (seed 9203) found that one bad block refused every key which merely sorted within it, so a whole collection, and new records too. RocksDB had been told to do without the filters of its last level, and now has them.
 `StoreDamageTest.aBadBlockRefusesHardlyAnyKey…` failed without that. A filter is wrong about one key in a hundred, so `bad-block-refuses-records-that-never-lay-in-it` still fails, with 1 refusal in 100 calls where it had 100. Tables that an earlier release compacted into that level have none until they are rewritten.
