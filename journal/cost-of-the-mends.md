@@ -34,6 +34,7 @@ Since then, an index reads each block by a system call (W40).
 | A replica that has lost a write of its own stays `restoring` until an operator comes. Writes behind a gap of which nothing is known wait until a train has met all its depots, or any other replica every writer. | L2, W14 |
 | A stolen train can keep a peer `restoring` until it is revoked, and so any replica that restores beside its depot. | W8, W22 |
 | A replica that is restoring waits for the slowest upload at its depots, and for the writes of its neighbours. A depot, or a train with neighbours, takes 2.5 s longer in any case. | W22 |
+| A depot that restarts while it is owed another's backlog ends any retirement of that one which it had not heard of. | W44 |
 | A follower whose upload is late sends its depot a map each second, and that depot says `catching-up` meanwhile. | W22 |
 | While a depot restores, the trains of those that stream with it say `catching-up`. | W42 |
 | A lone depot of 0.1.0 that once had a fellow, or other settings, says `offline` after its upgrade until one command is run. | W43 |
@@ -96,7 +97,7 @@ Since then, an index reads each block by a system call (W40).
 | Version 5 of the links has `HoldReclaiming` and `ResumeHints`, and snapshots between neighbours. `log/reclaim` has more at its end. | C12, C22, C31 |
 | Version 5 also has `Fingerprints`, `Ancestors` and `Lacking`, and takes maps of 450,000 heads. `log/lineage` may name a clock again, with no parents, after a theft; earlier releases then cannot open it. | S15, S19 |
 | A new file `log/memo-room`, of about 72 bytes for each writer, and empty files: two for each depot and 26 more. Earlier releases ignore them. | W3 |
-| Heartbeats give new meanings to lags with no hop or one left, and to the radius between neighbours, and reports to the run that a sighting names. `log/memo` has one more byte, and an empty `log/memo-seal` beside it. | W22, W24, C31, W28 |
+| Heartbeats give new meanings to lags with no hop or one left, to a train's lags, and to the radius between neighbours, and reports to the run that a sighting names. `log/memo` has one more byte, and an empty `log/memo-seal` beside it. | W22, W24, C31, W28 |
 | New files, which earlier releases ignore: `checked` in a set-aside log, `log/incoming-caller` and `log/incoming-parked`. | S1, S24, L12 |
 | A name's certificates share the upper half of their serial numbers. Earlier releases refuse only the very numbers in a list. | S25 |
 | An authority's folder has a file `.lock~`. | S28 |

@@ -37,7 +37,8 @@ A depot that waited for that train would give 503 for weeks with every link up, 
 and then for 6 s a link, by when their writes have come or some depot on the way says that it is behind. A train that no depot had seen before this link, and that has never written, is new, and is spared this.
 
 The asking counts from when the giver has caught up, if it is behind a depot then, since the mark queues behind that backlog. For a depot it counts afresh as each of the others comes into reach.
-A follower whose upload to its parent is late sends its own depot its map each second, since that depot cannot see the stream.
+A follower whose upload to its parent is late sends its own depot its map each second, since that depot cannot see the stream. So it does while a train above it says that its own is late.
+A train that lists no depot has its neighbours ask for it. The depot then holds up the train that passed the question on, which is `catching-up` meanwhile, and so gives no word.
 
 **A train that has announced writes to the asker itself is waited for after it has left.** That is a saved claim, as a depot's backlog is, and lapses in the same ways. A new depot is spared it.
 Trains that first link more than 2.5 s after a depot's word was had, with no depot awaited, are waited for only while they stay, or the wait might never end.
@@ -49,7 +50,7 @@ Trains that first link more than 2.5 s after a depot's word was had, with no dep
 **A train that announced its writes only to another depot, and then left,** as the second script shows. Having that depot go on waiting for it was tried. The script then passed, but in `AwaitedUploadsTest.aTrainThatLeavesIsNotWaitedFor` the depot stayed `restoring` on every seed.
 It was not kept. That depot cannot tell which askers ever held those writes, and of 2,400 trains some are always in a tunnel or parked with an upload unfinished. So it comes to the same as waiting for every train.
 
-So does a train that links somewhere only after the asking, or has no link of its own to any depot. Some train is always arriving, so a replica that began again for each might never be done.
+So does a train that links somewhere only after the asking, or that has no link of its own to any depot, nor has any train that holds those writes. Some train is always arriving, so a replica that began again for each might never be done.
 
 **A train on a new disk** also denies writes that only a depot out of reach holds, if its own depot has a sound fellow. That is the owner's rule for a depot's word. A train cannot know whether it is new,
 so the only other way is for one dead depot to keep every new train `restoring`.
@@ -76,7 +77,8 @@ And a train came and left while the asker was still waiting for a depot. All wer
 A train that never keeps up is waited for at a distant depot only until it has delivered what it held then (`butNotForEverIfThatLinkNeverKeepsUp`).
 
 A fifth got the same answer in four more ways. The holder was a follower, or began to upload while the asker waited for a depot, or the news of it queued behind a backlog. And a restart made a wiped train that had never written pass for new.
-All were mended, with five cases of `AwaitedUploadsTest` that failed on every seed before, and the scripts pass. Those mends have not been attacked.
+All were mended, with five cases of `AwaitedUploadsTest` that failed on every seed before, and the scripts pass.
+A sixth wiped a train that lists no depot, and put such a train between a follower and its fetcher. Both were mended (`RelayedWordTest.aCoachWaits…` and `aWipedTrainWaits…` failed before), and the scripts pass. Those two mends have not been attacked.
 
 ## Cost
 
@@ -84,4 +86,5 @@ A depot, or a train with neighbours, takes 2.5 s longer to restore. A new or res
 A depot, or a train that has lost its disk, also waits for the uploads under way at every other depot in reach, and then 6 s for each link to the furthest of those.
 A train, new or not, waits for the writes that a neighbour has announced, even after that has left, and a replaced depot for those of its own trains. Retiring that train ends the wait.
 A new train that is restarted while it restores waits as a wiped one does. A late follower sends its depot a map each second, and that depot says `catching-up` meanwhile, as it does for any other late train.
+A train that lists no depot waits for uploads even if it is new, and its engine says `catching-up` meanwhile.
 A stolen train that announces writes and never sends them can keep those replicas `restoring` until it is revoked. The status names the depot, and `accept-loss` ends the wait. A depot of an earlier release waits for no train, and marks none in its report.

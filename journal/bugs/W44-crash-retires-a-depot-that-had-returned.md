@@ -26,9 +26,13 @@ That file is saved at once when a replica that was retired links (`FleetTracker.
 
 A tester filled the hub's disk, so that the file could not be saved, and got the same answer. It is now deleted in that case, since the other depots can give it back. `OfflineTest.evenWithItsDiskFull` failed on every seed before.
 
-Another had a third depot give the retirement back, which then cancelled the returned depot's backlog. A depot that starts with no view now reports each depot whose backlog it awaits as seen just then, which ends any earlier retirement.
-`OfflineTest.norDoesAThirdDepot…` failed on every seed before, and the script passes. Nobody has attacked that.
+Another had a third depot give the retirement back, which then cancelled the returned depot's backlog. A depot that starts now reports each depot whose backlog it awaits as seen just then, unless its own saved view has that one retired. That ends any earlier retirement.
+`OfflineTest.norDoesAThirdDepot…` failed on every seed before, and the script passes.
+
+At first only a depot with no saved view did so. A third tester retired the depot elsewhere, unknown to the hub. The same tester gave a train's name to a depot, which a crash made a train again, so the view is now saved at once for that too.
+`orOneThatItHadNeverHeardOf` and `aCrashDoesNotMakeANewFellowATrainAgain` failed before, and the scripts pass. Ending such a retirement only when it arrived was tried first, and lost a race with the other depot's `LetOff`. Nobody has attacked these.
 
 ## Cost
 
-One more save of `log/fleet` when a retired replica returns. If that fails and the depot then restarts out of reach of the others, it has forgotten its view and its retirements. One that was made while it was down must be made again, if it is owed that depot's backlog.
+One more save of `log/fleet` when a retired replica returns. If that fails and the depot then restarts out of reach of the others, it has forgotten its view and its retirements. 
+If a depot restarts while it is owed another's backlog, a retirement of that one which it had not heard of must be made again, and the view says that it was last seen at that restart.

@@ -7,15 +7,13 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import tideline.base.bytes.ByteWriter;
 import tideline.base.disk.ChecksummedFile;
 import tideline.base.disk.Disk;
+import tideline.sync.metadata.ReplicaMetadata;
 
 /**
  * Tells a log that was copied into place, and so may be old, from one that has only been restarted. The file {@code place}
@@ -48,9 +46,13 @@ public record CopyDetector(Path log) {
         Optional<Place> saved = ChecksummedFile.load(file, in -> new Place(in.fixedLong(), in.fixedLong()));
         try {
             String fileSystem = Files.getFileStore(log).type();
-            return saved.isPresent()
-                    ? placeOf(file).differsFrom(saved.get(), fileSystem)
-                    : STABLE_FILE_SYSTEMS.contains(fileSystem) && isEveryFileOlderThanItsBirth();
+            if (saved.isPresent() && placeOf(file, saved.get().birthNanos()).differsFrom(saved.get(), fileSystem)) {
+                return true;
+            }
+            // An older release has no such record. Every start makes a new CURRENT, and most copies set its time back.
+            return STABLE_FILE_SYSTEMS.contains(fileSystem)
+                    && isOlderThanItsBirth(log.resolveSibling("store").resolve("CURRENT"))
+                    && (saved.isEmpty() || isOlderThanItsBirth(log.resolve(ReplicaMetadata.FILE)));
         } catch (IOException _) {
             return false;
         }
@@ -63,7 +65,7 @@ public record CopyDetector(Path log) {
             Files.deleteIfExists(draft);
             // Where there is no time of birth Java gives that of the last change, so the two must differ.
             Files.setLastModifiedTime(Files.createFile(draft), FileTime.fromMillis(0));
-            Place place = placeOf(draft);
+            Place place = placeOf(draft, NO_BIRTH);
             var body = new ByteWriter().fixedLong(place.inode()).fixedLong(place.birthNanos());
             Files.write(draft, ChecksummedFile.toBytes(body), StandardOpenOption.WRITE, StandardOpenOption.SYNC);
             Files.setLastModifiedTime(draft, FileTime.fromMillis(System.currentTimeMillis() - 1_000));
@@ -73,33 +75,18 @@ public record CopyDetector(Path log) {
         }
     }
 
-    /**
-     * For a folder of an older release. Most ways of copying set each file's time back, and any start since has made new
-     * files in the store.
-     */
-    private boolean isEveryFileOlderThanItsBirth() throws IOException {
-        List<Path> files = new ArrayList<>();
-        for (Path folder : List.of(log, log.resolveSibling("store"))) {
-            if (Files.isDirectory(folder)) {
-                try (Stream<Path> entries = Files.list(folder)) {
-                    entries.filter(Files::isRegularFile).forEach(files::add);
-                }
-            }
-        }
-        for (Path file : files) {
-            BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
-            if (attributes.lastModifiedTime().compareTo(attributes.creationTime()) >= 0) {
-                return false;
-            }
-        }
-        return !files.isEmpty();
+    /** For a file that is written once and renamed. */
+    private static boolean isOlderThanItsBirth(Path file) throws IOException {
+        BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
+        return attributes.lastModifiedTime().compareTo(attributes.creationTime()) < 0;
     }
 
-    private static Place placeOf(Path file) throws IOException {
+    /** A quick copy has two equal times, as a file with no birth does. But they are later than the birth that was saved. */
+    private static Place placeOf(Path file, long savedBirthNanos) throws IOException {
         BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
-        boolean hasBirth = !attributes.creationTime().equals(attributes.lastModifiedTime());
-        return new Place(
-                (Long) Files.getAttribute(file, "unix:ino"),
-                hasBirth ? attributes.creationTime().to(TimeUnit.NANOSECONDS) : NO_BIRTH);
+        long birthNanos = attributes.creationTime().to(TimeUnit.NANOSECONDS);
+        boolean hasBirth = !attributes.creationTime().equals(attributes.lastModifiedTime())
+                || (savedBirthNanos != NO_BIRTH && birthNanos > savedBirthNanos);
+        return new Place((Long) Files.getAttribute(file, "unix:ino"), hasBirth ? birthNanos : NO_BIRTH);
     }
 }

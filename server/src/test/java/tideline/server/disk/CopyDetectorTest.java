@@ -10,8 +10,11 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tideline.base.bytes.ByteWriter;
+import tideline.base.disk.ChecksummedFile;
 import tideline.base.disk.FileTrees;
 import tideline.server.TestServer;
 import tideline.server.disk.CopyDetector.Place;
@@ -79,19 +82,37 @@ class CopyDetectorTest {
     }
 
     @Test
-    void aFolderWithNoSuchRecordIsToldByFilesThatAreOlderThanTheirBirthsUntilItHasRun() throws Exception {
-        Path log = Files.createDirectory(dir.resolve("log"));
-        var copies = new CopyDetector(log);
-        Path memo = Files.write(log.resolve("memo"), new byte[1]);
+    void aFolderWithNoSuchRecordIsToldByAFileThatIsOlderThanItsBirthUntilItHasRun() throws Exception {
+        var copies = new CopyDetector(Files.createDirectory(dir.resolve("log")));
+        Path store = Files.createDirectory(dir.resolve("store"));
+        Files.write(store.resolve("IDENTITY"), new byte[1]);
+        Path current = Files.write(store.resolve("CURRENT"), new byte[1]);
         assertFalse(copies.wasCopied());
-        Instant birth = ((FileTime) Files.getAttribute(memo, "creationTime")).toInstant();
+        Instant birth = ((FileTime) Files.getAttribute(current, "creationTime")).toInstant();
 
-        Files.setLastModifiedTime(memo, FileTime.from(birth.minus(Duration.ofMillis(100))));
+        Files.setLastModifiedTime(current, FileTime.from(birth.minus(Duration.ofMillis(100))));
 
-        assumeFalse(Files.getAttribute(memo, "creationTime").equals(Files.getLastModifiedTime(memo)), "no births");
+        assumeFalse(
+                Files.getAttribute(current, "creationTime").equals(Files.getLastModifiedTime(current)), "no births");
         assertTrue(copies.wasCopied());
-        Files.write(Files.createDirectory(dir.resolve("store")).resolve("MANIFEST-000002"), new byte[1]);
+        Files.delete(current);
+        Files.write(current, new byte[1]);
         assertFalse(copies.wasCopied());
+    }
+
+    /** Its two times are then equal, as they are where there is no time of birth. */
+    @Test
+    void soIsOneWhoseFileWasWrittenAsItWasBornAndGotTheSameInode() throws Exception {
+        Path place = Files.createFile(dir.resolve("place"));
+        FileTime birth = (FileTime) Files.getAttribute(place, "creationTime");
+        long earlierNanos = birth.to(TimeUnit.NANOSECONDS) - 1_000_000_000;
+        long inode = (Long) Files.getAttribute(place, "unix:ino");
+        Files.write(
+                place, ChecksummedFile.toBytes(new ByteWriter().fixedLong(inode).fixedLong(earlierNanos)));
+
+        Files.setLastModifiedTime(place, birth);
+
+        assertTrue(new CopyDetector(dir).wasCopied());
     }
 
     @Test

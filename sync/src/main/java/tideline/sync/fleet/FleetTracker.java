@@ -49,7 +49,6 @@ public final class FleetTracker {
     private final ReportTable table;
     private final DepotReport own;
     private final Set<Session> strangers = new HashSet<>();
-    private final boolean hasSavedView;
     private final ReportFile file;
     private final Roster roster;
     private final DepotsInView depots;
@@ -68,7 +67,6 @@ public final class FleetTracker {
         roster = new Roster(env, table);
         depots = new DepotsInView(table, roster);
         file.load();
-        hasSavedView = table.all().size() > 1;
         review();
         callersRetirements.takeRevoked().forEach(this::unretire);
     }
@@ -77,7 +75,8 @@ public final class FleetTracker {
         if (roster.bestOf(session.link().name()).isEmpty()) {
             strangers.add(session);
         }
-        if (roster.isRetired(session.link().name())) {
+        String name = session.link().name();
+        if (session.isDepot() ? roster.isNoLongerDepot(name) : roster.isRetired(name)) {
             // At once, or a crash would retire it again, and cancel whatever it is about to be owed.
             own.put(LinkObserver.sight(session, GONE, 0));
             file.saveOrDelete();
@@ -203,19 +202,21 @@ public final class FleetTracker {
     }
 
     /**
-     * For a start with no saved view, which may have been deleted for saying that one of these was retired. The other depots
-     * would give that back, but not that it has linked since.
+     * At the start. These may have linked after the view was last saved, and so after a retirement that another depot has
+     * yet to tell of. One that the saved view has is later, since a link would have ended it there at once.
      */
     public void noteOwedBy(List<Claim.Holder> holders) {
-        for (Claim.Holder depot : hasSavedView ? List.<Claim.Holder>of() : holders) {
+        for (Claim.Holder depot : holders) {
             long instance = depot.instance() == Run.ANY ? Run.FORGOTTEN : depot.instance();
-            var build = new Sighting.Build(Role.DEPOT, instance, ProtocolVersions.OLDEST, null);
-            own.put(new Sighting(
+            var unseen = new Sighting(
                     depot.name(),
                     GONE,
                     env.nowMillis(),
-                    build,
-                    LinkObserver.progress(ReplicaState.OFFLINE, 0, 0, null)));
+                    new Sighting.Build(Role.DEPOT, instance, ProtocolVersions.OLDEST, null),
+                    LinkObserver.progress(ReplicaState.OFFLINE, 0, 0, null));
+            if (!roster.isRetired(depot.name())) {
+                own.put(roster.bestOf(depot.name()).orElse(unseen).as(GONE, env.nowMillis()));
+            }
         }
     }
 

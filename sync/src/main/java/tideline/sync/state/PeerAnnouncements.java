@@ -229,6 +229,13 @@ public final class PeerAnnouncements {
                 && deadlines.metMillis() > env.nowMillis() - HOP_MILLIS;
     }
 
+    /** A train has no lags of its own, and uses their place for two signals. */
+    public boolean signals(UpstreamLag signal) {
+        return role == Role.TRAIN
+                && status() instanceof PeerStatus status
+                && status.lags().contains(signal);
+    }
+
     boolean sharesLag() {
         return peersLag.shared() != null;
     }

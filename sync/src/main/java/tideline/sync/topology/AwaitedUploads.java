@@ -10,6 +10,7 @@ import tideline.sync.link.Session;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.wire.Message.Heartbeat;
 import tideline.sync.wire.Message.PeerStatus;
+import tideline.sync.wire.UpstreamLag;
 
 /**
  * On a depot: which of its restoring peers, the <em>askers</em>, must wait for its trains' uploads. A train may be bringing
@@ -53,8 +54,10 @@ final class AwaitedUploads {
         Map<Session, Long> before = askedMillis;
         askedMillis = new LinkedHashMap<>();
         for (Session session : sessions) {
-            if (isRestoring(session)) {
+            if (isRestoring(session) || session.heard().signals(UpstreamLag.ASKER_BELOW)) {
                 askedMillis.put(session, before.getOrDefault(session, env.nowMillis()));
+            } else if (before.containsKey(session)) {
+                distant.forget(session);
             }
         }
         distant.review(askedMillis.keySet(), isBehind);

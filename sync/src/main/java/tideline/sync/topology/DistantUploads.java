@@ -87,6 +87,11 @@ final class DistantUploads {
         }
     }
 
+    /** It has stopped asking, and may begin again. */
+    void forget(Session session) {
+        askers.remove(session.link().process());
+    }
+
     /** As of the last review. */
     boolean holdsUp(Session restoring) {
         return askers.get(restoring.link().process()) instanceof Asker asker && reviewedMillis < asker.heldUntilMillis;

@@ -17,6 +17,7 @@ import tideline.sync.state.PeerAnnouncements;
 import tideline.sync.state.ReplicaStateTracker;
 import tideline.sync.state.Surroundings;
 import tideline.sync.wire.Message.AbsentDepots;
+import tideline.sync.wire.Message.DiskDoubted;
 import tideline.sync.wire.Message.PeerStatus;
 import tideline.sync.wire.UpstreamLag;
 
@@ -65,7 +66,9 @@ final class HeartbeatSender {
         }
         ReplicaStateTracker.Report report = stateTracker.report();
         if (uploads == null) {
-            sessions.forEach(session -> session.sendHeartbeatIfDue(report, root, Lags.NONE));
+            boolean asks = (toldRestoring && env.settings().peers().isEmpty()) || hasAskerBelow(sessions);
+            boolean isLate = isUploadLate(sessions);
+            sessions.forEach(session -> session.sendHeartbeatIfDue(report, root, signalsFor(session, asks, isLate)));
             return;
         }
         List<Owed> owed = owed(sessions);
@@ -137,13 +140,33 @@ final class HeartbeatSender {
 
     /** A follower's depot cannot see its stream to its parent, and must know of a slow one before it gives its word to anybody. */
     private boolean isUploadHiddenFrom(Session depot, List<Session> sessions) {
-        return sessions.stream()
-                        .anyMatch(each -> each.link().isNeighbour()
-                                && each.isWanted()
-                                && each.told().isPeerLate())
+        return isUploadLate(sessions)
                 && !env.newest()
                         .notPlainlyIn(depot.heard().announcement().newest())
                         .isEmpty();
+    }
+
+    private static boolean isUploadLate(List<Session> sessions) {
+        return sessions.stream()
+                .filter(each -> each.link().isNeighbour() && each.isWanted())
+                .anyMatch(parent -> parent.told().isPeerLate() || parent.heard().signals(UpstreamLag.LATE_ABOVE));
+    }
+
+    private boolean hasAskerBelow(List<Session> sessions) {
+        return sessions.stream()
+                .anyMatch(each ->
+                        each.heard().signals(UpstreamLag.ASKER_BELOW) && NeighbourTree.isChild(each, env.name()));
+    }
+
+    /** A train that lists no depot can neither ask one about uploads nor tell it of any, so its neighbours do that. */
+    private Lags signalsFor(Session peer, boolean asks, boolean isLate) {
+        if (!(asks || isLate) || !peer.link().canTake(DiskDoubted.class)) {
+            return Lags.NONE;
+        }
+        boolean isChild = NeighbourTree.isChild(peer, env.name());
+        return (isChild ? isLate : asks)
+                ? new Lags(List.of(isChild ? UpstreamLag.LATE_ABOVE : UpstreamLag.ASKER_BELOW), List.of(), true)
+                : Lags.NONE;
     }
 
     private List<Owed> owed(List<Session> sessions) {

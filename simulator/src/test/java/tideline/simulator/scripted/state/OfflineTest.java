@@ -68,16 +68,48 @@ class OfflineTest extends StateScript {
 
     @RepeatedTest(SEEDS)
     void norDoesAThirdDepotGiveThatRetirementBackAndCancelItsBacklog() {
+        keepsTheBacklogOfARetiredFellow(true);
+    }
+
+    @RepeatedTest(SEEDS)
+    void orOneThatItHadNeverHeardOf() {
+        keepsTheBacklogOfARetiredFellow(false);
+    }
+
+    @RepeatedTest(SEEDS)
+    void aCrashDoesNotMakeANewFellowATrainAgain() {
+        Machine hub = fleet.addDepot("depot-1");
+        Machine train = fleet.addTrain("yard-2", "depot-1");
+        fleet.converge();
+        fleet.scrap(train);
+        fleet.runFor(ofSeconds(15));
+        hub.leaveRoomFor(0);
+        Machine spoke = fleet.add(new ReplicaSettings("yard-2", Role.DEPOT, "yard", List.of("depot-1"), null));
+        become(CURRENT, spoke);
+
+        hub.cutPower();
+        fleet.network().isolate(spoke);
+        hub.start();
+
+        stay(OFFLINE, ofSeconds(20), hub);
+    }
+
+    private void keepsTheBacklogOfARetiredFellow(boolean hasHeard) {
         Machine hub = fleet.addDepot("depot-1");
         Machine spoke = fleet.addDepot("depot-2", "depot-1");
         Machine third = fleet.addDepot("depot-3", "depot-1");
         fleet.converge();
         Runnable exit = fleet.network().isolate(spoke);
         fleet.runFor(ofSeconds(12));
-        fleet.retire("depot-2", hub);
-        fleet.runFor(ofSeconds(5));
+        if (hasHeard) {
+            fleet.retire("depot-2", hub);
+            fleet.runFor(ofSeconds(5));
+        }
         saveBacklog(spoke);
         Runnable back = fleet.network().isolate(third);
+        fleet.runFor(ofSeconds(15));
+        fleet.retire("depot-2", third);
+        fleet.runFor(ofSeconds(5));
         hub.leaveRoomFor(0);
         exit.run();
         fleet.runUntil(() -> hub.status().diskFull());

@@ -78,6 +78,57 @@ class RelayedWordTest extends StateScript {
         stay(RESTORING, ofSeconds(60), last);
     }
 
+    @RepeatedTest(SEEDS)
+    void aCoachWaitsForAnUploadAtItsEnginesDepot() {
+        coupleUp();
+        Machine holder = fleet.addTrain("holder", "depot-1");
+        become(CURRENT, holder);
+        fleet.network().setRoute(holder, depot, NetworkRoute.slow(1));
+        Runnable exit = fleet.network().isolate(holder);
+        fleet.runFor(ofSeconds(12));
+        for (int i = 0; i < 6; i++) {
+            saveBacklog(holder);
+        }
+        exit.run();
+        runUntilMidDelta(depot);
+
+        wipe(last);
+
+        isRestoredWhole(last);
+        become(CURRENT, engine);
+    }
+
+    @RepeatedTest(SEEDS)
+    void aWipedTrainWaitsForAFollowerWhoseUploadIsHeldUpBehindACoach() {
+        coupleUp();
+        Machine wiped = fleet.addTrain("wiped", "depot-1");
+        become(CURRENT, wiped);
+        save(wiped, 1);
+        ReplicaSettings was = last.settings();
+        Runnable link = fleet.network().separate(last, depot);
+        last.restartWith(new ReplicaSettings(was.name(), was.role(), was.address(), List.of("depot-1"), was.fleet())
+                .withNeighbours(was.neighbours())
+                .withTuning(was.tuning()));
+        fleet.runFor(ofSeconds(10));
+        link.run();
+        become(CURRENT, last);
+        fleet.network().setRoute(engine, coach, NetworkRoute.slow(1));
+        // Its own would send it to its depot, so they come from a train below it.
+        fleet.neighbours(List.of(last.toString()));
+        Machine writer = fleet.addTrain("writer");
+        fleet.runUntil(() -> writer.isUp() && writer.state() != RESTORING);
+        saveBacklog(writer);
+        saveBacklog(writer);
+        runUntilCaughtUp(last);
+        writer.kill();
+        fleet.runFor(ofSeconds(4));
+        assertEquals(coach.toString(), sourceOf(last));
+
+        wipe(wiped);
+
+        isRestoredWhole(wiped);
+    }
+
     private void replaceAFellowWhileAnotherIsDead() {
         Machine replaced = fleet.addDepot("depot-2", "depot-1");
         Machine dead = fleet.addDepot("depot-3", "depot-1");
