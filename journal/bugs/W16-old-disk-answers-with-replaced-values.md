@@ -43,7 +43,7 @@ A copy that was taken during a replica's last run, and written back over the sam
 
 A later attack: Folders that were put back by `cp -a`, `cp -r` or `tar`, also from a copy of a running replica, started as `restoring`, across a restart too. One that lacked `log/place` answered with the replaced value. That is now mended for copies that keep their times.
 
-At first only `memo` was looked at, with 2 s of slack. A tester found both faults: a folder that had been moved and had since run passed for a copy at its upgrade, and a copy taken just after a stop did not. The next mend asked that *every* file be older than its birth, and another tester put a copy back over the files that were there. All three scripts now pass.
+At first only `memo` was looked at, with 2 s of slack. A tester found both faults: a folder that had been moved and had since run passed for a copy at its upgrade, and a copy taken just after a stop did not. The next mend asked that *every* file be older than its birth, and another tester put a copy back over the files that were there. All three scripts now pass, though that one's mode for `rsync` was not run.
 
 A flaky run of `CopyDetectorTest` showed one more. A copy of `place` that is written within the tick of its birth has two equal times, which passed for having no birth, and it may get the freed inode. `soIsOneWhoseFileWasWritten…` failed before that was mended.
 

@@ -26,7 +26,8 @@ Such a depot sends its trains a lag that names no write (`HeartbeatSender.withRe
 
 A tester found two faults that this mend had caused. The new lag hid one that named a write, and a train took that for the end of a backlog that it had saved. A lag that names no write now ends nothing (`BacklogTest.norOnceItsDepotAlsoTells…`).
 And a coach that lists no depot stayed `restoring`, since its engine was no longer `current`. A depot that is sound now says so in that lag (`UpstreamLag.RESTORING_FELLOW`), and the engine then passes its word on (`RelayedWordTest.aFellowThatStaysRestoring…`).
-Both tests failed on every seed before, and the scripts pass. Nobody has attacked those two mends.
+Both tests failed on every seed before, and the scripts pass. 
+A second tester found that the engine then kept its claim on a backlog whose holder had been retired, and so gave no word. That lag hides no other, so it now ends such a claim (`norDoesABacklogWhoseHolder…` failed before). Nobody has attacked that.
 
 ## Cost
 

@@ -196,6 +196,10 @@ public final class FleetTracker {
                 .orElseThrow();
     }
 
+    public boolean isKnownElsewhere(String name) {
+        return table.all().stream().anyMatch(report -> report != own && report.sightingOf(name) != null);
+    }
+
     /** Whether no report had ever seen that name when this link came up. */
     public boolean isStranger(Session session) {
         return strangers.contains(session);

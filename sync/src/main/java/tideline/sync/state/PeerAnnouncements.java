@@ -222,11 +222,15 @@ public final class PeerAnnouncements {
 
     /** Whether this train would be current, but that its depot has a fellow which is restoring. */
     boolean isOnlyBehindRestoringFellow() {
+        return tellsOnlyOfRestoringFellow() && deadlines.metMillis() > env.nowMillis() - HOP_MILLIS;
+    }
+
+    /** That lag goes after all others, and so hides none. */
+    private boolean tellsOnlyOfRestoringFellow() {
         return status() instanceof PeerStatus status
                 && status.state() != ReplicaState.RESTORING
                 && !absentDepots().isEmpty()
-                && status.lags().stream().allMatch(UpstreamLag.RESTORING_FELLOW::equals)
-                && deadlines.metMillis() > env.nowMillis() - HOP_MILLIS;
+                && status.lags().stream().allMatch(UpstreamLag.RESTORING_FELLOW::equals);
     }
 
     /** A train has no lags of its own, and uses their place for two signals. */
@@ -261,7 +265,7 @@ public final class PeerAnnouncements {
         }
         hasFreshLags = false;
         sharedSinceMillis = sharesLag() ? Math.min(sharedSinceMillis, heartbeatMillis) : CatchUpDeadlines.NEVER;
-        if (!sharesLag()) {
+        if (!sharesLag() || tellsOnlyOfRestoringFellow()) {
             boolean awaitsMap = peersLag.isAnyTold() && heartbeatMillis - upMillis < FIRST_OVERDUE_MILLIS;
             return awaitsMap ? null : ClockMap.EMPTY;
         }

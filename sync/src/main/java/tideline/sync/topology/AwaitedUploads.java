@@ -42,6 +42,9 @@ final class AwaitedUploads {
     /** Two, since an asker does not wait for its own upload. */
     private List<Train> furthestBehind = List.of();
 
+    /** Whether this depot has only just linked with any other, and may have yet to hear of their trains. */
+    private boolean isJustBack;
+
     AwaitedUploads(Environment env, FleetTracker fleet) {
         this.env = env;
         distant = new DistantUploads(env, fleet);
@@ -61,6 +64,13 @@ final class AwaitedUploads {
             }
         }
         distant.review(askedMillis.keySet(), isBehind);
+        isJustBack = !askedMillis.isEmpty()
+                && sessions.stream()
+                                .filter(Session::isDepot)
+                                .mapToLong(depot -> depot.link().ageMillis())
+                                .max()
+                                .orElse(Long.MAX_VALUE)
+                        < Heartbeat.INTERVAL_MILLIS;
         if (askedMillis.isEmpty() || trains.size() > MOST_TRAINS) {
             trains.clear();
         }
@@ -83,6 +93,7 @@ final class AwaitedUploads {
     boolean holdsUp(Session peer) {
         return askedMillis.get(peer) instanceof Long asked
                 && (distant.holdsUp(peer)
+                        || (isJustBack && !peer.isDepot())
                         || furthestBehind.stream()
                                 .anyMatch(train -> train.deliveredMillis < asked
                                         && !train.name.equals(peer.link().name())));

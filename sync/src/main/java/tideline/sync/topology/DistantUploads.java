@@ -30,7 +30,7 @@ final class DistantUploads {
 
     private static final class Asker {
         final String name;
-        final boolean mayHaveLost;
+        boolean mayHaveLost;
 
         /** A depot waits for all the others, perhaps for hours, and so asks afresh as each comes into reach. */
         final boolean isDepot;
@@ -59,6 +59,7 @@ final class DistantUploads {
     private final Map<String, Asker> askers = new LinkedHashMap<>();
 
     private long reviewedMillis;
+    private long reachedMillis;
 
     DistantUploads(Environment env, FleetTracker fleet) {
         this.env = env;
@@ -74,6 +75,16 @@ final class DistantUploads {
         }
         for (Session session : restoring) {
             askers.computeIfAbsent(session.link().process(), _ -> newAsker(session)).linkedMillis = reviewedMillis;
+        }
+        if (!restoring.isEmpty() && reachedMillis != fleet.lastReachedMillis()) {
+            reachedMillis = fleet.lastReachedMillis();
+            // A depot that has just come into reach may know a train that was a stranger here.
+            for (Asker asker : askers.values()) {
+                if (!asker.mayHaveLost && fleet.isKnownElsewhere(asker.name)) {
+                    asker.mayHaveLost = true;
+                    asker.askedMillis = reviewedMillis;
+                }
+            }
         }
         if (isBehind) {
             // A queue takes so long to show. One that begins later can hold no news from before the asking.

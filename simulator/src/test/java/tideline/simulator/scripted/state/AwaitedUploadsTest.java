@@ -216,6 +216,28 @@ class AwaitedUploadsTest extends StateScript {
     }
 
     @RepeatedTest(SEEDS)
+    void norThatItsDepotHadYetToHearOfIt() {
+        fleet.limitLogs(new LogLimits(600_000, 1 << 30, 2_000));
+        leaveATrainWithTheOnlyCopies();
+        fleet.addDepot("depot-4", "depot-2");
+        fleet.runFor(ofSeconds(10));
+        Runnable rejoin = fleet.network().separate(fellow, third);
+        Machine wiped = fleet.addTrain("train-2", "depot-2", "depot-3");
+        Runnable move = fleet.network().separate(wiped, third);
+        become(CURRENT, wiped);
+        fleet.runFor(ofSeconds(12));
+        fleet.network().separate(wiped, fellow);
+        wipe(wiped);
+        move.run();
+        stay(RESTORING, ofSeconds(15), wiped);
+        beginUpload();
+
+        rejoin.run();
+
+        isRestoredWhole(wiped);
+    }
+
+    @RepeatedTest(SEEDS)
     void anUploadThatBeginsWhileADepotIsAwaitedCountsOnceThatIsBack() {
         leaveATrainWithTheOnlyCopies();
         Machine away = fleet.addDepot("depot-4", "depot-3");

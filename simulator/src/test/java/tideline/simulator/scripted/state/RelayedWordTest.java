@@ -69,6 +69,22 @@ class RelayedWordTest extends StateScript {
     }
 
     @RepeatedTest(SEEDS)
+    void norDoesABacklogWhoseHolderIsRetiredMeanwhile() {
+        coupleUp();
+        fleet.addDepot("depot-4", "depot-1");
+        Machine holder = fleet.addDepot("depot-5", "depot-1");
+        become(CURRENT, holder);
+        replaceAFellowWhileAnotherIsDead();
+        cutShort(holder, depot);
+        fleet.runFor(ofSeconds(20));
+        fleet.retire("depot-5", depot);
+
+        wipe(last);
+
+        become(OFFLINE, last);
+    }
+
+    @RepeatedTest(SEEDS)
     void unlessThatDepotHasNoOtherAndSoGivesNoWord() {
         coupleUp();
         replaceAFellowWhileAnotherIsDead();
