@@ -54,7 +54,8 @@ It also found a train following its depot for the second before its own vote bro
 
 A later attack: The vote held with a depot that was an hour or ten years ahead, also after it was put right while running, and reclaiming lost no write. In the wrong clock's own records an older reading still won if the error was under a day, which was mended and rechecked. It also won after a batch of 10,000 writes to such a record, which was not rechecked. A slow train that had restarted in an idle fleet lost to an older reading; that was mended and rechecked.
 
-The history check (seed 9121, D46) had a depot restart a day ahead, and hear only one train for 2 s. That train followed it, though it had agreed with the depot's last run. It no longer does (`aTrainThatHasAgreedWithAClock…`, which failed on every seed before). Nobody has attacked that.
+The history check (seed 9121, D46) had a depot restart a day ahead, and hear only one train for 2 s. That train followed it, though it had agreed with the depot's last run. It no longer does (`aTrainThatHasAgreedWithAClock…`, which failed on every seed before).
+A tester confirmed that, and showed that the train still follows if it has restarted too, or if the new run starts right and then steps ahead. The first is the case of the proof. In the second it hears just what it would had its own machine stood still.
 
 ## Cost
 

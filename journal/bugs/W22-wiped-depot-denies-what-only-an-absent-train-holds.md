@@ -36,7 +36,7 @@ A depot that waited for that train would give 503 for weeks with every link up, 
 **So are trains at depots further off.** A depot's report now marks each train that has yet to deliver what it held as it linked, or that has neighbours and is 2.5 s late. The giver holds an asker back for those that were so marked as it asked, or as their depot came into reach (`DistantUploads`),
 and then for 6 s a link, by when their writes have come or some depot on the way says that it is behind. A train that no depot had seen before this link, and that has never written, is new, and is spared this.
 
-The asking counts from when the giver has caught up, if it is behind a depot then, since the mark queues behind that backlog. For a depot it counts afresh as each of the others comes into reach.
+The asking counts from when the giver has caught up, if it is behind a depot then, since the mark queues behind that backlog. For a depot that has run before it counts afresh as each of the others comes into reach.
 A follower whose upload to its parent is late sends its own depot its map each second, since that depot cannot see the stream. So it does while a train above it says that its own is late.
 A train that lists no depot has its neighbours ask for it. The depot then holds up the train that passed the question on, which is `catching-up` meanwhile, and so gives no word.
 
@@ -79,6 +79,7 @@ A train that never keeps up is waited for at a distant depot only until it has d
 A fifth got the same answer in four more ways. The holder was a follower, or began to upload while the asker waited for a depot, or the news of it queued behind a backlog. And a restart made a wiped train that had never written pass for new.
 All were mended, with five cases of `AwaitedUploadsTest` that failed on every seed before, and the scripts pass.
 A sixth wiped a train that lists no depot, and put such a train between a follower and its fetcher. Both were mended (`RelayedWordTest.aCoachWaits…` and `aWipedTrainWaits…` failed before), and the scripts pass. A wiped train also passed for new at a depot that was cut off from those which knew it. That is now asked again as each comes into reach, and no train has the word in the first second after that isolation, before the reports are in (`AwaitedUploadsTest.norThatItsDepot…`). Those three mends have not been attacked.
+The same tester kept a *new* depot `restoring` with a fellow whose link flapped, since it too asked afresh each time. It no longer does, and that script passes, but no test in the suite holds it. A replaced depot can still be held up so, until that link steadies.
 
 ## Cost
 

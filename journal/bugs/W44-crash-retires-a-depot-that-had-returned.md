@@ -34,5 +34,5 @@ At first only a depot with no saved view did so. A third tester retired the depo
 
 ## Cost
 
-One more save of `log/fleet` when a retired replica returns. If that fails and the depot then restarts out of reach of the others, it has forgotten its view and its retirements. 
+One more save of `log/fleet` at each retirement, so that a crash does not undo it, and when a retired replica returns. If that fails and the depot then restarts out of reach of the others, it has forgotten its view and its retirements. 
 If a depot restarts while it is owed another's backlog, a retirement of that one which it had not heard of must be made again, and the view says that it was last seen at that restart.

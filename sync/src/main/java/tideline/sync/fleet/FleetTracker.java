@@ -196,6 +196,12 @@ public final class FleetTracker {
                 .orElseThrow();
     }
 
+    /** Whether that run of a depot has taken over the report of an earlier one. */
+    public boolean hasPredecessor(long instance) {
+        return table.get(instance) instanceof DepotReport report
+                && report.inherited().findAny().isPresent();
+    }
+
     public boolean isKnownElsewhere(String name) {
         return table.all().stream().anyMatch(report -> report != own && report.sightingOf(name) != null);
     }
@@ -244,6 +250,15 @@ public final class FleetTracker {
      * @param isAwaited whether somebody here is waiting for it, which a depot on a new disk may do without having met it
      */
     public Retirement retire(String name, boolean isAwaited) {
+        Retirement outcome = putRetirement(name, isAwaited);
+        if (outcome == Retirement.RETIRED) {
+            // At once, or a crash would make the operator say it again.
+            file.save(() -> {});
+        }
+        return outcome;
+    }
+
+    private Retirement putRetirement(String name, boolean isAwaited) {
         if (!(roster.latestOf(name) instanceof Roster.Entry entry)) {
             if (roster.bestOf(name).orElse(null) instanceof Sighting before
                     && before.build().role() == Role.DEPOT) {

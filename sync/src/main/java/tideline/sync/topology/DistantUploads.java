@@ -32,8 +32,7 @@ final class DistantUploads {
         final String name;
         boolean mayHaveLost;
 
-        /** A depot waits for all the others, perhaps for hours, and so asks afresh as each comes into reach. */
-        final boolean isDepot;
+        final long instance;
 
         /** For each train that it waits for, the round that this was in at first. */
         final Map<String, Long> rounds = new HashMap<>();
@@ -44,8 +43,8 @@ final class DistantUploads {
         long heldUntilMillis = Long.MIN_VALUE;
         long linkedMillis;
 
-        Asker(String name, long askedMillis, boolean mayHaveLost, boolean isDepot) {
-            this.isDepot = isDepot;
+        Asker(String name, long askedMillis, boolean mayHaveLost, long instance) {
+            this.instance = instance;
             this.name = name;
             this.askedMillis = askedMillis;
             this.mayHaveLost = mayHaveLost;
@@ -114,7 +113,7 @@ final class DistantUploads {
         boolean mayHaveLost = session.isDepot()
                 || !fleet.isStranger(session)
                 || env.lineage().writers().contains(name);
-        return new Asker(name, reviewedMillis, mayHaveLost, session.isDepot());
+        return new Asker(name, reviewedMillis, mayHaveLost, session.link().instance());
     }
 
     private boolean isWatching(Asker asker) {
@@ -124,7 +123,10 @@ final class DistantUploads {
 
     private void follow(Asker asker, List<Upload> uploads) {
         Set<String> unfinished = new HashSet<>();
-        long askedMillis = asker.isDepot ? Math.max(asker.askedMillis, fleet.lastReachedMillis()) : asker.askedMillis;
+        // A depot that has run before waits for all the others, perhaps for hours, and so asks afresh as each is back.
+        long askedMillis = fleet.hasPredecessor(asker.instance)
+                ? Math.max(asker.askedMillis, fleet.lastReachedMillis())
+                : asker.askedMillis;
         for (Upload upload : uploads) {
             boolean isAdmitted =
                     reviewedMillis < Math.max(askedMillis, upload.reachedMillis()) + Heartbeat.REDIAL_MILLIS
