@@ -52,7 +52,7 @@ class SalvageModelTest {
 
     static LongStream seeds() {
         long first = Long.getLong("salvage.firstSeed", 0);
-        return LongStream.range(first, first + Long.getLong("salvage.seeds", 3));
+        return LongStream.range(first, first + Long.getLong("salvage.seeds", 6));
     }
 
     @ParameterizedTest
@@ -77,6 +77,7 @@ class SalvageModelTest {
                 eventually("it has caught up", () -> !catchesUp || holdsAllOf(depot, train));
             }
             List<String> lines = printed();
+            assertTrue(lines.size() > RECORDS / 2);
             editApart(depot, "other");
 
             try (var train = TestServer.train(dir, "train", depot.listenAddress())) {
