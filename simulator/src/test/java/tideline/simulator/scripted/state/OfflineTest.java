@@ -68,12 +68,17 @@ class OfflineTest extends StateScript {
 
     @RepeatedTest(SEEDS)
     void norDoesAThirdDepotGiveThatRetirementBackAndCancelItsBacklog() {
-        keepsTheBacklogOfARetiredFellow(true);
+        keepsTheBacklogOfARetiredFellow(true, false);
+    }
+
+    @RepeatedTest(SEEDS)
+    void orALaterOne() {
+        keepsTheBacklogOfARetiredFellow(true, true);
     }
 
     @RepeatedTest(SEEDS)
     void orOneThatItHadNeverHeardOf() {
-        keepsTheBacklogOfARetiredFellow(false);
+        keepsTheBacklogOfARetiredFellow(false, true);
     }
 
     @RepeatedTest(SEEDS)
@@ -94,7 +99,7 @@ class OfflineTest extends StateScript {
         stay(OFFLINE, ofSeconds(20), hub);
     }
 
-    private void keepsTheBacklogOfARetiredFellow(boolean hasHeard) {
+    private void keepsTheBacklogOfARetiredFellow(boolean hasHeard, boolean isRetiredAtThird) {
         Machine hub = fleet.addDepot("depot-1");
         Machine spoke = fleet.addDepot("depot-2", "depot-1");
         Machine third = fleet.addDepot("depot-3", "depot-1");
@@ -107,9 +112,11 @@ class OfflineTest extends StateScript {
         }
         saveBacklog(spoke);
         Runnable back = fleet.network().isolate(third);
-        fleet.runFor(ofSeconds(15));
-        fleet.retire("depot-2", third);
-        fleet.runFor(ofSeconds(5));
+        if (isRetiredAtThird) {
+            fleet.runFor(ofSeconds(15));
+            fleet.retire("depot-2", third);
+            fleet.runFor(ofSeconds(5));
+        }
         hub.leaveRoomFor(0);
         exit.run();
         fleet.runUntil(() -> hub.status().diskFull());
