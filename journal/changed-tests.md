@@ -1,9 +1,49 @@
 # Changed tests, judged
 
+## 6 January: from 2839a9c7 to 5a22e1d3
+
+Someone who wrote none of them read every change from 2839a9c7 to 5a22e1d3 to a test, oracle or known-issue script, going by the diff. That includes the last reviewer's own two changes.
+No audit scenario, simulator oracle or planted bug was changed. A verdict rests on reading, unless it says that something was run. Nobody else has judged this reviewer's own changes, which only put back what was there.
+
+### Found weaker, and made strict again
+
+- **`SalvageModelTest`** ran three seeds where it had run six, and asked for 76 printed lines where it had asked for 151. No reason was given for either. Both are back, and the six seeds pass, in its two new cases too.
+- **`OfflineTest.norDoesAThirdDepot…`** gained a second retirement and 20 s, so the third depot no longer gave back the retirement that the hub had made. It has its first form again, and the new form is `orALaterOne`. Both pass.
+
+Neither was hiding a bug.
+
+### Narrower, or looser
+
+- **`RecoveryFromDamageTest.butItReplacesWhatItsWriterHadSeen…`,** now `butItLeavesAValue…`, demands the opposite of what it did, with the same set-up and as exactly. That is required by L29's mend: the guess that it demanded erased values that nobody had seen.
+  The old demand is a real one, and is no longer met. So L29 is open, and `value-outlives-the-destroyed-write-that-replaced-it` makes that demand of the deleted record. Run, it fails and its control passes. No script makes it of the record that was only changed.
+- **`CopyDetectorTest.aFolderWithNoSuchRecord…`** goes by `store/CURRENT` where it went by `memo`, as W16's mend requires. It is stricter in that 100 ms must do where an hour did, and a start must end it. But a copy with neither `log/place` nor a store, which the old form had, is no longer told.
+
+### Scripts in `audit/known`
+
+| script | what changed | verdict |
+|---|---|---|
+| `clone-waits-for-a-fellow-behind-the-oldest-version` | Replaced by `depot-waits-for-a-fellow…`, a scripted case. | Sound. Run, the old seed passes, as its script warned that it might, and the new case fails. W24 stays open. The new one has no clone, and `WaysOutTest.aWaitForAFellow…` is its ordinary test. |
+| `salvage-printed-from-a-copy-is-applied-twice` | The importing replica is cut off, and the old fault is the control. | Sound: it shows what is left of W33. Run, it fails and the control passes. `SalvageModelTest.andStillDoesIfTheOriginalsArrive…` is the ordinary test of the mend. |
+| `thiefs-delete-reaches-into-a-tunnel` | A new mode. | The old modes are unchanged. |
+
+Each bug that is not mended has a line in the README and a script here, and the other way round. No script needs anything outside the project.
+
+### The others
+
+| test | what changed | verdict |
+|---|---|---|
+| The history check's `may_be_later` (3266083f) | A head with the older first request must have answered after the other clock's last request was sent. | Stricter than the form before it. It is looser than the first form only where the times cannot tell which clock is the later. `check-the-oracle` was run, and passes. |
+| `DisputedTagsTest`, `StoreFaultTest`, `Tunnel` (04e327c6) | Two new cases, one more write, and a reset that is off unless asked for. | Stricter. The case of the reset demands that the reset happened. |
+| `RocksFailuresTest.aRefusedPlaceCanBeReadAgain` | A real table must pass and a spoilt one must throw, where 25 zero bytes had to pass. | Required by L30's mend, and stricter. |
+| `DisputedTagsTest.forgeSnapshot` | Waits until the depot shows what it was sent. | As strict: it is in the set-up, which could miss its case. Same assertions. |
+| `DisputedTagsTest`, `WriteRemainsTest` | The cases of 3b8bc933 went with the mends of S1 that were undone. | Nothing that they had at 2839a9c7 is gone. S1 is open, and has its scripts back. |
+| `SalvagedLinesTest`, `ImportCommandTest` | Their lines say `salvaged-patch`. Two more must be refused. | Required by L29's mend, and stricter. |
+| `WatchedFilesTest`, `DamagedScanTest`, `RecoveryFromDamageTest.andOneThatADepotLogged…` | New signatures and names. | As strict. |
+
 ## 6 January: from 5b4c47cd to 2839a9c7
 
 Someone who wrote none of them read every change from 5b4c47cd to 2839a9c7 to a test, oracle, planted bug or known-issue script that existed then, going by the diff, and two changes to the checkers that had not been judged.
-No seed or time limit of an ordinary test was changed, and no audit scenario. A verdict rests on reading, unless it says that something was run. Nobody else has judged this reviewer's own changes.
+No seed or time limit of an ordinary test was changed, and no audit scenario. A verdict rests on reading, unless it says that something was run. This reviewer's own changes are judged above.
 
 ### Found weaker, and made strict again
 
