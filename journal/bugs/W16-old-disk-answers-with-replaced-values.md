@@ -17,7 +17,7 @@ Nothing in a folder said where it had been written.
 
 `log/place` holds its own inode and time of birth, and is made anew at each start, stop and minute. A folder in which it does not fit starts as `restoring`. Only file systems that are known to keep these stable are judged.
 
-A folder with no `place`, as an older release's is, counts as copied if `store/CURRENT` was last changed before it was born. `cp -a`, `rsync -a` and `tar` all leave that, and every start makes that file anew.
+A folder with no `place`, as an older release's is, counts as copied if `store/CURRENT` was last changed before it was born. `cp -a`, `rsync -a` and `tar` all leave that, and every start makes that file anew. With no store, `log/memo` is judged in its place.
 
 ## What is left, and why
 

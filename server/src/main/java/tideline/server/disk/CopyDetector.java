@@ -50,9 +50,12 @@ public record CopyDetector(Path log) {
                 return true;
             }
             // An older release has no such record. Every start makes a new CURRENT, and most copies set its time back.
+            Path current = log.resolveSibling("store").resolve("CURRENT");
+            Path memo = log.resolve(ReplicaMetadata.FILE);
             return STABLE_FILE_SYSTEMS.contains(fileSystem)
-                    && isOlderThanItsBirth(log.resolveSibling("store").resolve("CURRENT"))
-                    && (saved.isEmpty() || isOlderThanItsBirth(log.resolve(ReplicaMetadata.FILE)));
+                    && (saved.isEmpty()
+                            ? isOlderThanItsBirth(Files.exists(current) ? current : memo)
+                            : isOlderThanItsBirth(current) && isOlderThanItsBirth(memo));
         } catch (IOException _) {
             return false;
         }

@@ -116,6 +116,18 @@ class CopyDetectorTest {
     }
 
     @Test
+    void aFolderWithNoStoreEitherIsToldByItsMemo() throws Exception {
+        Path log = Files.createDirectory(dir.resolve("log"));
+        Path memo = Files.write(log.resolve("memo"), new byte[1]);
+        assertFalse(new CopyDetector(log).wasCopied());
+
+        Files.setLastModifiedTime(memo, FileTime.from(Instant.now().minus(Duration.ofHours(1))));
+
+        assumeFalse(Files.getAttribute(memo, "creationTime").equals(Files.getLastModifiedTime(memo)), "no births");
+        assertTrue(new CopyDetector(log).wasCopied());
+    }
+
+    @Test
     void onlyWhatAFileSystemKeepsStableCounts() {
         assertTrue(new Place(1, 20).differsFrom(new Place(1, 10), "ext4"));
         assertTrue(new Place(2, 0).differsFrom(new Place(1, 0), "ext3"));
