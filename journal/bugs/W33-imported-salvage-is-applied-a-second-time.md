@@ -38,8 +38,8 @@ That attack also showed that the file `given-up` had made a worse bug: a later l
 **Originals that arrive all the same** do so from an absent peer, or after a forced loss and an import at another replica. The replica that imports notes in `owed/` each original that it has copied, and removes its values within a second of holding it (`OwedByCopies`).
 A copy also takes a higher clock than its original, so it stays the value that is shown, and a `latest` one hides its original for good. `SalvageModelTest.andStillDoesIfTheOriginalsArrive…` failed before, and the script failed with every replica linked, which is now its control.
 
-A tester had originals arrive in five random fleets of 1,500 records, with kills, reclaiming, snapshots and an older peer, and that held. Two finds were mended, and have not been attacked since. On a full disk the import was saved and its note dropped: it now gets 507, and a note that fails all the same is tried again.
-And only `latest` copies outranked their originals, so a patch could replace an original and leave its copy. Each has a case in `SalvagedLinesTest`, which failed before.
+A tester had originals arrive in seven random fleets of 1,500 records, with kills, reclaiming, snapshots and an older peer, and that held. Two finds were mended. On a full disk the import was saved and its note dropped: it now gets 507, and a note that fails all the same is tried again.
+And only `latest` copies outranked their originals, so a patch could replace an original and leave its copy. Each has a case in `SalvagedLinesTest`, which failed before. After that the tester's two scripts passed, as did a passing lack of room for `owed/` and two more fleets. A kill between a batch and its note was tried, and settled nothing.
 
 **What is left.** Until the importing replica has the originals, and the others have its removals, those others show the originals, as the script now has it. They do for good if that replica has lost its disk, or stopped between saving a batch and its note. And an absent peer's own delete or overwrite names only the original, so the copy outlives it.
 Two mends for the first were built, and neither was kept:
