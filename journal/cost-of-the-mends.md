@@ -4,23 +4,23 @@ Against `0b2edc2`. Each [bug's file](bugs) has its own cost in full. A cost is n
 
 ## Speed
 
-The two commits ran alternately, three times each, on a quiet 32-core AMD EPYC virtual machine, with `--seed 1 --no-digest`. The mended one is `b2e71f2`, which has all but the last few mends.
+The two commits ran alternately, three times each, on a quiet 32-core AMD EPYC virtual machine, with `--seed 1 --no-digest`. The mended one is `3b900348`, which has all but the last few mends.
 
 | `bin/tideline bench` | figure | `0b2edc2` | mended |
 |---|---|---|---|
-| `catch-up`, ten minutes out | seconds to current | 6.82, 6.36, 7.20 | 7.77, 7.05, 6.77 |
-| | seconds until its own writes are safe | 0.52, 0.59, 0.60 | 0.66, 0.59, 0.64 |
-| | its clients' write p99, ms | 33.6, 25.5, 38.2 | 75.5, 43.8, 36.6 |
-| `local-writes --seconds 6` | thousand writes a second, singly | 22.7, 24.6, 26.1 | 22.3, 21.1, 21.5 |
-| | thousand writes a second, in batches | 265, 262, 237 | 255, 272, 263 |
-| `storm --trains 39`, with a tenth of the writes and 100 handshakes | seconds to current | 20.0, 13.1, 12.6 | 18.3, 16.1, 14.5 |
-| | the depot's CPU-seconds | 28.2, 21.3, 20.7 | 35.3, 29.9, 27.6 |
-| | the depot's peak memory, MB | 908, 776, 888 | 1,898, 1,674, 1,281 |
+| `catch-up`, ten minutes out | seconds to current | 7.24, 6.86, 6.43 | 7.96, 6.68, 7.08 |
+| | seconds until its own writes are safe | 0.79, 0.78, 0.58 | 0.68, 0.58, 0.60 |
+| | its clients' write p99, ms | 34.9, 35.7, 31.3 | 51.0, 36.9, 33.4 |
+| `local-writes --seconds 6` | thousand writes a second, singly | 27.4, 28.4, 27.3 | 24.5, 22.7, 24.5 |
+| | thousand writes a second, in batches | 242, 332, 318 | 313, 316, 288 |
+| `storm --trains 39`, with a tenth of the writes and 100 handshakes | seconds to current | 18.3, 10.2, 13.2 | 15.6, 15.4, 15.1 |
+| | the depot's CPU-seconds | 27.9, 19.1, 21.9 | 31.6, 29.4, 29.0 |
+| | the depot's peak memory, MB | 1,042, 672, 1,003 | 1,984, 1,648, 1,717 |
 
-By the medians, a catch-up takes 3% longer, single writes are 12% slower, and batches are unchanged. The storm takes 23% longer, and its depot 1.4 times the CPU and 1.9 times the memory. The ranges overlap in every row but those of single writes and of memory, so three runs settle only those.
-The storm's host was busy during its first pair of runs, and no link was capped. The likely causes, which were not measured apart, are the second fsync of L4 and the blocks that C35 sends in parts.
+By the medians, a catch-up takes 3% longer, single writes are 11% slower, and batches 2% slower. The storm takes 17% longer, and its depot 1.3 times the CPU and 1.7 times the memory. The ranges overlap in every row but those of single writes, CPU and memory, so three runs settle only those.
+The host was busy during the first storm of `0b2edc2`, and no link was capped. The likely causes, which were not measured apart, are the second fsync of L4 and the blocks that C35 sends in parts.
 
-Since then, an index reads each block by a system call (W40).
+An index now reads each block by a system call (W40), which none of these runs measures.
 
 ## Availability
 
