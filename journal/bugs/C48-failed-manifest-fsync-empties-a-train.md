@@ -24,7 +24,7 @@ The start cuts the last record off, as it does a torn one (C30), if all its tabl
 
 ## Attack
 
-None yet.
+A tester failed 21 syncs or writes of the `MANIFEST`, and 32 of the store's other files, under load. Nothing was lost, and the train never came back `restoring`. They used stops and kills, not power cuts.
 
 ## Cost
 

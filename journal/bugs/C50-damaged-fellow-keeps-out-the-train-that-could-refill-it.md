@@ -33,7 +33,8 @@ The other three hold what must not change. The script failed in its modes `behin
 
 ## Attack
 
-None yet.
+A tester tried a damaged fellow, two damaged sources, I/O errors, a full disk, an unreadable log, a thin link, and a lone source that recovers, mostly once each. It held.
+While the depots were parted, a train below a damaged depot's cutoff stayed behind for 90 s with a sound depot in reach. That was not looked into.
 
 ## Cost
 

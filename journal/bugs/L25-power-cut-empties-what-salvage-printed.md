@@ -24,7 +24,7 @@ If standard output is a file, it and its folder are synced before the mark is ma
 
 ## Attack
 
-Not yet attacked.
+`salvage` was later designed anew ([L29](L29-imported-salvage-undoes-a-later-write.md)), and two testers attacked it, but not with a power cut. A tester of the first form may have, but their report was lost.
 
 ## Cost
 

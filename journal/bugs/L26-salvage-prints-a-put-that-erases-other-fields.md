@@ -24,7 +24,7 @@ It guesses no more. It first printed what the entries would change in the record
 
 ## Attack
 
-Not yet attacked.
+`salvage` was later designed anew, and two testers held it against undamaged twins. Their finds are under [L29](L29-imported-salvage-undoes-a-later-write.md).
 
 ## Cost
 

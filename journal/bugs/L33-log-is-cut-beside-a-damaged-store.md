@@ -24,7 +24,7 @@ No segment goes while the store is known to be damaged, or is refusing a read, w
 
 ## Attack
 
-None yet.
+A tester ran the script with restarts too, and let the disk fill in four runs. All converged within 14 s of healing.
 
 ## Cost
 

@@ -2,7 +2,7 @@
 
 Status: partly mended
 
-Scripts: `wiped-depot-denies-what-only-an-absent-train-holds`, `wiped-depot-forgets-a-train-that-leaves-its-fellow`
+Scripts: `wiped-depot-denies-what-only-an-absent-train-holds`, `wiped-depot-forgets-a-train-that-leaves-its-fellow`, `flapping-fellow-keeps-a-replaced-depot-restoring`
 
 Found by: the author of the history check, and for a damaged log the tester of the core.
 

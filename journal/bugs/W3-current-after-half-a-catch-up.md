@@ -62,6 +62,8 @@ A later attack: Over 40 random fleets of three to six depots had a stalled backl
 
 An attack on the room: It held through an upgrade from 85565ec, a restart on the full disk, and forced compression. A snapshot from before a start in a tunnel defeated it, which was mended and rechecked. A Btrfs with a snapshot that was already full at the start still forgot, which the marks mend. A tester saw by reading that a revocation did not end one, which is mended. Nobody else has attacked the marks yet.
 
+A tester tried the spare marks with a full disk across three restarts, I/O errors in saving the `memo`, a retired name and a real Btrfs. They held. If a mark spells a name that is already retired, only retiring `unknown-depot-…` at the train's own depot ends the wait.
+
 ## Cost
 
 A depot that dies while it sends a backlog that nobody else has keeps its taker, and those behind that, `catching-up` until it is back or retired. Two small saves of `memo` for a link that brings a backlog, and up to two a second on a train whose depot is behind. A map each second to a late train, one every 2 s to any peer that is sent over 32 KB a second, and one before each message of over 256 KB. Protocol version 4, and more fields at the end of `memo`.

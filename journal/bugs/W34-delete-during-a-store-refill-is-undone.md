@@ -63,6 +63,8 @@ The developer, on stating the invariant, found one more: after `accept-loss` the
 In its first form the twin gave a conditional write a higher stamp than the train had, and one history in 19,000 then differed, with a slow clock. Conditional writes are not followed up, so the twin now takes them as they are.
 `FollowUpTest.aConflictStaysThatOnlyAConditionalWriteHasCovered` and `andSoDoesOneWhileTheValueThatHidItIsAway…` each failed without the mend.
 
+A tester then held real fleets against undamaged twins, with kills and second damage. In four seeds none of about 950 values each was missing, and 9 to 16 stayed that the twin had replaced.
+
 ## Cost
 
 While former writes are missing, a commit with a `keep` write reads its records twice and takes two more fsyncs, and the files `log/blind-*` grow by twice the size of its keys and field names. Such a write gets 507 if they have no room.

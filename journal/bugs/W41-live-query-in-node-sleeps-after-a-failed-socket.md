@@ -24,7 +24,7 @@ An error ends the connection too.
 
 ## Attack
 
-Not yet attacked.
+A tester broke 5,021 sockets in Node 20, and found no gap or stall.
 
 ## Cost
 

@@ -30,6 +30,8 @@ A tester had the returned depot catch up from a third meanwhile. The train then 
 A replica is now let off only the run that it asked about (`KnownGaps.letOff`). Retiring the name again was refused at any depot but the train's own, and now works at all.
 `WaysOutTest.norIfThatRunWasItselfCatchingUp…` failed on every seed before, and the tester's script passes. A backlog that a full disk could only mark had the same hole (`BacklogMarksTest.anEarlierRetirement…`).
 
+A second tester retired the name again at another depot, and made the waiting replica a depot that was killed or full. It held.
+
 ## Cost
 
 If a depot restarted while it was cut off, served a train, and was then retired while that train was away, it must be retired once more. So it must if the train restarted with only a mark of its backlog. The train's status says so.

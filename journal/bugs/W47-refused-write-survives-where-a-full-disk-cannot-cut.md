@@ -22,7 +22,7 @@ If the cut fails, the commit is read back (`CommitFile`). A whole one is synced 
 
 ## Attack
 
-None yet.
+In 36 trials with failing writes and truncations, which were injected and not a real Btrfs's, every write that got 200 survived and none that got 507.
 
 ## Cost
 

@@ -24,7 +24,7 @@ Two cases of `BadInputTest`, which got 200 and 404 without the mend.
 
 ## Attack
 
-Not yet attacked.
+A tester sent 14 forms of a blank `wait_for`, and each got 400. The command line refuses one too.
 
 ## Cost
 
