@@ -1,22 +1,23 @@
 # Changed tests, judged
 
-## 6 January: from 2839a9c7 to 5a22e1d3
+## 6 January: from 2839a9c7 to b63212d3
 
-Someone who wrote none of them read every change from 2839a9c7 to 5a22e1d3 to a test, oracle or known-issue script, going by the diff. That includes the last reviewer's own two changes.
+Someone who wrote none of them read every change from 2839a9c7 to b63212d3 to a test, oracle or known-issue script, going by the diff. That includes the last reviewer's own two changes.
 No audit scenario, simulator oracle or planted bug was changed. A verdict rests on reading, unless it says that something was run. Nobody else has judged this reviewer's own changes, which only put back what was there.
 
 ### Found weaker, and made strict again
 
 - **`SalvageModelTest`** ran three seeds where it had run six, and asked for 76 printed lines where it had asked for 151. No reason was given for either. Both are back, and the six seeds pass, in its two new cases too.
 - **`OfflineTest.norDoesAThirdDepot…`** gained a second retirement and 20 s, so the third depot no longer gave back the retirement that the hub had made. It has its first form again, and the new form is `orALaterOne`. Both pass.
+- **`CopyDetectorTest.aFolderWithNoSuchRecord…`** goes by `store/CURRENT` where it went by `memo`, as W16's mend requires. It is stricter in that 100 ms must do where an hour did, and a start must end it.
+  But it no longer had a copy with neither `log/place` nor a store, and the mend had stopped telling those. Its author mended that in b3725baf, and the old form is back as `aFolderWithNoStoreEither…`.
 
-Neither was hiding a bug.
+Only the last was hiding a bug.
 
 ### Narrower, or looser
 
 - **`RecoveryFromDamageTest.butItReplacesWhatItsWriterHadSeen…`,** now `butItLeavesAValue…`, demands the opposite of what it did, with the same set-up and as exactly. That is required by L29's mend: the guess that it demanded erased values that nobody had seen.
   The old demand is a real one, and is no longer met. So L29 is open, and `value-outlives-the-destroyed-write-that-replaced-it` makes that demand of the deleted record. Run, it fails and its control passes. No script makes it of the record that was only changed.
-- **`CopyDetectorTest.aFolderWithNoSuchRecord…`** goes by `store/CURRENT` where it went by `memo`, as W16's mend requires. It is stricter in that 100 ms must do where an hour did, and a start must end it. But a copy with neither `log/place` nor a store, which the old form had, is no longer told.
 
 ### Scripts in `audit/known`
 
