@@ -79,7 +79,8 @@ A train that never keeps up is waited for at a distant depot only until it has d
 A fifth got the same answer in four more ways. The holder was a follower, or began to upload while the asker waited for a depot, or the news of it queued behind a backlog. And a restart made a wiped train that had never written pass for new.
 All were mended, with five cases of `AwaitedUploadsTest` that failed on every seed before, and the scripts pass.
 A sixth wiped a train that lists no depot, and put such a train between a follower and its fetcher. Both were mended (`RelayedWordTest.aCoachWaits…` and `aWipedTrainWaits…` failed before), and the scripts pass. A wiped train also passed for new at a depot that was cut off from those which knew it. That is now asked again as each comes into reach, and no train has the word in the first second after that isolation, before the reports are in (`AwaitedUploadsTest.norThatItsDepot…`). Those three mends have not been attacked.
-The same tester kept a *new* depot `restoring` with a fellow whose link flapped, since it too asked afresh each time. It no longer does, and that script passes, but no test in the suite holds it. A replaced depot can still be held up so, until that link steadies.
+The same tester kept a *new* depot `restoring` with a fellow whose link flapped, since it too asked afresh each time. So is a replaced one, until that link steadies.
+Letting only a depot with an earlier report ask afresh ended the first wait, and **was undone**: a run of 0.1.0 leaves no report, so a depot that replaced one denied a write that it had confirmed (`replaced-depot-of-an-older-release-does-not-ask-afresh`, which passes again).
 
 ## Cost
 

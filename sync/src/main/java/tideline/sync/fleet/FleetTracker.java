@@ -196,12 +196,6 @@ public final class FleetTracker {
                 .orElseThrow();
     }
 
-    /** Whether that run of a depot has taken over the report of an earlier one. */
-    public boolean hasPredecessor(long instance) {
-        return table.get(instance) instanceof DepotReport report
-                && report.inherited().findAny().isPresent();
-    }
-
     public boolean isKnownElsewhere(String name) {
         return table.all().stream().anyMatch(report -> report != own && report.sightingOf(name) != null);
     }

@@ -30,9 +30,8 @@ final class DistantUploads {
 
     private static final class Asker {
         final String name;
+        final boolean isDepot;
         boolean mayHaveLost;
-
-        final long instance;
 
         /** For each train that it waits for, the round that this was in at first. */
         final Map<String, Long> rounds = new HashMap<>();
@@ -43,9 +42,9 @@ final class DistantUploads {
         long heldUntilMillis = Long.MIN_VALUE;
         long linkedMillis;
 
-        Asker(String name, long askedMillis, boolean mayHaveLost, long instance) {
-            this.instance = instance;
+        Asker(String name, long askedMillis, boolean mayHaveLost, boolean isDepot) {
             this.name = name;
+            this.isDepot = isDepot;
             this.askedMillis = askedMillis;
             this.mayHaveLost = mayHaveLost;
         }
@@ -113,7 +112,7 @@ final class DistantUploads {
         boolean mayHaveLost = session.isDepot()
                 || !fleet.isStranger(session)
                 || env.lineage().writers().contains(name);
-        return new Asker(name, reviewedMillis, mayHaveLost, session.link().instance());
+        return new Asker(name, reviewedMillis, mayHaveLost, session.isDepot());
     }
 
     private boolean isWatching(Asker asker) {
@@ -124,9 +123,8 @@ final class DistantUploads {
     private void follow(Asker asker, List<Upload> uploads) {
         Set<String> unfinished = new HashSet<>();
         // A depot that has run before waits for all the others, perhaps for hours, and so asks afresh as each is back.
-        long askedMillis = fleet.hasPredecessor(asker.instance)
-                ? Math.max(asker.askedMillis, fleet.lastReachedMillis())
-                : asker.askedMillis;
+        // Only it can tell whether it has, since a run of the oldest version leaves no report.
+        long askedMillis = asker.isDepot ? Math.max(asker.askedMillis, fleet.lastReachedMillis()) : asker.askedMillis;
         for (Upload upload : uploads) {
             boolean isAdmitted =
                     reviewedMillis < Math.max(askedMillis, upload.reachedMillis()) + Heartbeat.REDIAL_MILLIS
