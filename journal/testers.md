@@ -27,5 +27,5 @@ The scripts that the files of mended bugs name were run by hand and are not in t
 | second | clients and connectors | L34, W48, W49, W51 | 1.2 million writes, 2,079 indexed queries and 6.9 million events of feeds, under faults. Both clients' feeds through 592 cuts. |
 | second | the operator's tools | S30, C52, and five faults of `salvage` that led to its new design (L29) | Eleven random fleets with 450,000 confirmed writes, which upgraded from both earlier releases, went back, restored, rotated and revoked. 39 backups taken amid snapshots. |
 
-In the second round eight more testers attacked mends, and **each of them found something.** Several finds were bugs that a mend had made. Three new mends of S1 were undone for that, since they brought back deleted records with no thief.
+In the second round nine more testers attacked mends, and **each of them found something.** Several finds were bugs that a mend had made. Three new mends of S1 were undone for that, since they brought back deleted records with no thief.
 So the testers have not run dry, least of all around `salvage`, damaged stores, and what a replica that has lost its disk waits for.

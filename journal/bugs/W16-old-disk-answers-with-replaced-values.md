@@ -2,7 +2,7 @@
 
 Status: partly mended
 
-Scripts: `rolled-back-image-answers-with-replaced-values`
+Scripts: `rolled-back-image-answers-with-replaced-values`, `live-copy-put-back-over-an-older-folder-passes-for-the-original over`
 
 ## How it showed
 
@@ -46,6 +46,8 @@ A later attack: Folders that were put back by `cp -a`, `cp -r` or `tar`, also fr
 At first only `memo` was looked at, with 2 s of slack. A tester found both faults: a folder that had been moved and had since run passed for a copy at its upgrade, and a copy taken just after a stop did not. The next mend asked that *every* file be older than its birth, and another tester put a copy back over the files that were there. All three scripts now pass, though that one's mode for `rsync` was not run.
 
 A flaky run of `CopyDetectorTest` showed one more. A copy of `place` that is written within the tick of its birth has two equal times, which passed for having no birth, and it may get the freed inode. `soIsOneWhoseFileWasWritten…` failed before that was mended.
+
+The last tester put a copy of a *running* 0.1.0 train back over its folder, with no start in between. `store/CURRENT` is then the very same file, and only `log/memo` is older than its birth, as it also is in a folder that was moved long ago. **A fix is left to try:** ask whether any file was changed after the memo's birth.
 
 ## Cost
 

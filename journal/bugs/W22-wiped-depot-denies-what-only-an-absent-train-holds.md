@@ -2,7 +2,7 @@
 
 Status: partly mended
 
-Scripts: `wiped-depot-denies-what-only-an-absent-train-holds`, `wiped-depot-forgets-a-train-that-leaves-its-fellow`, `flapping-fellow-keeps-a-replaced-depot-restoring`
+Scripts: `wiped-depot-denies-what-only-an-absent-train-holds`, `wiped-depot-forgets-a-train-that-leaves-its-fellow`, `flapping-fellow-keeps-a-replaced-depot-restoring`, `engine-does-not-ask-for-its-wiped-coach distant`
 
 Found by: the author of the history check, and for a damaged log the tester of the core.
 
@@ -81,6 +81,8 @@ All were mended, with five cases of `AwaitedUploadsTest` that failed on every se
 A sixth wiped a train that lists no depot, and put such a train between a follower and its fetcher. Both were mended (`RelayedWordTest.aCoachWaits…` and `aWipedTrainWaits…` failed before), and the scripts pass. A wiped train also passed for new at a depot that was cut off from those which knew it. That is now asked again as each comes into reach, and no train has the word in the first second after that isolation, before the reports are in (`AwaitedUploadsTest.norThatItsDepot…`). Those three mends have not been attacked.
 The same tester kept a *new* depot `restoring` with a fellow whose link flapped, since it too asked afresh each time. So is a replaced one, until that link steadies.
 Letting only a depot with an earlier report ask afresh ended the first wait, and **was undone**: a run of 0.1.0 leaves no report, so a depot that replaced one denied a write that it had confirmed (`replaced-depot-of-an-older-release-does-not-ask-afresh`, which passes again).
+
+The last tester found that a wiped train which lists no depot still denies its own write while the holder uploads: if its engine has never written and the holder is at another depot, if another coach is restoring already, or if the engine's own upload is slow. The depot judges the engine, and not the coach that asks through it. **A fix is left to try:** have the coach's own asking reach the depot.
 
 ## Cost
 
