@@ -115,7 +115,8 @@ The tester of the core ran these 13 earlier on the same day. They are copied fro
    At 63e30e2c the probe also rotated all keys ten times, and rewrote the file for 45 s in place and for 45 s by renaming: all 5,289 writes got 200, and no link dropped. It passed at ebba3699 too. Its first three starts failed in its own set-up, on an import and a missing token.
 4. **A hub on a new disk that lists a dead address stayed `restoring`, and the fleet waited with it** (D23). In 9235 no replica was `current` 120 s after healing, though the data was identical. The hub's status named the address, and its two fellows were not linked to each other.
    That fits C39, by the statuses and with no control run. **Open, known.**
-5. **Two trains took compacted transfers though a log covered their gaps** (B7), in 9231. Their logs give links of 1 and 2 Mbit/s, and 117 and 77 s write by write. Neither had `--catch-up exact`. It is the documented departure, and it **breaks the customer's words** all the same.
+5. **Two trains took compacted transfers though a log covered their gaps** (B7), in 9231. Their logs give links of 1 and 2 Mbit/s, and 117 and 77 s write by write. Neither had `--catch-up exact`.
+   The links had been capped at those rates, but the caps had been lifted, under a second and about 14 s before. The second fits the 30 s for which a rate is remembered, by reading only. It is the documented departure, and it **breaks the customer's words** all the same.
 
 ## The scenarios and the reproducers
 
@@ -168,4 +169,5 @@ All at 63e30e2c, for promises that no history decides, and **all passed:**
 ## Leads that there was no time for
 
 - What holds a stormed depot to 14 MB a second, on quiet cores.
+- Why train-5's compacted transfer in 9231 took 22 s on a link that was no longer capped.
 - The oracle could refuse to excuse a key that was first written after the damage.
