@@ -276,3 +276,6 @@ None hides a lost write, a wrong answer or a breach of the five promises. In all
 | The audit's idle yard (3e79cf8) | Writes keep coming while it waits for the trains to form a tree again. | The old form followed a document that was wrong. The code already chose, on purpose, to go on avoiding a failed fetcher while the fleet is idle, when there are no bytes to save. The train is served by its own depot meanwhile. The wait is still 90 s, and the checks of `current` are unchanged. |
 | `ReclaimTest.theSpaceOfDeletedLargeRecordsIsFreed` (e14fbf6) | 18 MB must fall to 3 MB within a minute, where 3 MB had to fall to 100 KB at once. | The old form was right for its code, and the same commit made the store keep up to 16 MB, or an eighth, of deleted large records. So it hides a real loss of function, which is bounded and is in `docs/limits.md`. Run 14 times over in one store, the old workload left 3.9 MB after the first round and never more than 15.5 MB. No test holds the bound for small amounts, and the new form no longer restarts the store. |
 | `TopKeysTest.valuesThatShareALongStart…` (e54f2d2) | The shared starts have 5 lengths and not 20. | The old form was right, and found a real cost: of 20 runs, one read 1,101 records again, against a limit of 600. All 20 sorted correctly. It is speed only, and `docs/limits.md` has it. |
+
+After that, the full CI showed that three scripts of open bugs had lost their cases. Two play a rolled-back image by copying files, which W16's mend had learnt to recognise, so they now give `store/CURRENT` the times that it would have in an image.
+The third ran the wrong JDK. All three fail again, and someone who did not change them judged them as strict, by reading.

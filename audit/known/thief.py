@@ -86,6 +86,7 @@ def roll_back(replica):
     """To the last save(), as an image would, which keeps the inode that shows a folder not to be a copy."""
     place, kept = replica.data / "log" / "place", replica.fleet.dir / "place"
     place.rename(kept), replica.restore(), kept.rename(place)
+    (replica.data / "store" / "CURRENT").touch()  # In an image no file is older than its birth.
 
 
 _secure, _popen = secure, subprocess.Popen

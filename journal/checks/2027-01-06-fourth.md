@@ -171,3 +171,8 @@ All at 63e30e2c, for promises that no history decides, and **all passed:**
 - What holds a stormed depot to 14 MB a second, on quiet cores.
 - Why train-5's compacted transfer in 9231 took 22 s on a link that was no longer capped.
 - The oracle could refuse to excuse a key that was first written after the damage.
+
+## Added by the lead
+
+On the last code, `465683e0`, 4,000 fresh seeds of the simulator, from 950000000, were clean. The README's tour and `bin/tideline demo` worked in a fresh clone of `b63212d3`.
+Five of the 45 planted bugs were run, at `63e30e2c`, and all five were caught. The 20,000 seeds and the 2,000 with `--store` were last run at `5b4c47cd`, where seven and one failed.
