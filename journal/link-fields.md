@@ -16,6 +16,7 @@ Every map has at most 450,000 heads, and every message 8 MiB. A link that repeat
 | `FleetClock` | any time, clamped; taken only by a train, and not from a neighbour | The train stamps by it until its own depot next speaks. |
 | `DiskDoubted` | any time, which is only compared | For that run, the sender's own word on a gap in the log. |
 | `HoldReclaiming` | a map, and at most ten periods | Tombstones are kept that much longer, revoked or not. It costs only space. |
+| `SalvageOffer`, `SalvageHeld` | a map each, one for each request. The blocks that follow are checked as any others | The set-aside log is marked as sent, as if the thief had been given its writes before the damage. |
 | `ResumeHints` | a map | Nothing. It shapes only the sender's own snapshot. |
 | `CompareWrites`, `ProbeWrites` | 2,048 writes, one question at a time, and only about the sender's own clocks | Nothing. |
 | `WritesCompared` | only as an answer; 16 blocks, which are checked | The writer writes those copies under its own name, so they are one more way to forge ordinary writes. |

@@ -1,10 +1,10 @@
 # C53. Intact unsent writes wait in `salvage/` while the disk is full
 
-Status: open
+Status: mended
 
 Found by: the tester of the core.
 
-Scripts: `full-disk-strands-salvaged-writes`
+Scripts: none
 
 ## How it showed
 
@@ -14,7 +14,15 @@ A train had filled its disk with 83,000 unsent writes, most of which its store h
 
 Only the new log's writes can be sent. A segment that was set aside is deleted to make room for its copy only if the store has its writes, since they would otherwise be only in memory for a moment.
 
-## What was done
+## Mend
 
-The status and the runbook now say to make room first, and the script's control shows that all then arrive. That is no mend, and none was tried.
-Sending them straight from `salvage/` would be one, and is also what [W46](W46-new-write-overtakes-its-writers-earlier-ones.md) needs.
+They are sent straight from `salvage/`, as in [W46](W46-new-write-overtakes-its-writers-earlier-ones.md), which takes no room but for an empty file.
+A peer of an earlier release, or one that lacks what they followed, cannot take them so. The status and the runbook still say to make room.
+
+## Test
+
+`SendingFromSalvageTest.theyNeedNoRoomOnTheDisk` fails without the mend. The script, `full-disk-strands-salvaged-writes`, passes.
+
+## Cost
+
+As for W46.

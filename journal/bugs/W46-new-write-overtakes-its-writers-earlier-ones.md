@@ -1,10 +1,10 @@
 # W46. After damage, a new write overtakes its writer's intact earlier ones
 
-Status: open
+Status: partly mended
 
 Found by: the tester of the core.
 
-Scripts: `new-write-overtakes-its-writers-earlier-ones`
+Scripts: `new-write-overtakes-at-a-depot-that-lacks-their-past`
 
 ## How it showed
 
@@ -14,7 +14,17 @@ In a tunnel a train logged a defect. Its MANIFEST then went bad, and it logged a
 
 Writes in a log that was set aside are taken back only once the replica holds all that came before them, which after a lost store is a snapshot. New writes must be saved meanwhile, under a clock that can descend only from what is held. So they look like those of a new disk, and are sent at once.
 
-## What was tried
+## Mend
+
+The peer nearly always holds what those writes followed. So it is sent them *first*, straight from `salvage/`, and gets its verdict on the new log only once it has logged them (`SalvageSender`, and [the protocol](../../docs/protocol.md#writes-that-were-set-aside)).
+The rule for gaps is the one for taking writes back, held against the peer's map. The peer takes the sender to hold none of them.
+
+Afterwards all is as if they had been sent just before the damage, and the acknowledgement lost, which was handled already. They come back with the snapshot, are checked against the store, and only then leave `salvage/`.
+The one difference is the old `memo`, which may say that they never left the disk. After a revocation, [that would pass for a forgery](../disputed-tags.md), and one that had been deleted and reclaimed meanwhile would be written again.
+So the set-aside log gets an empty file `sent` before the first block goes, and that account is then not believed. A peer that already has tags which never left is sent nothing, so the account is kept where it is needed ([S1](S1-forged-snapshot-erases-unsent-writes.md)).
+Nothing is sent from a log that has been printed, since its writes may have been imported ([W33](W33-imported-salvage-is-applied-a-second-time.md)).
+
+### What was tried before
 
 **Sending nothing while intact writes wait in `salvage/`.** That was built, in `Outbound`, and run with real processes. It was not kept:
 
@@ -22,8 +32,22 @@ Writes in a log that was set aside are taken back only once the replica holds al
 - For that long the new write had its only copy on a disk that had just failed, and `wait_for=peer` could not succeed.
 - The order was still not right by construction. The new write lies before the old ones in the new log, and a stream follows the log. They arrived together only because they fitted one message.
 
-## What is left to try
+## Test
 
-Sending the set-aside writes *first*, straight from `salvage/`, would have none of those faults. It needs a new message: a peer takes whoever sends a write to hold it and all before it, and trims its snapshots and streams by that, while this train holds none of them.
-The train must also count them as handed out, or it would take their tags at the depot for [forged ones](../disputed-tags.md), and write them again.
-If the depot lacks what those writes followed, they must wait all the same, and the choice above is back.
+`SendingFromSalvageTest`, in the simulator. Seven of its nine cases fail without the mend, and the other two hold what must not change. `oneThatIsDeletedAndReclaimed…` also fails if the old account is still believed.
+The script that showed the bug, `new-write-overtakes-its-writers-earlier-ones`, passes. So did 600 fresh random fleets, but for one with no damage, which fails alike without the mend.
+
+## Cost
+
+Two messages in version 5 of the links, which builds from before this mend do not know, and the file `sent`. New writes wait for the earlier ones, as they would with no damage, and for one more request on each link.
+A thief that forges the rest of those tags after some of the writes have gone is no longer found out by the account.
+A record that the earlier writes made, and a new plain write deleted, is now shown by peers until the refill ends, as the others in [W34](W34-delete-during-a-store-refill-is-undone.md) are.
+
+## What is left
+
+New writes still go first where the earlier ones cannot go at all:
+
+- **The peer lacks something that they followed,** and the set-aside log no longer has it. The script shows that, with two depots that are parted. Sending the earlier writes would show them without what their author had read.
+  So the only other way is to hold the new ones back, which is the attempt above. Here it would last until a third replica comes back, and nothing says that one ever will. All that time they would have their only copy on a disk that has just failed.
+- The peer is of an earlier release, the log has been printed, or the peer holds forged tags of them.
+- The sender is a depot, and the peer a train that lacks over 100,000 writes of that log. This stream is not scheduled and cannot be compacted, so it would keep trains from sound depots for as long as their backlogs take. So it is beyond 32 peers at once, since each takes a segment of memory.

@@ -33,6 +33,7 @@ import tideline.record.block.Block;
 public final class SalvagedLog {
     private static final String PRINTED = "printed";
     private static final String GIVEN_UP = "given-up";
+    private static final String SENT = "sent";
 
     /**
      * @param checkpoint null if its head is unreadable
@@ -154,8 +155,28 @@ public final class SalvagedLog {
 
     /** @param provesGapsFilled is asked where nothing says what the gaps held, and is given the blocks after the last */
     public List<Block> next(CausalContext held, Predicate<List<Block>> provesGapsFilled) {
-        Piece piece = firstUnplaced(held);
-        if (piece == null || (piece.checkpoint() != null && !held.covers(piece.checkpoint()))) {
+        return firstUnplaced(held) instanceof Piece piece ? following(piece, held, provesGapsFilled) : List.of();
+    }
+
+    /** Likewise for a peer, which may hold less than the last that asked. */
+    public List<Block> nextFor(CausalContext held) {
+        if (segments.isEmpty() || (checkpointAt(0) instanceof ClockMap first && !held.covers(first))) {
+            return List.of();
+        }
+        int from = segments.size() - 1;
+        while (from > 0 && !(checkpointAt(from) instanceof ClockMap before && held.covers(before))) {
+            from--;
+        }
+        return IntStream.range(from, segments.size())
+                .mapToObj(index -> new Piece(checkpointAt(index), remainsAt(index), endOf(index)))
+                .filter(piece -> !areHeld(piece, held))
+                .findFirst()
+                .map(piece -> following(piece, held, _ -> false))
+                .orElse(List.of());
+    }
+
+    private static List<Block> following(Piece piece, CausalContext held, Predicate<List<Block>> provesGapsFilled) {
+        if (piece.checkpoint() != null && !held.covers(piece.checkpoint())) {
             return List.of();
         }
         List<Block> blocks = piece.remains().blocks();
@@ -305,6 +326,15 @@ public final class SalvagedLog {
     /** Notes that they have also been given up, and so may have been imported. Deleting the file undoes that. */
     public void markGivenUp() {
         disk.replace(GIVEN_UP, new byte[0]);
+    }
+
+    /** Notes that any of its writes may have gone from here to a peer. The file is empty, so that a full disk takes it. */
+    public void markSent() {
+        disk.replace(SENT, new byte[0]);
+    }
+
+    public boolean wasSent() {
+        return disk.list().contains(SENT);
     }
 
     public boolean wasGivenUp() {

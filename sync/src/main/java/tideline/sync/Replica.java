@@ -406,7 +406,8 @@ public final class Replica {
     }
 
     private SessionFactory sessionFactory(CatchUpMethodPolicy methodPolicy) {
-        var senders = new SenderFactory(env, scheduler, leases, logMaintenance, broadcast, snapshots, confirmations);
+        var senders = new SenderFactory(
+                env, scheduler, leases, logMaintenance, broadcast, snapshots, confirmations, salvager);
         var unlogged = new UnloggedBytes(env);
         var methodRule =
                 new CatchUpMethodRule(scheduler, snapshots, env.tuning().longestDeltaMillis());

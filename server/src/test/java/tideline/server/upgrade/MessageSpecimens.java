@@ -103,6 +103,8 @@ final class MessageSpecimens {
             new Message.Ancestors(List.of(1L), LATE),
             new Message.Lacking(LATE),
             new Message.CompareWrites(1, 2, List.of(3L)),
+            new Message.SalvageOffer(1, LATE),
+            new Message.SalvageHeld(1, LATE),
             new Message.ProbeWrites(new byte[] {1}),
             new Message.WritesCompared(1, 2, List.of(new byte[] {3})));
 

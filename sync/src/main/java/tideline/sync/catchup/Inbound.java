@@ -40,6 +40,8 @@ import tideline.sync.wire.Message.Queued;
 import tideline.sync.wire.Message.Request;
 import tideline.sync.wire.Message.Resume;
 import tideline.sync.wire.Message.ResumeHints;
+import tideline.sync.wire.Message.SalvageHeld;
+import tideline.sync.wire.Message.SalvageOffer;
 import tideline.sync.wire.Message.SnapshotSent;
 import tideline.sync.wire.Message.ToRequester;
 import tideline.sync.wire.Message.VerdictReply;
@@ -93,6 +95,9 @@ public final class Inbound implements CatchUpPermit.Holder {
     private record Estimating(VerdictReply reply) implements Phase {}
 
     private record Receiving(StreamReceiver receiver) implements Phase {}
+
+    /** Takes writes from a log that the source has set aside. The verdict comes with the next request. */
+    private record Salvaging(DeltaReceiver receiver) implements Phase {}
 
     private final GroupCommitter committer;
     private final Confirmations confirmations;
@@ -172,6 +177,7 @@ public final class Inbound implements CatchUpPermit.Holder {
             case AncestryWanted wanted -> answer(wanted);
             case VerdictReply given -> consider(given);
             case PlanChosen chosen -> on(chosen);
+            case SalvageOffer offer -> on(offer);
             case Writes writes when phase instanceof Receiving(TailReceiver tail) -> tail.on(writes);
             case Writes writes -> take(writes);
             case Estimate estimate -> considerCompacting(estimate);
@@ -191,6 +197,8 @@ public final class Inbound implements CatchUpPermit.Holder {
     private void close() {
         if (phase instanceof Receiving(var receiver)) {
             receiver.close();
+        } else if (phase instanceof Salvaging(var receiver)) {
+            receiver.close();
         }
         phase = new Idle(false);
         queued = null;
@@ -206,16 +214,16 @@ public final class Inbound implements CatchUpPermit.Holder {
 
     /** For how long this replica has been unable to log what the peer has sent. */
     public long stalledMillis() {
-        return phase instanceof Receiving(DeltaReceiver delta) ? delta.stalledMillis() : 0;
+        return logging() instanceof DeltaReceiver delta ? delta.stalledMillis() : 0;
     }
 
     public boolean hasLoggedWithin(long millis) {
-        return phase instanceof Receiving(DeltaReceiver delta) && delta.hasLoggedWithin(millis);
+        return logging() instanceof DeltaReceiver delta && delta.hasLoggedWithin(millis);
     }
 
     @Override
     public boolean isBusy() {
-        return phase instanceof Receiving(DeltaReceiver delta) && delta.isBusy();
+        return logging() instanceof DeltaReceiver delta && delta.isBusy();
     }
 
     /** Whether the peer has offered its log, or has read its store through for a snapshot and so met any bad block. */
@@ -290,7 +298,7 @@ public final class Inbound implements CatchUpPermit.Holder {
         return switch (phase) {
             case Receiving(var receiver) -> receiver.missingWrites();
             case Estimating(var given) -> given.verdict().missingWrites();
-            case Idle _, Asked _ -> 0;
+            case Idle _, Asked _, Salvaging _ -> 0;
         };
     }
 
@@ -327,9 +335,17 @@ public final class Inbound implements CatchUpPermit.Holder {
         }
     }
 
+    private @Nullable DeltaReceiver logging() {
+        return switch (phase) {
+            case Receiving(DeltaReceiver delta) -> delta;
+            case Salvaging(var receiver) -> receiver;
+            case Idle _, Asked _, Estimating _, Receiving _ -> null;
+        };
+    }
+
     private boolean isWaitingForSource() {
-        boolean isOwed = phase instanceof Asked || missingWrites() > 0;
-        boolean isHeldUpHere = isTakingDelta() ? stalledMillis() > 0 : staged.isWriting() || !staged.isSettled();
+        boolean isOwed = phase instanceof Asked || phase instanceof Salvaging || missingWrites() > 0;
+        boolean isHeldUpHere = logging() != null ? stalledMillis() > 0 : staged.isWriting() || !staged.isSettled();
         return isOwed && !isHeldUpHere && !link.isInLongFrame();
     }
 
@@ -358,7 +374,10 @@ public final class Inbound implements CatchUpPermit.Holder {
     }
 
     private void take(Writes writes) {
-        if (!receiver(DeltaReceiver.class).take(writes)) {
+        if (!(logging() instanceof DeltaReceiver receiver)) {
+            throw new MalformedException("a message that does not fit the verdict");
+        }
+        if (!receiver.take(writes)) {
             peer.forgetPayload();
             // No cancel is sent, so the peer's lease keeps the delta possible.
             close();
@@ -441,6 +460,12 @@ public final class Inbound implements CatchUpPermit.Holder {
             throw new MalformedException("a plan that nobody asked for");
         }
         phase = new Asked(asked.request(), true, chosen.plan());
+    }
+
+    private void on(SalvageOffer offer) {
+        MalformedException.unless(phase instanceof Asked, "an offer that nobody asked for");
+        peer.send(new SalvageHeld(stream, offer.known().meet(env.logged())));
+        phase = new Salvaging(DeltaReceiver.ofSalvage(env, peer, stream, link, committer, confirmations, unlogged));
     }
 
     private void answer(AncestryWanted wanted) {

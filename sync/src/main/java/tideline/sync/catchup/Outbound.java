@@ -15,6 +15,7 @@ import tideline.log.LogExtent;
 import tideline.sync.commit.Confirmations;
 import tideline.sync.delta.DeltaSender;
 import tideline.sync.delta.PeerFrontier;
+import tideline.sync.delta.SalvageSender;
 import tideline.sync.host.Environment;
 import tideline.sync.model.CatchUpMethod;
 import tideline.sync.model.ReplicaEvent;
@@ -36,6 +37,7 @@ import tideline.sync.wire.Message.ReclaimedMap;
 import tideline.sync.wire.Message.Request;
 import tideline.sync.wire.Message.Resume;
 import tideline.sync.wire.Message.ResumeHints;
+import tideline.sync.wire.Message.SalvageHeld;
 import tideline.sync.wire.Message.ToSource;
 import tideline.sync.wire.Message.VerdictReply;
 import tideline.sync.wire.Peer;
@@ -53,6 +55,9 @@ public final class Outbound {
             return new Judging(request, resume, held, next);
         }
     }
+
+    /** In place of a verdict. The peer then asks again. */
+    private record Salvaging(SalvageSender sender) implements Phase {}
 
     private record Sending(StreamSender<?> sender) implements Phase {}
 
@@ -77,6 +82,11 @@ public final class Outbound {
     private ClockMap lastMap = ClockMap.EMPTY;
 
     private ClockMap superseded = ClockMap.EMPTY;
+
+    /** This replica's writes that the peer has taken from salvage. No map of the peer's need ever name them here. */
+    private ClockMap salvaged = ClockMap.EMPTY;
+
+    private boolean isSalvageOver;
 
     private final MapFootnotes footnotes;
     private Phase phase = new Idle();
@@ -151,7 +161,16 @@ public final class Outbound {
             case Ack ack -> {
                 if (phase instanceof Sending(var sender)) {
                     sender.onAck(ack.messages());
+                } else if (phase instanceof Salvaging(var sender)) {
+                    sender.onAck(ack.messages(), own -> salvaged = salvaged.union(own));
+                    pump();
                 }
+            }
+            case SalvageHeld held -> {
+                if (!(phase instanceof Salvaging(var sender))) {
+                    throw new MalformedException("an answer to no offer");
+                }
+                sender.notePeerHolds(footnotes.safePartOf(held.part()));
             }
             case Cancel _ -> {
                 close();
@@ -163,7 +182,7 @@ public final class Outbound {
     /** All that the peer is known to hold, given its newest map. */
     public CausalContext heldBy(ClockMap newest) {
         CausalContext held = env.causalContext(footnotes.safePartOf(newest));
-        for (ClockMap more : List.of(common.heads(), common.yours(), superseded, footnotes.alsoHeld())) {
+        for (ClockMap more : List.of(common.heads(), common.yours(), superseded, salvaged, footnotes.alsoHeld())) {
             held.add(footnotes.safePartOf(more));
         }
         return held;
@@ -237,6 +256,13 @@ public final class Outbound {
                 && judging.inquiry() != Inquiry.WAITING) {
             judge(judging);
         }
+        if (phase instanceof Salvaging(var sender)) {
+            sender.pump();
+            if (sender.isOver()) {
+                isSalvageOver = true;
+                end();
+            }
+        }
         if (phase instanceof Sending(var sender)) {
             if (sender.isStuck()) {
                 end();
@@ -254,6 +280,8 @@ public final class Outbound {
 
     public void close() {
         if (phase instanceof Sending(var sender)) {
+            sender.close();
+        } else if (phase instanceof Salvaging(var sender)) {
             sender.close();
         } else if (phase instanceof Judging judging && judging.inquiry() == Inquiry.WAITING) {
             footnotes.forgetInquiry();
@@ -340,6 +368,10 @@ public final class Outbound {
         if (confirmations.isSuspect(peer)) {
             // Its ancestry has shown that it holds tags which never left this disk.
             phase = judging;
+            return;
+        }
+        if (!isSalvageOver && senders.startFromSalvage(peer, stream, held) instanceof SalvageSender sender) {
+            phase = new Salvaging(sender);
             return;
         }
         Verdict given = Verdict.of(request.newest(), held, extent.oldest(), extent.newest(), env.logged());

@@ -53,6 +53,7 @@ public final class HandedOutWrites {
      */
     static @Nullable ClockMap beforeDamage(Environment env, List<SalvagedLog> setAside) {
         return setAside.size() == 1
+                        && !setAside.getFirst().wasSent()
                         && Memo.load(setAside.getFirst().disk()) instanceof ReplicaMetadata old
                         && old.accountForNewLog() instanceof LastContact account
                         && account.handedOut().heads().stream()

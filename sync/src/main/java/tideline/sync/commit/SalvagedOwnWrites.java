@@ -59,6 +59,7 @@ final class SalvagedOwnWrites {
 
     private ClockMap own;
     private volatile ClockMap checked = ClockMap.EMPTY;
+    private volatile boolean wasSent;
     private boolean isBusy;
 
     /** It is tried again, and keeps the log meanwhile, but a damaged store must not keep the replica restoring. */
@@ -73,6 +74,7 @@ final class SalvagedOwnWrites {
         this.log = log;
         memo = log.isSpent() ? null : Memo.load(log.disk());
         own = ownAmong(log.known());
+        wasSent = log.wasSent();
         if (memo == null) {
             return;
         }
@@ -98,6 +100,25 @@ final class SalvagedOwnWrites {
     boolean neverLeft(ClockMap writes) {
         return account() instanceof LastContact contact
                 && !env.causalContext(checked.union(contact.handedOut())).covers(ownAmong(writes));
+    }
+
+    /**
+     * The log's next blocks for a peer, if that lacks some of these writes. On the upkeep lane.
+     *
+     * <p>Its account of what had left the disk is given up first, or honest peers would seem to hold forgeries. So a peer
+     * that has tags which never left gets nothing: that account is all that defends the writes under those.
+     */
+    List<Block> handOut(ClockMap writes, CausalContext heldByPeer) {
+        CausalContext named = env.causalContext(log.known());
+        if (heldByPeer.covers(writes.meet(named)) || neverLeft(log.known().meet(heldByPeer))) {
+            return List.of();
+        }
+        List<Block> blocks = log.nextFor(heldByPeer);
+        if (!blocks.isEmpty() && !wasSent) {
+            log.markSent();
+            wasSent = true;
+        }
+        return blocks;
     }
 
     /** @param known has all the writes that the log names. The lineage may have learnt of more of their clocks. */
@@ -251,7 +272,7 @@ final class SalvagedOwnWrites {
 
     /** Of what had left this disk when the log was set aside, unless any write may have. */
     private @Nullable LastContact account() {
-        return memo != null && memo.lastContact() instanceof LastContact contact && !contact.hadLinks()
+        return memo != null && !wasSent && memo.lastContact() instanceof LastContact contact && !contact.hadLinks()
                 ? contact
                 : null;
     }

@@ -3,6 +3,7 @@ package tideline.sync.commit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import tideline.clock.CausalContext;
@@ -52,6 +53,8 @@ public final class Salvager {
     /** Whether the logs were set aside only because the store that held their oldest writes was. */
     private final boolean isRefillingStore;
 
+    private final CausalContext loggedAtStart;
+
     private Survey survey;
     private long placedThrough;
     private long readAgainMillis;
@@ -78,7 +81,8 @@ public final class Salvager {
                 .toList();
         this.marked =
                 new ArrayList<>(logs.stream().filter(SalvagedLog::wasGivenUp).toList());
-        this.survey = survey(env.causalContext(env.newest()));
+        this.loggedAtStart = env.causalContext(env.newest());
+        this.survey = survey(loggedAtStart);
         this.pending = !survey.isHeld();
         this.isRefillingStore = pending && logs.stream().allMatch(log -> log.isSound(env.lineage()));
         this.readAgainMillis = env.nowMillis() + READ_AGAIN_MILLIS;
@@ -105,6 +109,29 @@ public final class Salvager {
                 .filter(head -> !env.lineage().knows(head.clock())
                         || env.lineage().require(head.clock()).writer().equals(env.name()))
                 .toList());
+    }
+
+    /** Those of its own that new writes would overtake, since the new log has them after those, or not at all. */
+    public ClockMap overtakable() {
+        return survey.isSpent() ? ClockMap.EMPTY : ownKnown().where(head -> !loggedAtStart.covers(head));
+    }
+
+    /**
+     * Reads the next blocks on the way to those, for a peer that holds all that came before them. There are none from a log
+     * that has been printed, since its writes may have been imported.
+     *
+     * @param heldByPeer is lent to another thread until then
+     */
+    public void readFor(CausalContext heldByPeer, Consumer<List<Block>> then) {
+        ClockMap own = overtakable();
+        Supplier<List<Block>> work = () -> unprinted.stream()
+                .filter(log -> !marked.contains(log))
+                .map(log -> ownWrites.get(logs.indexOf(log)).handOut(own, heldByPeer))
+                .filter(blocks -> !blocks.isEmpty())
+                .findFirst()
+                .orElse(List.of());
+        env.offloadRetryable(
+                Lane.UPKEEP, "sending salvaged writes", work, blocks -> then.accept(blocks.orElse(List.of())));
     }
 
     /** The heads that are news. It is no sign of an old disk that a peer holds what was in a store that has been given up. */

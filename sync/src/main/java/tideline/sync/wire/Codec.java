@@ -58,6 +58,8 @@ import tideline.sync.wire.Message.Resume;
 import tideline.sync.wire.Message.ResumeHints;
 import tideline.sync.wire.Message.Revoked;
 import tideline.sync.wire.Message.RunsRelease;
+import tideline.sync.wire.Message.SalvageHeld;
+import tideline.sync.wire.Message.SalvageOffer;
 import tideline.sync.wire.Message.SnapshotSent;
 import tideline.sync.wire.Message.TreePlace;
 import tideline.sync.wire.Message.VerdictReply;
@@ -191,6 +193,9 @@ public final class Codec {
                 m.knownClocks().writeChanges(sent.last, out.oneByte('D').varLong(m.stream()));
                 out.bool(m.needsSmallSteps());
             }
+            case SalvageOffer m -> m.known().writeTo(out.oneByte('(').varLong(m.stream()));
+            case SalvageHeld m ->
+                m.part().writeChanges(sent.last, out.oneByte(')').varLong(m.stream()));
             case PlanChosen m ->
                 out.oneByte('b').varLong(m.stream()).oneByte(m.plan().ordinal());
             case KeyReached m -> out.oneByte('c').varLong(m.stream()).sized(m.key());
@@ -276,6 +281,8 @@ public final class Codec {
             case 'f' -> new ReclaimedMap(bounded(ClockMap.readFrom(in)));
             case 'K' -> new HoldReclaiming(bounded(ClockMap.readFrom(in)), count(in));
             case 'D' -> new ResumeHints(count(in), readMap(received.last, in), in.bool());
+            case '(' -> new SalvageOffer(count(in), bounded(ClockMap.readFrom(in)));
+            case ')' -> new SalvageHeld(count(in), readMap(received.last, in));
             case 'j' -> PrefixHeld.readFrom(in);
             case 'k' -> Continuation.readFrom(in);
             case 'n' -> TreePlace.readFrom(in);

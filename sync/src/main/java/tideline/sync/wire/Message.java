@@ -433,6 +433,10 @@ public sealed interface Message {
     /** Confirms the stream's first {@code messages} blocks or chunks messages. Confirming none accepts the verdict. */
     record Ack(long stream, long messages) implements ToSource {}
 
+    /** The part of a {@link SalvageOffer} that the requester holds. Its own map may have clocks that the source lacks. */
+    @Since(5)
+    record SalvageHeld(long stream, ClockMap part) implements ToSource {}
+
     record Cancel(long stream) implements ToSource {}
 
     /** From the sending end of a stream. */
@@ -464,6 +468,15 @@ public sealed interface Message {
     /** Follows a chunk with which the snapshot is complete for all keys below this one. */
     @Since(3)
     record KeyReached(long stream, byte[] key) implements ToRequester {}
+
+    /**
+     * In place of a verdict. {@link Writes} follow from a log that the source has set aside, and then {@link End}. They say
+     * nothing of what the source holds, or of its new log.
+     *
+     * @param known all the writes that the set-aside log names
+     */
+    @Since(5)
+    record SalvageOffer(long stream, ClockMap known) implements ToRequester {}
 
     /** Answers a {@link Resume}, just before the {@link VerdictReply}. */
     @Since(3)

@@ -47,6 +47,7 @@ class CodecFuzzTest {
                         new Message.CompareWrites(1, 20, List.of(7L)),
                         new Message.ProbeWrites(new byte[] {1}),
                         new Message.WritesCompared(1, 1, List.of(new byte[] {1}))),
+                link(new Message.SalvageOffer(1, map), new Message.SalvageHeld(1, map)),
                 link(
                         new Message.Fingerprints(List.of(new Message.Fingerprints.Fingerprint(1, 7))),
                         new Message.Ancestors(List.of(1L), map),

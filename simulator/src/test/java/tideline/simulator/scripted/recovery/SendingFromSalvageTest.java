@@ -1,0 +1,194 @@
+package tideline.simulator.scripted.recovery;
+
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
+import org.junit.jupiter.api.io.TempDir;
+import tideline.log.LogLimits;
+import tideline.log.SalvagedLog;
+import tideline.record.Field;
+import tideline.record.Merge;
+import tideline.record.Op;
+import tideline.simulator.model.WriteSet;
+import tideline.simulator.scripted.Script;
+import tideline.simulator.world.Machine;
+import tideline.simulator.world.StoreRunFocus;
+import tideline.sync.host.Lane;
+import tideline.sync.model.ReplicaEvent;
+import tideline.sync.wire.Message;
+
+/** A replica loses its store while it is cut off. It has logged defects before that, and logs a work order afterwards. */
+class SendingFromSalvageTest extends Script {
+    private Machine depot;
+    private Machine train;
+    private Machine other;
+    private Runnable leaveTunnel;
+    private WriteSet earlier;
+
+    @BeforeEach
+    void cutTheLogs() {
+        fleet.limitLogs(new LogLimits(4_000, 1 << 30, 2_000));
+        fleet.reclaimAfter(10_000);
+        depot = fleet.addDepot("depot-1");
+        train = fleet.addTrain("train-1", "depot-1");
+        other = fleet.addTrain("train-2", "depot-1");
+        fleet.converge();
+        keepWriting(depot, train, other);
+        fleet.runFor(ofSeconds(20));
+        finish();
+    }
+
+    @AfterEach
+    void closeStores() {
+        fleet.machines().forEach(Machine::kill);
+    }
+
+    @RepeatedTest(SEEDS)
+    void itsDepotHasTheEarlierWritesFirst() {
+        writeAroundTheDamage(train, 40);
+        leaveTunnel.run();
+
+        requireOrderAt(depot);
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void andSoHaveThatDepotsOtherTrains() {
+        writeAroundTheDamage(train, 40);
+        leaveTunnel.run();
+
+        requireOrderAt(other);
+        finish();
+    }
+
+    /** The depot's map then has only clocks of which the train has never heard. */
+    @RepeatedTest(SEEDS)
+    void thoughEveryOtherWriterHasRestartedMeanwhile() {
+        writeAroundTheDamage(train, 5);
+        for (Machine writer : List.of(depot, other)) {
+            writer.kill();
+            writer.start();
+            save(writer, 1);
+        }
+        fleet.runFor(ofSeconds(10));
+        leaveTunnel.run();
+
+        requireOrderAt(depot);
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void orEitherEndLosesPowerAtAnyPoint() {
+        for (int steps = 0; steps < 120; steps += 15) {
+            startAfresh();
+            cutTheLogs();
+            writeAroundTheDamage(train, 20);
+            leaveTunnel.run();
+            runUntilReceived(depot, 1, Message.SalvageOffer.class::isInstance);
+            runSteps(steps);
+            Machine victim = steps % 2 == 0 ? train : depot;
+            victim.cutPower();
+            victim.start();
+
+            requireOrderAt(depot);
+            finish();
+        }
+    }
+
+    @RepeatedTest(SEEDS)
+    void aDepotDoesTheSameForItsTrains() {
+        writeAroundTheDamage(depot, 2);
+        leaveTunnel.run();
+
+        requireOrderAt(train);
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void theyNeedNoRoomOnTheDisk() {
+        writeAroundTheDamage(train, 40);
+        train.leaveRoomFor(0);
+        leaveTunnel.run();
+
+        runUntilCaughtUp(depot);
+        finish();
+    }
+
+    /** The train's old memo says that they never left it, which after a revocation would make the depot's tags a forgery. */
+    @RepeatedTest(SEEDS)
+    void oneThatIsDeletedAndReclaimedBeforeTheTrainHasItBackStaysDeleted(@TempDir Path stores, RepetitionInfo repetition) {
+        startAfresh();
+        // The stand-in's records still show what it has reclaimed.
+        fleet.keepStoresIn(stores, StoreRunFocus.NONE);
+        cutTheLogs();
+        writeAroundTheDamage(train, 2);
+        train.slowDown(Lane.BULK, 2_000, 2_001);
+        leaveTunnel.run();
+        fleet.runUntil(() -> read(depot, "defect") != null);
+        leaveTunnel = fleet.network().isolate(train);
+        train.slowDown(Lane.BULK, 0);
+        assertNull(read(train, "defect"));
+        save(depot, Op.DELETE, Merge.KEEP, "defect");
+        fleet.runFor(BEYOND_RETENTION);
+        fleet.revokeWithNewDigest("stolen");
+        if (repetition.getCurrentRepetition() % 2 == 0) {
+            train.cutPower();
+        }
+
+        finish();
+        assertNull(read(depot, "defect"));
+        assertFalse(wasReported(ReplicaEvent.TagsDisputed.class));
+    }
+
+    @RepeatedTest(SEEDS)
+    void aLogThatWasPrintedIsNotSentSinceItMayHaveBeenImported() {
+        leaveTunnel = fleet.network().isolate(train);
+        save(train, Op.PUT, Merge.KEEP, "defect", Field.of("kind", "1"));
+        train.damageLog(log -> new SalvagedLog(log).markPrinted());
+        train.loseStore();
+        train.start();
+        leaveTunnel.run();
+
+        fleet.runUntil(() -> read(depot, "defect") != null);
+        assertEquals(1, snapshotsInstalled());
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void aDepotOfAnOlderReleaseStillGetsThemAll() {
+        writeAroundTheDamage(train, 5);
+        depot.restartSpeaking(4);
+
+        finish();
+        assertNotNull(read(depot, "defect"));
+    }
+
+    private void writeAroundTheDamage(Machine writer, int requests) {
+        leaveTunnel = fleet.network().isolate(writer);
+        fleet.runFor(ofSeconds(15));
+        save(writer, Op.PUT, Merge.KEEP, "defect", Field.of("kind", "1"));
+        for (int request = 0; request < requests; request++) {
+            save(writer, 3);
+        }
+        earlier = fleet.clients().saved();
+        writer.loseStore();
+        writer.start();
+        save(writer, Op.PUT, Merge.KEEP, "order", Field.of("for", "1"));
+        assertNull(read(writer, "defect"));
+    }
+
+    private void requireOrderAt(Machine reader) {
+        fleet.runUntil(() -> reader.isUp() && read(reader, "order") != null);
+        assertTrue(reader.shown().containsAll(earlier));
+    }
+}
