@@ -126,7 +126,8 @@ class SendingFromSalvageTest extends Script {
 
     /** The train's old memo says that they never left it, which after a revocation would make the depot's tags a forgery. */
     @RepeatedTest(SEEDS)
-    void oneThatIsDeletedAndReclaimedBeforeTheTrainHasItBackStaysDeleted(@TempDir Path stores, RepetitionInfo repetition) {
+    void oneThatIsDeletedAndReclaimedBeforeTheTrainHasItBackStaysDeleted(
+            @TempDir Path stores, RepetitionInfo repetition) {
         startAfresh();
         // The stand-in's records still show what it has reclaimed.
         fleet.keepStoresIn(stores, StoreRunFocus.NONE);
