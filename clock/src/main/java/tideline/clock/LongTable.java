@@ -1,5 +1,7 @@
 package tideline.clock;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.agrona.collections.Long2LongHashMap;
 
 /** A hash table from any long to a positive long, where 0 stands for absent. */
@@ -25,6 +27,13 @@ public final class LongTable {
             values.put(key, value);
         }
         return old;
+    }
+
+    /** For a table from clocks to ticks. */
+    public ClockMap toMap() {
+        List<Tag> tags = new ArrayList<>(values.size());
+        values.forEachLong((clock, tick) -> tags.add(new Tag(clock, tick)));
+        return ClockMap.of(tags);
     }
 
     public LongTable copy() {

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.Map;
 import tideline.base.bytes.ByteWriter;
 import tideline.clock.CachedCausalContext;
+import tideline.clock.ClockMap;
 import tideline.query.segment.BlockTableReader;
 import tideline.query.segment.LevelsEdit;
 import tideline.query.segment.RowFinder;
@@ -90,7 +91,7 @@ final class ConflictIndexer implements Indexer {
         }
 
         @Override
-        public void addChange(RowCursor change, RowFinder oldRows, CachedCausalContext known) {
+        public void addChange(RowCursor change, RowFinder oldRows, CachedCausalContext known, ClockMap tombstoneReach) {
             if (oldRows.find(change.bytes(), change.keyFrom(), change.stateFrom()) instanceof BlockTableReader old) {
                 edit.kill(old);
             }

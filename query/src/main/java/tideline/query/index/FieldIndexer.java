@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import tideline.base.budget.Thresholds;
 import tideline.base.bytes.ByteWriter;
 import tideline.clock.CachedCausalContext;
+import tideline.clock.ClockMap;
 import tideline.query.FieldPath;
 import tideline.query.segment.BlockTableReader;
 import tideline.query.segment.LevelsEdit;
@@ -80,13 +81,14 @@ final class FieldIndexer implements Indexer {
         }
 
         @Override
-        public void addChange(RowCursor change, RowFinder oldRows, CachedCausalContext known) {
+        public void addChange(RowCursor change, RowFinder oldRows, CachedCausalContext known, ClockMap tombstoneReach) {
             boolean fits = take(change, known);
             if (fits && row.state().isEmpty()) {
                 return;
             }
             BlockTableReader old = oldRows.find(change.bytes(), change.keyFrom(), change.stateFrom());
-            UnindexedRow mark = !fits ? UnindexedRow.UNREAD : old == null ? null : UnindexedRow.on(old);
+            boolean mustRead = !fits || row.state().mayBeRemovedBy(tombstoneReach);
+            UnindexedRow mark = mustRead ? UnindexedRow.UNREAD : old == null ? null : UnindexedRow.on(old);
             if (mark == null && old != null) {
                 row.read(old);
             }
@@ -123,6 +125,7 @@ final class FieldIndexer implements Indexer {
         @Override
         public void finish() {
             out.finish();
+            edit.noteTombstones(row.state().tombstoneReach());
         }
 
         /** Starts the row with a cursor's entries, unless they are too many. */

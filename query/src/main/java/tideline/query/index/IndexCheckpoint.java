@@ -17,10 +17,10 @@ import tideline.store.row.KeyRange;
 /**
  * The state from which an index goes on after a restart. It holds that state's segments, so their files stay. Thread-safe.
  *
- * <pre>format | map | unbuilt ranges | each level's segments, with their dead rows</pre>
+ * <pre>format | map | tombstones' reach | unbuilt ranges | each level's segments, with their dead rows</pre>
  */
 final class IndexCheckpoint {
-    private static final int FORMAT = 1;
+    private static final int FORMAT = 2;
 
     private final SegmentFolder folder;
     private final Path file;
@@ -70,6 +70,7 @@ final class IndexCheckpoint {
     private static ByteWriter bodyOf(IndexState state) {
         ByteWriter out = new ByteWriter().varLong(FORMAT);
         state.map().writeTo(out);
+        state.tombstoneReach().writeTo(out);
         out.list(
                 state.unbuilt(),
                 (range, _) ->
@@ -81,11 +82,12 @@ final class IndexCheckpoint {
     private IndexState readFrom(ByteReader in) {
         MalformedException.unless(in.varLong() == FORMAT, "unknown format");
         ClockMap map = ClockMap.readFrom(in);
+        ClockMap tombstoneReach = ClockMap.readFrom(in);
         List<KeyRange> unbuilt = in.list(_ -> {
             byte[] from = in.sized();
             byte[] until = in.sized();
             return new KeyRange(from, until.length == 0 ? null : until);
         });
-        return new IndexState(SegmentLevels.readFrom(in, folder), unbuilt, map);
+        return new IndexState(SegmentLevels.readFrom(in, folder), unbuilt, map, tombstoneReach);
     }
 }

@@ -11,8 +11,10 @@ import tideline.store.row.KeyRange;
  *
  * @param unbuilt in order. The rows in these ranges mean nothing, and no query is served until none is left
  * @param map exactly the writes that the other rows reflect
+ * @param tombstoneReach how far the tombstones that the rows have forgotten reach, at least wherever that is beyond the map
  */
-record IndexState(HeldLevels held, List<KeyRange> unbuilt, ClockMap map) implements AutoCloseable {
+record IndexState(HeldLevels held, List<KeyRange> unbuilt, ClockMap map, ClockMap tombstoneReach)
+        implements AutoCloseable {
     SegmentLevels levels() {
         return held.levels();
     }

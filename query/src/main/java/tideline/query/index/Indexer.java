@@ -2,6 +2,7 @@ package tideline.query.index;
 
 import tideline.base.bytes.ByteWriter;
 import tideline.clock.CachedCausalContext;
+import tideline.clock.ClockMap;
 import tideline.query.segment.BlockTableReader;
 import tideline.query.segment.LevelsEdit;
 import tideline.query.segment.RowFinder;
@@ -20,8 +21,9 @@ sealed interface Indexer permits FieldIndexer, ConflictIndexer {
          *
          * @param change has all of one step's entries for the record
          * @param known the writes that the old rows reflect
+         * @param tombstoneReach of the tombstones that the old rows have forgotten
          */
-        void addChange(RowCursor change, RowFinder oldRows, CachedCausalContext known);
+        void addChange(RowCursor change, RowFinder oldRows, CachedCausalContext known, ClockMap tombstoneReach);
 
         void addCopy(BlockTableReader row);
 

@@ -69,7 +69,8 @@ final class SecondaryIndex {
         this.joiners = joiners;
         this.lock = host.newLock();
         this.changes = new ChangeQueue(indexer, space);
-        this.state = new IndexState(folder.hold(SegmentLevels.EMPTY), List.of(indexer.keys()), ClockMap.EMPTY);
+        this.state = new IndexState(
+                folder.hold(SegmentLevels.EMPTY), List.of(indexer.keys()), ClockMap.EMPTY, ClockMap.EMPTY);
     }
 
     Indexer indexer() {
@@ -97,7 +98,7 @@ final class SecondaryIndex {
     /** Starts from a checkpoint, before the store has taken any step. */
     void resume(IndexState saved, LogReplay since) {
         locked(() -> {
-            moveTo(saved.levels(), saved.unbuilt(), saved.map());
+            moveTo(saved.levels(), saved.unbuilt(), saved.map(), saved.tombstoneReach());
             missed = since;
         });
     }
@@ -111,7 +112,7 @@ final class SecondaryIndex {
     IndexState hold() {
         lock.lock();
         try {
-            return new IndexState(folder.hold(state.levels()), state.unbuilt(), state.map());
+            return new IndexState(folder.hold(state.levels()), state.unbuilt(), state.map(), state.tombstoneReach());
         } finally {
             lock.unlock();
         }
@@ -137,7 +138,7 @@ final class SecondaryIndex {
 
     /** Applies an edit that leaves every record's row meaning what it did, as a merge's does. */
     void rewrite(LevelsEdit edit) {
-        locked(() -> moveTo(state.levels().with(edit), state.unbuilt(), state.map()));
+        locked(() -> apply(edit, state.unbuilt()));
     }
 
     /** Lends a view with which the index is level, and lets it take no step meanwhile. */
@@ -152,7 +153,7 @@ final class SecondaryIndex {
 
     /** Only within {@link #whileLevel}, for an edit that was made from its view. */
     void noteBuilt(LevelsEdit edit, List<KeyRange> stillUnbuilt) {
-        moveTo(state.levels().with(edit), stillUnbuilt, state.map());
+        apply(edit, stillUnbuilt);
     }
 
     /** From here on the index takes a snapshot's rows as they are staged, if it can. */
@@ -170,7 +171,7 @@ final class SecondaryIndex {
         locked(() -> {
             endStaging();
             missed = null;
-            moveTo(SegmentLevels.EMPTY, List.of(indexer.keys()), state.map());
+            moveTo(SegmentLevels.EMPTY, List.of(indexer.keys()), state.map(), ClockMap.EMPTY);
         });
     }
 
@@ -195,7 +196,12 @@ final class SecondaryIndex {
             forget();
             throw e;
         }
-        state = new IndexState(state.held(), state.unbuilt(), view.applied());
+        ClockMap reach = state.tombstoneReach();
+        if (!reach.isEmpty()) {
+            var applied = new CausalContext(lineage, view.applied());
+            reach = reach.where(tag -> !applied.covers(tag));
+        }
+        state = new IndexState(state.held(), state.unbuilt(), view.applied(), reach);
     }
 
     private void takeStepsThrough(long step) {
@@ -243,7 +249,7 @@ final class SecondaryIndex {
                         KeyRange.split(runs, parts, host.random()),
                         part -> join(runs, part, space.builderBytes(parts), edit));
             }
-            moveTo(state.levels().with(edit), state.unbuilt(), state.map());
+            apply(edit, state.unbuilt());
         }
     }
 
@@ -258,7 +264,7 @@ final class SecondaryIndex {
                             .toList(),
                     StoredRecord.LARGE_BYTES);
             while (rows.next()) {
-                maker.addChange(rows, oldRows, known);
+                maker.addChange(rows, oldRows, known, state.tombstoneReach());
                 if (staged instanceof StagedIndex snapshot) {
                     snapshot.noteWritten(rows);
                 }
@@ -278,7 +284,7 @@ final class SecondaryIndex {
             if (installed == null) {
                 forget();
             } else {
-                moveTo(installed.levels(), installed.unbuilt(), map);
+                moveTo(installed.levels(), installed.unbuilt(), map, installed.tombstoneReach());
             }
         }
         endStaging();
@@ -291,11 +297,19 @@ final class SecondaryIndex {
         }
     }
 
-    private void moveTo(SegmentLevels levels, List<KeyRange> unbuilt, ClockMap map) {
+    private void apply(LevelsEdit edit, List<KeyRange> unbuilt) {
+        moveTo(
+                state.levels().with(edit),
+                unbuilt,
+                state.map(),
+                state.tombstoneReach().union(edit.tombstoneReach()));
+    }
+
+    private void moveTo(SegmentLevels levels, List<KeyRange> unbuilt, ClockMap map, ClockMap tombstoneReach) {
         IndexState before = state;
         state = isRetired
-                ? new IndexState(folder.hold(SegmentLevels.EMPTY), List.of(indexer.keys()), map)
-                : new IndexState(folder.hold(levels), unbuilt, map);
+                ? new IndexState(folder.hold(SegmentLevels.EMPTY), List.of(indexer.keys()), map, tombstoneReach)
+                : new IndexState(folder.hold(levels), unbuilt, map, tombstoneReach);
         before.close();
     }
 

@@ -93,7 +93,11 @@ final class StagedIndex implements AutoCloseable {
         SegmentLevels joined = start.levels().with(whole);
         try (var marks = new LevelsEdit(folder)) {
             markWritten(joined, marks);
-            return new IndexState(folder.hold(joined.with(marks)), overlaps, map);
+            return new IndexState(
+                    folder.hold(joined.with(marks)),
+                    overlaps,
+                    map,
+                    start.tombstoneReach().union(whole.tombstoneReach()));
         }
     }
 
@@ -144,6 +148,7 @@ final class StagedIndex implements AutoCloseable {
                             indexer.rowMaker(edit, builderBytes),
                             new RowFinder(start.levels()),
                             new CachedCausalContext(new CausalContext(lineage, start.map())),
+                            start.tombstoneReach(),
                             new ByteWriter());
                 }
                 joining.add(row);
@@ -175,9 +180,14 @@ final class StagedIndex implements AutoCloseable {
         }
     }
 
-    private record Joining(Indexer.RowMaker maker, RowFinder oldRows, CachedCausalContext known, ByteWriter lastKey) {
+    private record Joining(
+            Indexer.RowMaker maker,
+            RowFinder oldRows,
+            CachedCausalContext known,
+            ClockMap tombstoneReach,
+            ByteWriter lastKey) {
         void add(RowCursor row) {
-            maker.addChange(row, oldRows, known);
+            maker.addChange(row, oldRows, known, tombstoneReach);
             lastKey.clear();
             lastKey.raw(row.bytes(), row.keyFrom(), row.keySize());
         }

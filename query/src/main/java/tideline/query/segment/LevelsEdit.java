@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import tideline.base.bytes.ByteWriter;
+import tideline.clock.ClockMap;
 import tideline.store.row.KeyRange;
 
 /**
@@ -18,6 +19,7 @@ public final class LevelsEdit implements AutoCloseable {
     private final SegmentFolder folder;
     private final Map<IndexSegment, BitSet> kills = new HashMap<>();
     private final List<IndexSegment> added = new ArrayList<>();
+    private ClockMap tombstoneReach = ClockMap.EMPTY;
     private boolean closed;
     private boolean continuesLevel;
 
@@ -61,6 +63,15 @@ public final class LevelsEdit implements AutoCloseable {
         }
     }
 
+    /** Says how far the tombstones reached that its rows have applied, and forgotten. */
+    public synchronized void noteTombstones(ClockMap reach) {
+        tombstoneReach = tombstoneReach.union(reach);
+    }
+
+    public synchronized ClockMap tombstoneReach() {
+        return tombstoneReach;
+    }
+
     /** Takes over another's kills. */
     public synchronized void takeKills(LevelsEdit other) {
         other.kills.forEach((segment, rows) -> killsIn(segment).or(rows));
@@ -70,6 +81,7 @@ public final class LevelsEdit implements AutoCloseable {
     /** Takes over all of another, whose new rows lie in a range of keys of their own. */
     public synchronized void take(LevelsEdit other) {
         takeKills(other);
+        noteTombstones(other.tombstoneReach);
         added.addAll(other.added);
         other.added.clear();
     }

@@ -58,6 +58,7 @@ import tideline.record.Field;
 import tideline.record.Key;
 import tideline.record.Merge;
 import tideline.record.Op;
+import tideline.record.Replaced;
 import tideline.record.Write;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
@@ -105,6 +106,95 @@ class QueryEngineTest {
         @BeforeEach
         void start() {
             open(RocksStore.open(dir.resolve("store"), lineage), (_, blocks) -> store.apply(blocks));
+        }
+
+        @Test
+        void aTombstoneThatCameBeforeItsValueStillRemovesIt() {
+            define();
+            ask();
+            store.apply(earlyDelete());
+            ask();
+            assertOnlyTheOtherRecordIsAdded();
+        }
+
+        @Test
+        void soItDoesInAnIndexThatWasBuiltInBetween() {
+            store.apply(earlyDelete());
+            define();
+            ask();
+            assertOnlyTheOtherRecordIsAdded();
+        }
+
+        @Test
+        void soItDoesAfterARestartInBetween() {
+            define();
+            ask();
+            store.apply(earlyDelete());
+            engine.close();
+            // With no room, a build could not finish.
+            freeBytes.set(0);
+            engine = new QueryEngine(dir.resolve("indexes"), store, log, lineage, disk);
+            assertOnlyTheOtherRecordIsAdded();
+        }
+
+        @Test
+        void soItDoesIfItCameInASnapshot() {
+            define();
+            ask();
+            freeBytes.set(0);
+            install(earlyDelete());
+            ask();
+            assertOnlyTheOtherRecordIsAdded();
+        }
+
+        @Test
+        void soItDoesIfItsValueComesInASnapshot() {
+            define();
+            ask();
+            store.apply(earlyDelete());
+            ask();
+            freeBytes.set(0);
+            install(latePuts());
+            assertEquals(new Result<>(BY_INDEX.found() + 1, "by-line"), ask());
+        }
+
+        private void assertOnlyTheOtherRecordIsAdded() {
+            store.apply(latePuts());
+            assertEquals(new Result<>(BY_INDEX.found() + 1, "by-line"), ask());
+        }
+
+        /** Of the first of {@link #latePuts}, as the copy of a disputed write or a forged one can be. */
+        private List<Block> earlyDelete() {
+            lineage.add(new Clock(2, "early", List.of()));
+            lineage.add(new Clock(3, "late", List.of()));
+            var replaces = List.of(new Replaced(new Tag(3, 2), List.of(), true));
+            var delete = new Write(new Tag(2, 1), 9, Op.DELETE, Merge.KEEP, new Key("c", "gone"), List.of(), replaces);
+            List<Block> blocks = Blocks.encode(List.of(delete), lineage);
+            log.append(blocks, 1);
+            return blocks;
+        }
+
+        private List<Block> latePuts() {
+            List<Field> seven = List.of(Field.of("line", "7"));
+            return Blocks.encode(
+                    List.of(
+                            new Write(new Tag(3, 1), 1, Op.PUT, Merge.KEEP, new Key("c", "gone"), seven, List.of()),
+                            new Write(new Tag(3, 2), 2, Op.PUT, Merge.KEEP, new Key("c", "other"), seven, List.of())),
+                    lineage);
+        }
+
+        private void install(List<Block> blocks) {
+            try (RocksStore source = RocksStore.open(dir.resolve("source"), lineage)) {
+                source.apply(blocks);
+                try (SnapshotReader reader = source.readSnapshot(ClockMap.EMPTY, new byte[0]);
+                        SnapshotInstaller installer = store.stageSnapshot()) {
+                    installer.begin(source.applied());
+                    Stream.generate(reader::nextChunk)
+                            .takeWhile(Objects::nonNull)
+                            .forEach(chunk -> installer.add(chunk.bytes()));
+                    installer.install(source.applied());
+                }
+            }
         }
     }
 

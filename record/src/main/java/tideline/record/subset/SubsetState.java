@@ -3,6 +3,7 @@ package tideline.record.subset;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.CachedCausalContext;
+import tideline.clock.ClockMap;
 import tideline.clock.LongTable;
 import tideline.record.entry.EntryScanner;
 import tideline.record.entry.EntrySlice;
@@ -17,7 +18,8 @@ import tideline.record.entry.RecordVersion;
  * {@code SubsetStateTest} shows what happens without each:
  *
  * <ul>
- *   <li>Steps come in causal order, so a tombstone never comes before the value that it removes.
+ *   <li>No tombstone comes in an earlier step than a value that it removes. Causal order sees to that, except for a forged
+ *       write or the copy of a disputed one. So the caller keeps {@link #tombstoneReach}, and asks {@link #mayBeRemovedBy}.
  *   <li>All that one step has for the record is merged at once, since there is no order within a step.
  *   <li>No version is taken twice, though a snapshot may bring it again.
  * </ul>
@@ -30,6 +32,7 @@ public final class SubsetState {
 
     private final FieldSubset fields;
     private final ValueKeeper keeper;
+    private final LongTable reach = new LongTable(0);
     private SubsetVersion[] versions = {};
     private int size;
 
@@ -67,6 +70,21 @@ public final class SubsetState {
                 addVersion(entry);
             }
         }
+    }
+
+    /** For each clock, the last tick that any tombstone has named, in this record or those before it. */
+    public ClockMap tombstoneReach() {
+        return reach.toMap();
+    }
+
+    /** Whether a tombstone of an earlier step may have named one of the versions that it has been given. */
+    public boolean mayBeRemovedBy(ClockMap earlierReach) {
+        for (int i = 0; i < size; i++) {
+            if (versions[i].tick <= earlierReach.headTick(versions[i].clock)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** A version that an earlier merge left, for the caller to fill in. */
@@ -178,7 +196,11 @@ public final class SubsetState {
     }
 
     private void noteGone(long clock, long tick, int places) {
-        for (int ticksFrom = places == 0 ? 0 : ticksOf(clock); places != 0; places &= places - 1) {
+        if (places == 0) {
+            return;
+        }
+        reach.raise(clock, tick);
+        for (int ticksFrom = ticksOf(clock); places != 0; places &= places - 1) {
             int at = ticksFrom + Integer.numberOfTrailingZeros(places);
             goneThrough[at] = Math.max(goneThrough[at], tick);
         }
