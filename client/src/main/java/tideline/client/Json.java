@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonRawValue;
 import com.fasterxml.jackson.annotation.JsonValue;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerationException;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonParser;
@@ -17,13 +18,18 @@ import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonDeserializer;
+import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.ObjectWriter;
+import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.module.SimpleModule;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.StringWriter;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +59,10 @@ public final class Json {
             .findAndAddModules()
             .build();
 
+    private static final JsonMapper SELECTORS = MAPPER.rebuild()
+            .addModule(new SimpleModule().addSerializer(Pattern.class, new PatternRefuser()))
+            .build();
+
     private static final int MAX_INDENTED_DEPTH = 64;
 
     private final String text;
@@ -65,9 +75,23 @@ public final class Json {
         return read(text, Json.class);
     }
 
-    /** The JSON form of a record, bean, map, list or scalar. */
+    /** The JSON form of a record, bean, map, list or scalar. JSON has none for NaN or an infinity, which are refused. */
     public static Json of(@Nullable Object value) {
-        return value instanceof Json json ? json : new Json(unchecked(() -> MAPPER.writeValueAsString(value)));
+        return of(value, MAPPER);
+    }
+
+    static Json ofSelector(Object selector) {
+        return of(selector, SELECTORS);
+    }
+
+    private static Json of(@Nullable Object value, JsonMapper mapper) {
+        return value instanceof Json json
+                ? json
+                : unchecked(() -> {
+                    var text = new StringWriter();
+                    mapper.writeValue(new FiniteNumbers(mapper.createGenerator(text)), value);
+                    return new Json(text.toString());
+                });
     }
 
     public <T> T as(Class<T> type) {
@@ -137,6 +161,14 @@ public final class Json {
                 }
             }
             return false;
+        }
+    }
+
+    /** As its text, a pattern would be a test for equality. */
+    private static final class PatternRefuser extends JsonSerializer<Pattern> {
+        @Override
+        public void serialize(Pattern pattern, JsonGenerator json, SerializerProvider provider) throws IOException {
+            throw new JsonGenerationException("a selector takes a pattern as the text of a $regex", json);
         }
     }
 

@@ -25,7 +25,7 @@ public record Query(
 
     /** @param selector a map or {@link Json}, in the form that MongoDB and CouchDB's Mango share */
     public static Query where(Object selector) {
-        return new Query(Json.of(selector), List.of(), null, Long.MAX_VALUE, null);
+        return new Query(Json.ofSelector(selector), List.of(), null, Long.MAX_VALUE, null);
     }
 
     /** Each further field breaks the ties of those before, and the id breaks the rest. */
