@@ -7,7 +7,8 @@ from pathlib import Path
 from openapi_client import ApiClient, ApiException, BatchLine, Configuration, DefaultApi, IndexDefinition, Query
 
 url, token, backup_file = sys.argv[1:]
-api = DefaultApi(ApiClient(Configuration(host=url, access_token=token)))
+# Left to itself, urllib3 sends a PUT or a DELETE again when an answer is lost, and the write is then saved twice.
+api = DefaultApi(ApiClient(Configuration(host=url, access_token=token, retries=0)))
 
 
 def status_of(call):
