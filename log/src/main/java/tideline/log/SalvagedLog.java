@@ -281,6 +281,11 @@ public final class SalvagedLog {
         deleteWhile(writes -> heldByPeer.covers(writes) && !areKept.test(writes));
     }
 
+    /** Whether the disk has refused some of what was read, so that another reading may find more. */
+    public boolean wasRefused() {
+        return wasRefused;
+    }
+
     /** Forgets what it made of any sector that the disk refused. */
     public void readRefusedAgain() {
         next = null;
@@ -338,6 +343,10 @@ public final class SalvagedLog {
     }
 
     public boolean wasGivenUp() {
+        return wasGivenUp(disk);
+    }
+
+    public static boolean wasGivenUp(Disk disk) {
         return disk.list().contains(GIVEN_UP);
     }
 

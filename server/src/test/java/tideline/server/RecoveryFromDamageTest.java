@@ -35,7 +35,9 @@ import tideline.log.SalvagedLog;
 import tideline.server.Config.Security;
 import tideline.server.offline.UnplacedWrites;
 import tideline.server.offline.Verification;
+import tideline.store.StoreRemains;
 import tideline.store.rocks.TableEnds;
+import tideline.store.rocks.TableRemains;
 import tideline.sync.model.ReplicaSettings;
 import tideline.sync.model.Role;
 
@@ -276,6 +278,48 @@ class RecoveryFromDamageTest {
                             .toList());
             assertEquals(0, UnplacedWrites.print(folder, new StringWriter()));
         }
+    }
+
+    @Test
+    void butALaterStoreIsPrintedWholeThoughALogThatWasGivenUpNamesItsWrites() throws Exception {
+        try (var train = train(NOBODY)) {
+            write(train, 1, "");
+        }
+        FileTrees.delete(file("log"));
+        try (DataFolder folder = DataFolder.open(file(""), "train")) {
+            folder.quarantine()
+                    .awaitWrites(StoreRemains.byLabels(TableRemains.tablesIn(file("store")))
+                            .writes());
+            folder.quarantine().logs().forEach(SalvagedLog::markPrinted);
+            folder.quarantine().logs().forEach(SalvagedLog::markGivenUp);
+        }
+        try (var train = train(NOBODY)) {
+            write(train, 1, "");
+        }
+        Files.writeString(file("store/CURRENT"), "MANIFEST-999999\n");
+        train(NOBODY).close();
+
+        assertEquals(80, printed().lines().count());
+    }
+
+    /** Every read of a folder is refused, as one of a bad sector is. */
+    @Test
+    void aPrintThatTheDiskHasCutShortSaysSo() throws Exception {
+        try (var train = train(NOBODY)) {
+            write(train, 11, "");
+        }
+        loseFlushes();
+        spoil(file(FIRST_SEGMENT), 50);
+        train(NOBODY).close();
+        Path segment = file("salvage/0001-" + FIRST_SEGMENT);
+        Path hidden = Files.move(segment, file("hidden"));
+        Files.createDirectory(segment);
+
+        assertThrows(UnplacedWrites.IncompleteException.class, this::printed);
+
+        Files.delete(segment);
+        Files.move(hidden, segment);
+        assertFalse(printed().isEmpty());
     }
 
     @Test

@@ -38,6 +38,10 @@ public final class SalvageCommand implements Callable<Integer> {
             syncOutput();
             folder.quarantine().logs().forEach(SalvagedLog::markPrinted);
             return 0;
+        } catch (UnplacedWrites.IncompleteException incomplete) {
+            syncOutput();
+            System.err.println(incomplete.getMessage());
+            return 1;
         }
     }
 

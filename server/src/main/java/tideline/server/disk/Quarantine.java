@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import tideline.base.disk.Disk;
 import tideline.base.disk.DiskFullException;
 import tideline.base.disk.FileDisk;
@@ -25,6 +26,9 @@ import tideline.sync.metadata.ReplicaMetadata;
  */
 public final class Quarantine {
     private static final String CONDEMNED = "DAMAGED";
+
+    /** With a log's name, an empty file in a store that was set aside after that log had been given up. */
+    private static final String AFTER = "after-";
 
     private final Path folder;
 
@@ -54,14 +58,15 @@ public final class Quarantine {
     }
 
     public void takeStore(Path store) throws IOException {
+        noteGivenUpLogs(new FileDisk(store));
         take(store, "store");
     }
 
     /** Sets some of a store's tables aside, as if they were a store of their own. */
     public void takeTables(List<Path> tables) throws IOException {
-
         Path place = nextPlace("store");
         Disk aside = new FileDisk(place);
+        noteGivenUpLogs(aside);
         for (Path table : tables) {
             Files.move(table, place.resolve(table.getFileName()), StandardCopyOption.ATOMIC_MOVE);
         }
@@ -111,6 +116,14 @@ public final class Quarantine {
         return setAside("store");
     }
 
+    /** The logs that were given up once this store was here, and so with it. Any earlier ones name writes that only it has. */
+    public List<SalvagedLog> givenUpWith(Path store) {
+        return givenUpLogs()
+                .filter(log -> !Files.exists(store.resolve(AFTER + log.getFileName())))
+                .map(log -> new SalvagedLog(new FileDisk(log)))
+                .toList();
+    }
+
     public boolean isEmpty() {
         return !Files.exists(folder);
     }
@@ -141,6 +154,14 @@ public final class Quarantine {
         }
         FileTrees.delete(folder);
         return true;
+    }
+
+    private void noteGivenUpLogs(Disk store) {
+        givenUpLogs().forEach(log -> store.replace(AFTER + log.getFileName(), new byte[0]));
+    }
+
+    private Stream<Path> givenUpLogs() {
+        return setAside("log").stream().filter(log -> SalvagedLog.wasGivenUp(new FileDisk(log)));
     }
 
     private boolean isInTheWay(Path store) {

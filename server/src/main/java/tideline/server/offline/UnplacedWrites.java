@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,16 +51,33 @@ public final class UnplacedWrites {
     /** A live record only spares some lines, which is not worth the heap that a larger one would take. */
     private static final long MOST_LIVE_BYTES = HeapShare.REPLACED.bytes() / 10;
 
+    /** @param dealtWith what is held, and what has been printed from this store and given up before */
+    private record SetAsideStore(Path folder, TableRemains tables, CachedCausalContext dealtWith) {
+        RecordState lacking(StoredRecord stored) {
+            return stateOf((stored instanceof RecordState small ? small.reduced() : stored).reduceLacking(dealtWith));
+        }
+    }
+
+    private record Rows(SetAsideStore store, RowCursor cursor) {}
+
+    /** The disk has refused to read a part of a log. The lines that were printed are sound, but there may be more. */
+    public static final class IncompleteException extends IOException {
+        private IncompleteException(long lines) {
+            super(
+                    ("%,d writes were printed, but the disk refused to read a part of a log in salvage/, which may hold more."
+                                    + " Run this again, or on a copy that a tool such as ddrescue has made. If those sectors are gone"
+                                    + " for good, keep these lines, and give accept-loss --force")
+                            .formatted(lines));
+        }
+    }
+
     private final DataFolder folder;
     private final Lineage lineage = new Lineage();
     private final CausalContext held;
     private final List<SalvagedLog> logs;
-    private final List<TableRemains> stores;
+    private final List<SetAsideStore> stores;
     private final TableRemains present;
     private final SalvagePrinter printer;
-
-    /** What is held, and what has been printed and given up before. */
-    private final CachedCausalContext dealtWith;
 
     /** What the replica's own log has and its store has not, as after a crash. */
     private final Map<Key, RecordState> unflushed = new HashMap<>();
@@ -76,9 +92,6 @@ public final class UnplacedWrites {
         folder.quarantine().stores().forEach(store -> LineageCopy.load(new FileDisk(store), lineage));
         held = new CausalContext(lineage, newest);
         logs = new ArrayList<>(folder.quarantine().logs());
-        CausalContext heldOrGivenUp = held.copy();
-        logs.stream().filter(SalvagedLog::wasGivenUp).forEach(log -> heldOrGivenUp.add(log.known()));
-        dealtWith = new CachedCausalContext(heldOrGivenUp);
         if (logs.removeIf(SalvagedLog::wasGivenUp)) {
             LOG.warn(
                     "writes that were printed and given up before are left out; to have them too, delete salvage/*/given-up");
@@ -86,13 +99,15 @@ public final class UnplacedWrites {
         printer = new SalvagePrinter(lineage, out);
         stores = logs.stream().allMatch(log -> log.isHeld(held))
                 ? List.of()
-                : folder.quarantine().stores().stream()
-                        .map(UnplacedWrites::open)
-                        .toList();
+                : folder.quarantine().stores().stream().map(this::openSetAside).toList();
         present = open(folder.store());
     }
 
-    /** Prints them as the lines of a batch, and returns how many there are. It flushes, and does not close. */
+    /**
+     * Prints them as the lines of a batch, and returns how many there are. It flushes, and does not close.
+     *
+     * @throws IncompleteException after printing all that it could read
+     */
     public static long print(DataFolder folder, Writer out) throws IOException {
         return print(folder, out, HeapShare.REPLACED.bytes());
     }
@@ -104,13 +119,19 @@ public final class UnplacedWrites {
             return writes.printAll(partBytes);
         } finally {
             writes.present.close();
-            writes.stores.forEach(TableRemains::close);
+            writes.stores.forEach(store -> store.tables().close());
         }
     }
 
     private static TableRemains open(Path store) {
         new TableEnds(store).restore();
         return new TableRemains(store);
+    }
+
+    private SetAsideStore openSetAside(Path store) {
+        CausalContext dealtWith = held.copy();
+        folder.quarantine().givenUpWith(store).forEach(log -> dealtWith.add(log.known()));
+        return new SetAsideStore(store, open(store), new CachedCausalContext(dealtWith));
     }
 
     private long printAll(long partBytes) throws IOException {
@@ -127,16 +148,19 @@ public final class UnplacedWrites {
         if (leftOut > 0) {
             LOG.warn("{} writes are left out, since later ones have replaced all that they did", leftOut);
         }
-        for (int i = 0; i < stores.size(); i++) {
-            if (stores.get(i).gaps() > 0) {
+        for (SetAsideStore store : stores) {
+            if (store.tables().gaps() > 0) {
                 LOG.warn(
                         "parts of {} cannot be read, and are left out. Values that they had replaced may be printed",
-                        folder.quarantine().stores().get(i));
+                        store.folder());
             }
         }
         if (lines > 0 && present.gaps() > 0) {
             LOG.warn("parts of the replica's own store cannot be read, so some removals may be missing. Let it replace"
                     + " its store and run this again, or at least import these lines on this replica");
+        }
+        if (logs.stream().anyMatch(log -> log.wasRefused() && !log.isHeld(held))) {
+            throw new IncompleteException(lines);
         }
         return lines;
     }
@@ -150,29 +174,37 @@ public final class UnplacedWrites {
         RowCursor presentRows = present.rows();
         boolean hasPresent = !stores.isEmpty() && presentRows.next();
         // Not merged first, since an original that was given up could then oust its copy, and be left out itself.
-        List<RowCursor> cursors =
-                new ArrayList<>(stores.stream().map(TableRemains::rows).toList());
-        cursors.removeIf(rows -> !rows.next());
+        List<Rows> cursors = new ArrayList<>(stores.stream()
+                .map(store -> new Rows(store, store.tables().rows()))
+                .toList());
+        cursors.removeIf(each -> !each.cursor().next());
         while (!cursors.isEmpty()) {
-            RowCursor lowest = Collections.min(cursors, RowCursor::compareKeyTo);
-            List<RowCursor> rows = cursors.stream()
-                    .filter(each -> each.compareKeyTo(lowest) == 0)
+            RowCursor lowest = cursors.stream()
+                    .map(Rows::cursor)
+                    .min(RowCursor::compareKeyTo)
+                    .orElseThrow();
+            List<Rows> rows = cursors.stream()
+                    .filter(each -> each.cursor().compareKeyTo(lowest) == 0)
                     .toList();
             Key key = lowest.key();
             if (isWanted.test(key)
-                    && !rows.stream().allMatch(each -> each.state().isWithin(dealtWith))) {
+                    && !rows.stream()
+                            .allMatch(each ->
+                                    each.cursor().state().isWithin(each.store().dealtWith()))) {
                 while (hasPresent && presentRows.compareKeyTo(lowest) < 0) {
                     hasPresent = presentRows.next();
                 }
                 boolean isPresent = hasPresent && presentRows.compareKeyTo(lowest) == 0;
                 print(
                         key,
-                        rows.stream().map(each -> lacking(each.state())).reduce(RecordState.EMPTY, RecordState::merge),
+                        rows.stream()
+                                .map(each -> each.store().lacking(each.cursor().state()))
+                                .reduce(RecordState.EMPTY, RecordState::merge),
                         Objects.requireNonNullElseGet(ofLogs.records().remove(key), StrandedLogs.Writes::new),
                         isPresent ? presentRows.state() : RecordState.EMPTY,
                         since);
             }
-            cursors.removeIf(each -> rows.contains(each) && !each.next());
+            cursors.removeIf(each -> rows.contains(each) && !each.cursor().next());
         }
         for (var record : ofLogs.records().entrySet()) {
             print(record.getKey(), RecordState.EMPTY, record.getValue(), present.find(record.getKey()), since);
@@ -219,7 +251,7 @@ public final class UnplacedWrites {
 
     private RecordState inAllStores(Key key) {
         return stores.stream()
-                .map(store -> lacking(store.find(key)))
+                .map(store -> store.lacking(store.tables().find(key)))
                 .reduce(live(key, present.find(key)), RecordState::merge);
     }
 
@@ -227,10 +259,6 @@ public final class UnplacedWrites {
         RecordState flushed =
                 stored.sizeBytes() > MOST_LIVE_BYTES ? RecordState.EMPTY : stateOf(stored.reduceQuickly());
         return flushed.merge(unflushed.getOrDefault(key, RecordState.EMPTY));
-    }
-
-    private RecordState lacking(StoredRecord stored) {
-        return stateOf((stored instanceof RecordState small ? small.reduced() : stored).reduceLacking(dealtWith));
     }
 
     private static RecordState stateOf(Reduction reduction) {
