@@ -24,7 +24,9 @@ If standard output is a file, it and its folder are synced before the mark is ma
 
 ## Attack
 
-`salvage` was later designed anew ([L29](L29-imported-salvage-undoes-a-later-write.md)), and two testers attacked it, but not with a power cut. A tester of the first form may have, but their report was lost.
+`salvage` was later designed anew ([L29](L29-imported-salvage-undoes-a-later-write.md)), and two testers attacked it, but not with a power cut.
+A later tester made real power cuts on ext4, in six runs with 3,001 stranded writes. 30 cuts during the print never left the mark, and six right after it left the mark and every line.
+Cuts after `accept-loss`, in and after `import`, and after `salvage/` was removed lost nothing. A second import after a cut, which the runbook forbids, left conflicts of equal values.
 
 ## Cost
 

@@ -24,7 +24,7 @@ The patch leaves the line out while its values differ.
 
 ## Attack
 
-A tester only read the change, and ran the script again.
+A tester drove the real page in Chromium, on 80 defects with random concurrent patches by three replicas. 75 ratings, fixes and choices, 37 of them beside a disputed line, each settled only its own fields.
 
 ## Cost
 

@@ -24,7 +24,7 @@ The second call throws. The Javadoc also says that a feed and the status never w
 
 ## Attack
 
-A tester only read the change, and ran the script again.
+A tester made twelve reading calls through eleven kinds of view, and none answered without the write that it waited for. A view's *writes* do not wait, as its Javadoc says, so its `putIfAbsent` goes by what the replica holds at that moment.
 
 ## Cost
 
