@@ -167,6 +167,37 @@ class DisputedTagsTest {
         eventually("salvage is deleted", () -> !Files.exists(dir.resolve("train-1/salvage")));
     }
 
+    /** Nothing then says which of them had been confirmed. */
+    @Test
+    void evenIfItsMemoIsLostToo() throws Exception {
+        enterTunnelWithALogThatWasCut();
+        forge(30);
+        saveTen();
+        loseStoreAndMemo();
+
+        tunnel.leave();
+
+        awaitBothHold(1 + 30 + 10);
+        eventually("salvage is deleted", () -> !Files.exists(dir.resolve("train-1/salvage")));
+    }
+
+    @Test
+    void butThoseThatHadArrivedAreNotWrittenAgain() throws Exception {
+        enterTunnelWithALogThatWasCut();
+        restartTrain();
+        saveTen();
+        tunnel.leave();
+        awaitBothHold(11);
+        depot.call("DELETE", note("saved-3"), "").expect(200);
+        String kept = depot.get(note("saved-4")).tag();
+
+        loseStoreAndMemo();
+
+        eventually("salvage is deleted", () -> !Files.exists(dir.resolve("train-1/salvage")));
+        awaitBothHold(10);
+        assertEquals(kept, train.get(note("saved-4")).tag());
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void writesThatANewLogHasTakenBackOutliveAForgedSnapshot(boolean restartsAgain) throws Exception {
@@ -711,6 +742,18 @@ class DisputedTagsTest {
     private void loseStore() throws Exception {
         train.close();
         Files.createFile(dir.resolve("train-1/store/DAMAGED"));
+    }
+
+    private void loseStoreAndMemo() throws Exception {
+        loseStore();
+        try (Stream<Path> files = Files.list(dir.resolve("train-1/log"))) {
+            for (Path file : files.toList()) {
+                if (file.getFileName().toString().startsWith("memo")) {
+                    Files.delete(file);
+                }
+            }
+        }
+        train = TestServer.train(dir, "train-1", tunnel.address());
     }
 
     private void setLogAside() throws Exception {

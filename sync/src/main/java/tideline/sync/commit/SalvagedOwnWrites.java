@@ -45,6 +45,9 @@ final class SalvagedOwnWrites {
     private static final int MOST_WRITES = 10_000;
     private static final long MOST_BYTES = 8 << 20;
 
+    /** Hours of a train's writes. The replica is restoring while it reads the record of each. */
+    private static final long MOST_WITHOUT_MEMO = 200_000;
+
     /** Once these copies of one clock's writes are logged, all is checked up to that write. */
     private record Round(Tag last, List<Block> copies) {}
 
@@ -54,7 +57,7 @@ final class SalvagedOwnWrites {
     private final TagDisputes disputes;
     private final SalvagedLog log;
 
-    /** As it was when the log was set aside. Without it, nothing says where in hours of log the unconfirmed writes begin. */
+    /** As it was when the log was set aside. Without it, the newest writes are taken to be unconfirmed. */
     private final @Nullable ReplicaMetadata memo;
 
     private ClockMap own;
@@ -75,12 +78,12 @@ final class SalvagedOwnWrites {
         memo = log.isSpent() ? null : Memo.load(log.disk());
         own = ownAmong(log.known());
         wasSent = log.wasSent();
-        if (memo == null) {
+        if (log.isSpent()) {
             return;
         }
         Optional<ClockMap> saved = ChecksummedFile.parse(log.disk().readIfAble(FILE), ClockMap::readFrom);
         // At the first start, the store has only what came from this disk.
-        checked = saved.orElseGet(() -> memo.confirmed().union(ownInStore()));
+        checked = saved.orElseGet(() -> confirmedBefore().union(ownInStore()));
         if (saved.isEmpty() && !hasChecked(own)) {
             DiskRoom.suffices(() -> save(checked));
         }
@@ -140,6 +143,22 @@ final class SalvagedOwnWrites {
                 round.ifPresent(this::begin);
             });
         }
+    }
+
+    private ClockMap confirmedBefore() {
+        if (memo != null) {
+            return memo.confirmed();
+        }
+        List<Tag> older = new ArrayList<>();
+        long left = MOST_WITHOUT_MEMO;
+        for (TickSpan span :
+                TickSpan.between(env.causalContext(ClockMap.EMPTY), own, env).reversed()) {
+            if (span.lastTick() > left) {
+                older.add(new Tag(span.clock(), span.lastTick() - left));
+            }
+            left = Math.max(0, left - span.lastTick());
+        }
+        return ClockMap.of(older);
     }
 
     private boolean isDue() {
@@ -282,7 +301,7 @@ final class SalvagedOwnWrites {
     }
 
     private ClockMap ownAmong(ClockMap writes) {
-        return memo == null ? ClockMap.EMPTY : writes.writtenBy(env.name(), env.lineage());
+        return writes.writtenBy(env.name(), env.lineage());
     }
 
     private void save(ClockMap map) {
