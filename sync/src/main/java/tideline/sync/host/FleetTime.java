@@ -1,6 +1,8 @@
 package tideline.sync.host;
 
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
@@ -46,8 +48,16 @@ public final class FleetTime {
 
     private record Vote(long offsetMillis, long heardMillis) {}
 
-    /** A run of a depot whose time a train's own wall clock agreed with. */
-    private record Witness(long instance, long offsetMillis) {}
+    /**
+     * What a run of a depot has told a train.
+     *
+     * @param settingMillis that time less the depot's own steady clock, which changes only if its wall clock is set
+     */
+    private record Witness(long instance, long offsetMillis, long settingMillis) {
+        boolean isSameClockAs(Witness other) {
+            return instance == other.instance && Math.abs(settingMillis - other.settingMillis) < AGREE_WITHIN_MILLIS / 2;
+        }
+    }
 
     private final Loop loop;
     private final Map<String, Vote> votes = new HashMap<>();
@@ -55,7 +65,8 @@ public final class FleetTime {
     /** Null if nothing speaks for any clock but this one. The last stands while there is no link. */
     private @Nullable Reading reading;
 
-    private @Nullable Witness witness;
+    /** The last two runs that agreed with this wall clock, so that one is left to speak against the other. */
+    private final List<Witness> witnesses = new ArrayList<>();
 
     public FleetTime(Loop loop) {
         this.loop = loop;
@@ -79,12 +90,19 @@ public final class FleetTime {
                 .toArray());
     }
 
-    /** On a train, with the time that this run of its depot goes by. */
-    public void noteDepotsWord(long instance, long wallMillis, boolean isAgreed) {
+    /**
+     * On a train, with the time that this run of its depot goes by.
+     *
+     * @param steadyLeadMillis how far its steady clock is ahead of the one here
+     */
+    public void noteDepotsWord(long instance, long steadyLeadMillis, long wallMillis, boolean isAgreed) {
         Reading word = readingOf(offsetOf(wallMillis), isAgreed);
+        var speaker = new Witness(instance, word.offsetMillis(), word.offsetMillis() - steadyLeadMillis);
         if (isOwnClockPossible() && agreesWithOwnClock(word.offsetMillis())) {
-            witness = new Witness(instance, word.offsetMillis());
-        } else if (!isAgreed && word.wasAhead() && isOutvoted(instance)) {
+            witnesses.removeIf(witness -> witness.instance() == instance);
+            witnesses.addFirst(speaker);
+            witnesses.subList(Math.min(2, witnesses.size()), witnesses.size()).clear();
+        } else if (!isAgreed && word.wasAhead() && isOutvoted(speaker)) {
             return;
         }
         boolean isBelieved = isAgreed || !isOwnClockPossible() || leadOf(word) <= MOST_ON_ONE_WORD_MILLIS;
@@ -152,9 +170,16 @@ public final class FleetTime {
         return new Reading(offsetMillis, isAgreed, offsetMillis - offsetOf(loop.wallMillis()) >= AGREE_WITHIN_MILLIS);
     }
 
-    /** A witness does not count against itself, since it may be this machine that has stood still. */
-    private boolean isOutvoted(long instance) {
-        return witness != null && witness.instance() != instance && agreesWithOwnClock(witness.offsetMillis());
+    /**
+     * A run does not count against itself, since its clock may have been put right. And if it has drawn ahead without being
+     * set, it is this machine that has stood still, which makes every witness seem to agree.
+     */
+    private boolean isOutvoted(Witness speaker) {
+        List<Witness> agreeing = witnesses.stream()
+                .filter(witness -> agreesWithOwnClock(witness.offsetMillis()))
+                .toList();
+        return agreeing.stream().anyMatch(witness -> witness.instance() != speaker.instance())
+                && agreeing.stream().noneMatch(speaker::isSameClockAs);
     }
 
     private boolean agreesWithOwnClock(long offsetMillis) {

@@ -17,6 +17,9 @@ final class TimeExchange {
     /** Null until the first heartbeat. */
     private @Nullable Long skewMillis;
 
+    /** Of the peer's steady clock over this one. Before the first heartbeat it is no use, and at worst delays following. */
+    private long steadyLeadMillis;
+
     TimeExchange(Environment env, Link link) {
         this.env = env;
         this.link = link;
@@ -24,7 +27,7 @@ final class TimeExchange {
 
     void on(FleetClock clock) {
         if (!env.isDepot() && !link.isNeighbour()) {
-            env.fleetTime().noteDepotsWord(link.instance(), clock.wallMillis(), clock.isAgreed());
+            env.fleetTime().noteDepotsWord(link.instance(), steadyLeadMillis, clock.wallMillis(), clock.isAgreed());
             wasTold = true;
         }
     }
@@ -33,6 +36,7 @@ final class TimeExchange {
         boolean isFirst = skewMillis == null;
         long skew = heartbeat.wallMillis() - env.loop().wallMillis();
         skewMillis = skew;
+        steadyLeadMillis = heartbeat.sentMillis() - env.nowMillis();
         if (env.isDepot()) {
             env.fleetTime().noteVote(link.name(), heartbeat.wallMillis());
             if (isFirst && !isFromDepot) {
@@ -42,7 +46,7 @@ final class TimeExchange {
             // A depot that is far ahead may not have counted this train's clock yet. If it can, it will say so once it
             // has.
             if (skew < FleetTime.AGREE_WITHIN_MILLIS || !link.canTake(FleetClock.class)) {
-                env.fleetTime().noteDepotsWord(link.instance(), heartbeat.wallMillis(), false);
+                env.fleetTime().noteDepotsWord(link.instance(), steadyLeadMillis, heartbeat.wallMillis(), false);
             }
         }
         wasTold = false;

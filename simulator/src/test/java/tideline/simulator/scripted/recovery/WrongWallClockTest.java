@@ -151,6 +151,18 @@ class WrongWallClockTest extends Script {
         assertTrue(Stamps.millis(read(train, "wear").stamp()) > train.wallMillis() + 600_000);
     }
 
+    @RepeatedTest(SEEDS)
+    void norOneThatRestartsRightAndThenStepsAhead() {
+        fleet.runFor(ofSeconds(3));
+        depot.kill();
+        depot.start();
+        fleet.converge();
+        fleet.runFor(ofSeconds(3));
+        letDepotWriteFromAhead(3_600_000);
+        save(train, Op.PUT, Merge.LATEST, "wear", Field.of("um", "1"));
+        assertTrue(Stamps.millis(read(train, "wear").stamp()) <= train.wallMillis());
+    }
+
     private void restartTheDepotAnHourAhead() {
         fleet.runFor(ofSeconds(3));
         depot.kill();
