@@ -8,8 +8,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
@@ -213,6 +215,42 @@ class DisputedTagsTest {
         train = new TestServer(secured("train-1", Role.TRAIN, restartDepot(ProtocolVersions.NEWEST)));
 
         awaitBothHold(10);
+    }
+
+    /** The new log starts after the damage. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3, 30})
+    void writesOutliveABadSectorAmongThemAndTheForgeryOfTheirTags(int otherWrites) throws Exception {
+        forge(otherWrites);
+        saveAroundALargeWrite();
+        damageTheLargeWrite();
+        train = TestServer.train(dir, "train-1", tunnel.address());
+
+        tunnel.leave();
+
+        awaitBothHold(1 + otherWrites + 1 + 9);
+        assertEquals(404, depot.get(note("saved-0")).status());
+        assertEquals(List.of("scan"), depot.get(note("large")).json().get("body").propertyStream().map(Map.Entry::getKey).toList());
+        assertEquals(0, depot.get(note("large")).json().path("conflicts").size());
+    }
+
+    @Test
+    void butNoneIsCopiedIfTheDepotHadThemFromALaterStateOfThatDisk() throws Exception {
+        saveAroundALargeWrite();
+        takeImage();
+        tunnel.leave();
+        awaitBothHold(11);
+        depot.call("DELETE", note("large"), "").expect(200);
+        String kept = depot.get(note("saved-4")).tag();
+        train.close();
+        rollBack();
+        damageTheLargeWrite();
+
+        restartBothWithARevocation(ProtocolVersions.NEWEST);
+
+        eventually("salvage is deleted", () -> !Files.exists(dir.resolve("train-1/salvage")));
+        awaitBothHold(10);
+        assertEquals(kept, train.get(note("saved-4")).tag());
     }
 
     /** Such a delete takes only the value, and leaves its tag, stamp and name. */
@@ -742,6 +780,30 @@ class DisputedTagsTest {
     private void loseStore() throws Exception {
         train.close();
         Files.createFile(dir.resolve("train-1/store/DAMAGED"));
+    }
+
+    /** It replaces the write before it, and a later one takes a field from it. */
+    private void saveAroundALargeWrite() throws Exception {
+        byte[] noise = new byte[60_000];
+        new Random(1).nextBytes(noise);
+        train.put(note("large"), "{\"scan\":0,\"old\":1}").expect(200);
+        train.put(note("large"), "{\"scan\":\"%s\",\"n\":1}".formatted(Base64.getEncoder().encodeToString(noise)))
+                .expect(200);
+        saveTen();
+        train.call("DELETE", note("saved-0"), "").expect(200);
+        train.call("PATCH", note("large"), "{\"n\":null}").expect(200);
+    }
+
+    private void damageTheLargeWrite() throws Exception {
+        train.close();
+        try (Stream<Path> files = Files.list(dir.resolve("train-1/log"))) {
+            Path segment = files.filter(file -> file.getFileName().toString().matches("0.*\\.log"))
+                    .min(Path::compareTo)
+                    .orElseThrow();
+            byte[] bytes = Files.readAllBytes(segment);
+            Arrays.fill(bytes, 20_000, 20_512, (byte) 0x55);
+            Files.write(segment, bytes);
+        }
     }
 
     private void loseStoreAndMemo() throws Exception {

@@ -31,6 +31,15 @@ class WriteRemainsTest {
     /** The other writer has seen every original, and may have replaced some. */
     @Property(tries = 3_000)
     void aReplicaThatIsGivenOnlyTheCopiesShowsTheSameValuesAsTheirWriterDidBefore(@ForAll long seed) {
+        checkCopies(seed, false);
+    }
+
+    @Property(tries = 3_000)
+    void evenIfTheOriginalsAreRebuiltFromTheRecord(@ForAll long seed) {
+        checkCopies(seed, true);
+    }
+
+    private static void checkCopies(long seed, boolean areRebuilt) {
         var random = new Random(seed);
         var lineage = new Lineage();
         List.of(ORIGINAL, OTHER).forEach(clock -> lineage.add(new Clock(clock, "w" + clock, List.of())));
@@ -53,6 +62,9 @@ class WriteRemainsTest {
             }
         }
         RecordState before = atWriter;
+        if (areRebuilt) {
+            unsent = RebuiltWrites.of(KEY, before.reduceQuickly(), ORIGINAL, tick -> tick > sent);
+        }
 
         for (int i = 0; i < unsent.size(); i++) {
             if (WriteRemains.of(unsent.get(i), before.survivors()).copy(new Tag(COPY, i + 1), sent)

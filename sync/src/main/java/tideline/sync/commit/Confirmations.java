@@ -33,6 +33,7 @@ public final class Confirmations {
 
     private final HandedOutWrites handedOut;
     private final ExposedWrites exposed;
+    private final StrandedWrites stranded;
     private final TagDisputes disputes;
 
     /** Writes whose tags a peer holds, and which it has yet to show to be the same. */
@@ -80,6 +81,7 @@ public final class Confirmations {
                 ? new ExposedWrites(
                         env, handedOut, written, env.host().revocations().digest())
                 : new ExposedWrites(env, handedOut, this.confirmed, account.revocations());
+        stranded = new StrandedWrites(env);
         disputes = new TagDisputes(env, handedOut, exposed);
         if (lastContact != null) {
             disputes.reopen(lastContact.unfinished(), gaps.backlogs());
@@ -191,7 +193,12 @@ public final class Confirmations {
         return overtakenAt.remove(peer) instanceof List<TickSpan> spans ? spans : List.of();
     }
 
-    /** Those that have left the log are past helping. */
+    /** See {@link StrandedWrites}. */
+    public List<TickSpan> strandedAmong(ClockMap own) {
+        return stranded.among(own, confirmed);
+    }
+
+    /** Those that the log has. */
     public List<TickSpan> unconfirmedAmong(ClockMap own) {
         return TickSpan.between(settled(), own, env);
     }

@@ -43,6 +43,9 @@ public final class DisputedWrites {
     private final Queue<Block> theirs;
     private TickSpan left;
 
+    /** Null unless damage has taken some of the originals from the log. */
+    private @Nullable StoredOriginals inStore;
+
     DisputedWrites(Environment env, TickSpan own, List<Block> theirs, boolean areLacked, long chance) {
         this.areLacked = areLacked;
         this.env = env;
@@ -80,7 +83,7 @@ public final class DisputedWrites {
     /** The next few. Null once all are logged that the log could give. */
     @Nullable
     Batch next() {
-        List<Write> originals = left.isEmpty() ? List.of() : left.readFirst(env, MOST_WRITES, MOST_BYTES);
+        List<Write> originals = left.isEmpty() ? List.of() : nextOriginals();
         if (!originals.isEmpty()) {
             try (View view = env.store().view()) {
                 List<Write> copies = copiesOf(originals, agreedTick, lastOf(ownClock), view, areLacked);
@@ -95,6 +98,28 @@ public final class DisputedWrites {
         if (batch.clock() == theirClock) {
             theirs.remove();
         }
+    }
+
+    /** Without proof that a peer lacks them, the store's are left alone, since this disk may have been rolled back. */
+    private List<Write> nextOriginals() {
+        List<Write> logged = left.readFirst(env, MOST_WRITES, MOST_BYTES);
+        long cutoff = env.causalContext(env.log().extent().oldest()).tickOf(left.clock());
+        if (!logged.isEmpty() || !areLacked || env.storage().salvage().isEmpty() || left.afterTick() >= cutoff) {
+            return logged;
+        }
+        try (View view = env.store().view()) {
+            if (inStore == null) {
+                inStore = new StoredOriginals(env, new TickSpan(left.clock(), left.afterTick(), cutoff), view);
+            }
+            List<Write> rebuilt = inStore.readAfter(left.afterTick(), view, MOST_WRITES, MOST_BYTES);
+            if (!rebuilt.isEmpty()) {
+                return rebuilt;
+            }
+        } catch (StoreDamagedException damage) {
+            env.storeHealth().note(damage);
+        }
+        left = left.after(cutoff);
+        return left.isEmpty() ? List.of() : left.readFirst(env, MOST_WRITES, MOST_BYTES);
     }
 
     private List<Write> adopt(Block block) {

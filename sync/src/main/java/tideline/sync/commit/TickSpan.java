@@ -40,6 +40,10 @@ public record TickSpan(long clock, long afterTick, long lastTick) {
         return afterTick >= lastTick;
     }
 
+    boolean contains(long tick) {
+        return tick > afterTick && tick <= lastTick;
+    }
+
     public TickSpan after(long tick) {
         return new TickSpan(clock, tick, lastTick);
     }
@@ -78,7 +82,7 @@ public record TickSpan(long clock, long afterTick, long lastTick) {
     }
 
     /** As much of the map as can be held without any of these writes. */
-    private CausalContext allBut(ClockMap map, Environment env) {
+    CausalContext allBut(ClockMap map, Environment env) {
         ClockMap writers = map.writtenBy(env.lineage().require(clock).writer(), env.lineage());
         CausalContext others = env.causalContext(map.notPlainlyIn(writers));
         if (afterTick > 0) {

@@ -68,6 +68,9 @@ final class TagCheck {
     /** Those of the spans that need no dispute from here if the peer cannot show its writes. */
     private List<TickSpan> overtaken = List.of();
 
+    /** Likewise those that damage has taken from the log, which are disputed only if they are shown to differ. */
+    private List<TickSpan> stranded = List.of();
+
     /** Whether this replica's writes in the span have their copies, and only the peer's are sought. */
     private boolean isSearch;
 
@@ -144,6 +147,11 @@ final class TagCheck {
             List<TickSpan> all = checking.isEmpty() ? List.of() : confirmations.unconfirmedAmong(checking);
             overtaken = confirmations.takeOvertakenAt(peer);
             spans.addAll(overtaken);
+            stranded = (checking.isEmpty() ? List.<TickSpan>of() : confirmations.strandedAmong(checking)).stream()
+                    .map(disputes::unsettledPartOf)
+                    .filter(span -> !span.isEmpty())
+                    .toList();
+            spans.addAll(stranded);
             // If all were handed out, it is the oldest clock that others knew before, and can have gone on with.
             boolean isRoutine = !all.isEmpty() && confirmations.handedOut().covers(checking);
             all.stream()
@@ -172,7 +180,9 @@ final class TagCheck {
             return;
         }
         phase = new Working();
-        env.loop().offload(Lane.LIVE, () -> TagWitness.hashesOfFirst(span, env), hashes -> {
+        boolean isStranded = isAmong(stranded, span);
+        Lane lane = isStranded ? Lane.UPKEEP : Lane.LIVE;
+        env.loop().offload(lane, () -> TagWitness.hashesOfFirst(span, isStranded, env), hashes -> {
             if (phase instanceof Closed) {
                 return;
             }
@@ -204,7 +214,7 @@ final class TagCheck {
         TickSpan span = span();
         boolean isRoutine = confirmations.handedOut().covers(checking);
         if (answer.same() + answer.different() == 0) {
-            if (isProbe || isRoutine || difference != null || isOvertaken(span)) {
+            if (isProbe || isRoutine || difference != null || isOvertaken(span) || isAmong(stranded, span)) {
                 onUnseen(span);
             } else {
                 probe(span);
@@ -243,11 +253,15 @@ final class TagCheck {
     }
 
     private boolean isOvertaken(TickSpan span) {
-        return overtaken.stream().anyMatch(each -> each.after(span.afterTick()).equals(span));
+        return isAmong(overtaken, span);
+    }
+
+    private static boolean isAmong(List<TickSpan> spans, TickSpan end) {
+        return spans.stream().anyMatch(each -> each.after(end.afterTick()).equals(end));
     }
 
     private void onUnseen(TickSpan span) {
-        if (difference == null && isOvertaken(span)) {
+        if (difference == null && (isOvertaken(span) || isAmong(stranded, span))) {
             endSpan();
             return;
         }

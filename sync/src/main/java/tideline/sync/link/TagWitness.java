@@ -16,6 +16,7 @@ import tideline.record.block.Block;
 import tideline.record.block.Blocks;
 import tideline.store.api.View;
 import tideline.sync.commit.DisputedWrites;
+import tideline.sync.commit.StrandedWrites;
 import tideline.sync.commit.TickSpan;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
@@ -45,11 +46,12 @@ final class TagWitness {
     }
 
     /** For one question. Blocks. */
-    static List<Long> hashesOfFirst(TickSpan span, Environment env) {
+    static List<Long> hashesOfFirst(TickSpan span, boolean isStranded, Environment env) {
         MessageDigest sha = Checksums.sha256();
-        return span.readFirst(env, CompareWrites.MOST_HASHES, MOST_BYTES).stream()
-                .map(write -> hash(write, sha))
-                .toList();
+        List<Write> writes = isStranded
+                ? StrandedWrites.readFirst(span, env, CompareWrites.MOST_HASHES, MOST_BYTES)
+                : span.readFirst(env, CompareWrites.MOST_HASHES, MOST_BYTES);
+        return writes.stream().map(write -> hash(write, sha)).toList();
     }
 
     void on(CompareWrites question) {
