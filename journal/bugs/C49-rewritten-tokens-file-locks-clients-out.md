@@ -26,7 +26,8 @@ A file that has become empty is believed only at the fourth look in a row, and i
 
 The first mend looked at one reading and parsed a second, so 215 of 2,352 writes still got 401 while the file was rewritten every 2 ms.
 And a missing file read the same as an empty one, so after `rm` and a later `touch` the old tokens stayed in force for good. Both were mended.
+A tester then read that an empty file which is touched at every look would never withdraw its tokens. It is now believed at the twentieth look in any case, and `orIsTouchedAllTheTime` failed before that.
 
 ## Cost
 
-Emptying the file withdraws its tokens after 4 s, and not after one. A file that is written in several pieces can still be read between two of them, so replace a long one by renaming.
+Emptying the file withdraws its tokens after 4 s, and not after one, or after 20 s if it keeps being touched. A file that is written in several pieces can still be read between two of them, so replace a long one by renaming.

@@ -24,6 +24,9 @@ final class WatchedFiles<T> implements Supplier<T> {
     /** A file that is rewritten in place is empty for a moment, and an empty file of tokens lets nobody in. */
     private static final int EMPTY_POLLS_PASSED_OVER = 3;
 
+    /** One that is rewritten all the time may happen to be empty at a few polls in a row, but not at so many. */
+    private static final int MOST_EMPTY_POLLS = 20;
+
     /** One file at one moment: its text, or else why it could not be read. */
     record Reading(@Nullable String text, @Nullable String problem) {
         String require() throws IOException {
@@ -49,6 +52,7 @@ final class WatchedFiles<T> implements Supplier<T> {
     private List<Reading> contents;
     private List<Long> modifiedMillis = List.of();
     private int emptyPolls;
+    private int unmodifiedPolls;
     private volatile T value;
     private volatile @Nullable String warning;
 
@@ -70,12 +74,13 @@ final class WatchedFiles<T> implements Supplier<T> {
         List<Reading> latest = readAll(files);
         boolean isEmptied = IntStream.range(0, latest.size())
                 .anyMatch(i -> latest.get(i).isEmpty() && !contents.get(i).isEmpty());
-        // One that is rewritten all the time may happen to be empty at every poll.
         List<Long> modified =
                 files.stream().map(file -> file.toFile().lastModified()).toList();
-        emptyPolls = !isEmptied ? 0 : modified.equals(modifiedMillis) ? emptyPolls + 1 : 1;
+        emptyPolls = isEmptied ? emptyPolls + 1 : 0;
+        unmodifiedPolls = !isEmptied ? 0 : modified.equals(modifiedMillis) ? unmodifiedPolls + 1 : 1;
         modifiedMillis = modified;
-        if (latest.equals(contents) || (isEmptied && emptyPolls <= EMPTY_POLLS_PASSED_OVER)) {
+        boolean mayBeFilled = isEmptied && unmodifiedPolls <= EMPTY_POLLS_PASSED_OVER && emptyPolls < MOST_EMPTY_POLLS;
+        if (latest.equals(contents) || mayBeFilled) {
             return;
         }
         contents = latest;

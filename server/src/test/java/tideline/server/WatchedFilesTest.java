@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,6 +45,21 @@ class WatchedFilesTest {
 
         assertEquals("", watched.get());
         assertNull(watched.warning());
+    }
+
+    @Test
+    void orIsTouchedAllTheTime(@TempDir Path dir) throws Exception {
+        Path file = Files.writeString(dir.resolve("tokens"), "old");
+        var watched = watch(file);
+        Files.writeString(file, "");
+
+        for (int poll = 1; poll <= 20; poll++) {
+            assertEquals("old", watched.get());
+            Files.setLastModifiedTime(file, FileTime.fromMillis(1000L * poll));
+            watched.refresh();
+        }
+
+        assertEquals("", watched.get());
     }
 
     private static WatchedFiles<String> watch(Path file) throws Exception {
