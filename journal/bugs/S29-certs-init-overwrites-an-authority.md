@@ -25,7 +25,9 @@ Only `ca.key` was taken to show that a folder has an authority, and nothing chec
 ## Attack
 
 A tester found no hole in this mend, but noticed one beside it. If another authority's list had been put in front of this one's in `revoked.pem`, as when one replaces the other, `certs revoke` dropped the earlier revocations.
-It now goes on from all the lists in that file. `anotherAuthoritysListInFront…` failed before that.
+It then went on from all the lists in that file. `anotherAuthoritysListInFront…` failed before that.
+Another tester showed that this could undo a revocation (`old-authoritys-list-displaces-the-new-ones`). The old authority's list then had the new one's numbers too, so replicas kept only that, and forgot it when the old authority was removed.
+An authority now goes on only from the lists that it has signed, and `norIsThatListDisplaced…` failed before that. By reading, whoever has stolen the old authority's *key* can still sign such a list, so put the new list in every `tls` folder as the old authority is removed.
 
 ## Cost
 

@@ -213,10 +213,11 @@ public final class CertificateAuthority {
 
     private Set<BigInteger> revokedSoFar() throws IOException, GeneralSecurityException {
         Set<BigInteger> serials = new TreeSet<>();
-        // Lists are put end to end while an authority is being replaced. Another's numbers do no harm in this one's.
+        // Lists are put end to end while an authority is being replaced. With the other's numbers, this one's would
+        // displace that list at every replica, and then take those revocations along when it is removed.
         for (X509CRL list : Pem.readRevocations(dir.resolve(Pem.REVOKED))) {
             Set<? extends X509CRLEntry> entries = list.getRevokedCertificates();
-            if (entries != null) {
+            if (entries != null && signer.hasSigned(list)) {
                 entries.forEach(entry -> serials.add(entry.getSerialNumber()));
             }
         }

@@ -9,6 +9,7 @@ import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.SecureRandom;
 import java.security.Signature;
+import java.security.cert.X509CRL;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
@@ -53,6 +54,15 @@ record Signer(X500Name name, PublicKey publicKey, PrivateKey key) {
         byte[] signed = signature.sign();
         signature.initVerify(publicKey);
         return signature.verify(signed);
+    }
+
+    boolean hasSigned(X509CRL list) {
+        try {
+            list.verify(publicKey);
+            return true;
+        } catch (GeneralSecurityException _) {
+            return false;
+        }
     }
 
     X509CertificateHolder certifyItself(Duration validity) throws IOException, GeneralSecurityException {

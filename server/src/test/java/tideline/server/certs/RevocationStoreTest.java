@@ -143,6 +143,21 @@ class RevocationStoreTest {
     }
 
     @Test
+    void norIsThatListDisplacedByThisAuthoritysNext() throws Exception {
+        var other = CertificateAuthority.create(dir.resolve("other"), "fleet");
+        other.issue("stolen", List.of(), Duration.ofDays(1));
+        other.revoke(List.of("stolen"));
+        Path others = dir.resolve("other").resolve(Pem.REVOKED);
+        Path list = authorityFolder.resolve(Pem.REVOKED);
+        Files.writeString(list, Files.readString(list) + Files.readString(others));
+
+        authority.revoke(List.of("depot"));
+
+        RevocationLists both = RevocationLists.EMPTY.plus(Pem.readRevocations(others)).plus(Pem.readRevocations(list));
+        assertEquals(2, both.lists().size());
+    }
+
+    @Test
     void ofSeveralWhoMakeAnAuthorityInOneFolderOnlyOneSucceeds() throws Exception {
         Callable<CertificateAuthority> init = () -> CertificateAuthority.create(dir.resolve("new"), "fleet");
 
