@@ -20,7 +20,8 @@ The operator now follows the log from just before the stop, and wipes only if th
 
 ## Test
 
-`RunbookFoldersTest.aFolderIsWipedOnlyOn…` checks only the runbook's words. The tests that follow the runbook under load always read the log that way, which is why they missed this.
+`RunbookIT.aTrainThatHasCrashedSinceAnEarlierStop…` takes the `journalctl` command from the runbook, reads as much of a real train's log as that would show, and wipes the train if it passes. With the old command confirmed writes are lost, and the test fails.
+The other tests that follow the runbook always read the log the new way, which is why they missed this.
 The tester's script has the old wording built in, so it was not run again. There is no journald where the tests run, so the command itself has not been run.
 
 ## Attack

@@ -20,7 +20,8 @@ The runbook's first step in going back copies the authority's list there. The re
 
 ## Test
 
-`RunbookFoldersTest.aReplicaGoesBackOnlyWith…` checks only the runbook's words, since the suite has no program of 0.1.0. The script's `control` is the new procedure, and passed for the tester. Its other mode is the old procedure, and still fails.
+`RunbookCertificatesIT.aDepotThatGoesBack…` reads the step from the runbook and takes it, on real processes. Without that sentence the revoked train's write gets in, and the test fails.
+The suite has no program of 0.1.0, so this one stands in for it, with its learnt list deleted and no fellow to learn it from. The script's `control` is the new procedure, and passed for the tester. Its other mode is the old procedure, and still fails.
 
 ## Attack
 

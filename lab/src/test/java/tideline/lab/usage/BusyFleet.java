@@ -131,6 +131,14 @@ abstract class BusyFleet {
         replica.wipe();
     }
 
+    /** The runbook's paragraph that starts so. */
+    static String ruleOf(String start) throws IOException {
+        return Stream.of(Files.readString(Path.of("../docs/runbook.md")).split("\n\n"))
+                .filter(paragraph -> paragraph.startsWith(start))
+                .findFirst()
+                .orElseThrow();
+    }
+
     static void untilSynced(ReplicaProcess replica) throws Exception {
         tideline("status", "--until-synced", "2m", "--url", replica.api().url());
     }

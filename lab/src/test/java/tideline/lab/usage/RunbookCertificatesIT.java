@@ -1,9 +1,13 @@
 package tideline.lab.usage;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import tideline.base.disk.FileTrees;
 import tideline.lab.fleet.LinkProxy;
@@ -35,6 +39,45 @@ class RunbookCertificatesIT extends BusyFleet {
         revoke(added, other);
 
         assertNothingLostAt(other);
+    }
+
+    /** The suite has no program of 0.1.0. This one stands in for it, without the lists that it has learnt or could learn. */
+    @Test
+    void aDepotThatGoesBackStillRefusesATrainThatWasRevokedElsewhere() throws Exception {
+        tideline("certs", "init", "--dir", authority, "--fleet", "railway");
+        ReplicaSpec first = certified("depot-1", Role.DEPOT);
+        ReplicaSpec second = certified("depot-2", Role.DEPOT);
+        ReplicaProcess other = fleet.add(first);
+        ReplicaProcess depot = fleet.add(dialling(second, first));
+        ReplicaProcess stolen = fleet.add(dialling(certified("train-1", Role.TRAIN), second));
+        fleet.startAll();
+        untilSynced(stolen);
+        stolen.kill();
+        revoke(stolen, other);
+        while (revokedAt(depot) == 0) {
+            Thread.sleep(100);
+        }
+
+        assertEquals(0, depot.stop());
+        Matcher step = Pattern.compile("copy the authority's `(.*?)` into its `tls` folder")
+                .matcher(ruleOf("**Going back**"));
+        while (step.find()) {
+            copy(authority.resolve(step.group(1)), tlsOf("depot-2"));
+        }
+        other.kill();
+        Files.delete(depot.spec().data().resolve("revoked.pem"));
+        depot.start();
+
+        stolen.start();
+        stolen.api().call("PUT", "/v1/records/defects/forged", "{}");
+        while (!stolen.api().status().toString().contains("is revoked")) {
+            assertEquals(
+                    404,
+                    depot.api()
+                            .send("GET", "/v1/records/defects/forged?allow_partial=true", new byte[0])
+                            .status());
+            Thread.sleep(100);
+        }
     }
 
     private void rotate(ReplicaProcess replica) throws Exception {

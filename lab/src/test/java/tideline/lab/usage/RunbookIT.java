@@ -1,6 +1,7 @@
 package tideline.lab.usage;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -10,6 +11,8 @@ import java.util.Base64;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import tideline.base.disk.FileTrees;
 import tideline.lab.fleet.LinkProxy;
@@ -87,6 +90,43 @@ class RunbookIT extends BusyFleet {
         train.start();
 
         assertNothingLostAt(other);
+    }
+
+    @Test
+    void aTrainThatHasCrashedSinceAnEarlierStopIsNotWiped() throws Exception {
+        startUnderLoad(depot, other, train);
+        untilSynced(train);
+        assertTrue(passesTheTestForAWipe(train));
+        train.start();
+        untilSynced(train);
+        linksOf(train).forEach(LinkProxy::cut);
+        awaitWritesAt(train);
+        train.kill();
+
+        if (passesTheTestForAWipe(train)) {
+            train.wipe();
+        }
+
+        linksOf(train).forEach(LinkProxy::heal);
+        train.start();
+        assertNothingLostAt(other);
+    }
+
+    /** Stops it, and reads as much of its log as the runbook's own command would show. */
+    private static boolean passesTheTestForAWipe(ReplicaProcess replica) throws Exception {
+        Matcher command = Pattern.compile(
+                        "`journalctl -u tideline( -f)? -n ([0-9]+)`.*?`(handed over.*?)`", Pattern.DOTALL)
+                .matcher(ruleOf("**Before you wipe a disk**"));
+        assertTrue(command.find());
+        int linesBefore = Files.readAllLines(replica.spec().logFile()).size();
+        if (replica.isRunning()) {
+            assertEquals(0, replica.stop());
+        }
+        List<String> lines = Files.readAllLines(replica.spec().logFile());
+        int linesAtCommand = command.group(1) == null ? lines.size() : linesBefore;
+        return lines.stream()
+                .skip(Math.max(0, linesAtCommand - Integer.parseInt(command.group(2))))
+                .anyMatch(line -> line.contains(command.group(3)));
     }
 
     /** It is so large that a place well before the end of the log can only be a part of it. */
