@@ -30,6 +30,9 @@ With real processes, a thief hid its retirement behind another of its reports un
 
 A later attack: The first mend was got round by hiding the retirement behind the thief's own live report until the revocation. That was mended and rechecked. By reading, a forged report in the name of a depot that is not directly linked, with the highest sequence, stayed until that depot restarted: see [S24](S24-thiefs-leavings-outlast-its-revocation.md).
 
+A tester asked whether revoking an honest depot undoes retirements. It does, as the cost below says: a hub then says `offline` until they are made again, which is only a wait. What the hub had retired itself stayed retired, though the revoked spoke had heard of it and restarted (`soDoesWhatAHubRetiredItself…`).
+By reading, one that reached it from a third depot by way of the revoked one is undone too. The runbook now says to look.
+
 ## Cost
 
 If an honest depot that another does not list as a peer is revoked, what was retired there is listed again, and must be retired again. The file `log/fleet` has a list more at its end, which earlier releases ignore.

@@ -5,6 +5,7 @@ import static tideline.sync.model.ReplicaState.CURRENT;
 import static tideline.sync.model.ReplicaState.OFFLINE;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.RepeatedTest;
 import tideline.simulator.world.Machine;
 import tideline.sync.model.Role;
@@ -103,6 +104,38 @@ class ForgedRetirementTest extends StateScript {
 
         become(CURRENT, depots.get(2));
         stay(CURRENT, ofSeconds(30), depots.get(2));
+    }
+
+    /** The hub cannot tell an honest spoke from a thief, so that one's must be made again. */
+    @RepeatedTest(SEEDS)
+    void soDoesWhatAHubRetiredItselfOnceASpokeIsRevoked() {
+        Machine hub = fleet.addDepot("depot-1");
+        List<Machine> spokes = Stream.of("depot-2", "depot-3", "depot-4")
+                .map(name -> fleet.addDepot(name, "depot-1"))
+                .toList();
+        Machine last = spokes.getLast();
+        fleet.converge();
+        fleet.scrap(spokes.get(0));
+        fleet.scrap(spokes.get(1));
+        fleet.runFor(ofSeconds(15));
+        fleet.retire("depot-2", hub);
+        fleet.retire("depot-3", last);
+        fleet.runFor(ofSeconds(5));
+        last.kill();
+        last.start();
+        fleet.runFor(ofSeconds(15));
+        fleet.scrap(last);
+        fleet.runFor(ofSeconds(15));
+        fleet.retire("depot-4", hub);
+        become(CURRENT, hub);
+
+        fleet.revoke(last.certificate());
+
+        become(OFFLINE, hub);
+        fleet.runFor(ofSeconds(15));
+        fleet.retire("depot-3", hub);
+        become(CURRENT, hub);
+        stay(CURRENT, ofSeconds(30), hub);
     }
 
     private static Message report(Edition edition, Presence presence, List<Edition> inherited) {
