@@ -20,6 +20,7 @@ An open dispute is saved too, and taken up again after a crash. A replica also l
 And it keeps in mind the writes that it made while it was out of touch before that (`ExposedWrites`), since a peer on its own side of a partition may confirm them. If ticks beyond the last of their clock turn up later, it writes them again.
 
 Writes in a log that was set aside cannot be shown to a peer, since the new log has yet to take them. They are held against the replica's own store instead, once a peer has given it their tags (`SalvagedOwnWrites`).
+If the store is sound it has them already, and shows nothing. Those before the damage are then compared from the set-aside log after all, and are disputed only if they differ (`StrandedWrites`).
 
 | option | why it lost |
 |---|---|

@@ -2,7 +2,7 @@
 
 Status: partly mended
 
-Scripts: `forged-snapshot-erases-unsent-writes --early`, `forged-tags-meet-confirmed-writes train-writes`, `forged-snapshot-erases-writes-after-log-damage unsent`, `forged-snapshot-erases-writes-of-a-lost-store`, `rolled-back-train-brings-back-a-deleted-record`
+Scripts: `forged-snapshot-erases-unsent-writes --early`, `forged-tags-meet-confirmed-writes train-writes`, `forged-tags-meet-confirmed-writes depot-writes-short`, `forged-tags-meet-a-destroyed-log-and-store writes`, `forged-snapshot-erases-writes-after-log-damage unsent`, `forged-snapshot-erases-writes-of-a-lost-store`, `rolled-back-train-brings-back-a-deleted-record`
 
 Found by: the owner's list of bugs, and then the helpers who attacked its mends.
 
@@ -56,9 +56,19 @@ By reading, it still undoes a delete with no thief in two cases:
 1. *By age.* A depot takes a whole snapshot while it counts as sound, as after a rollback of its image or a very long absence, or it loses `log/reclaim`. That map was reclaimed under a period of less than half its own, or a wall clock is wrong by half a period. And a train then brings a write that was delivered, never acknowledged, and deleted.
 2. *By rebuilding.* A train is rolled back across a revocation, by more than `--reclaim-after` or at a depot of an older release, and its log is damaged too. Without the damage it does so already.
 
-**Is a fix left to try?** Not by age. A snapshot could say under which period it was reclaimed, but a thief's would name a short one.
-Rebuilding alone is left, with no question to the depot and only where a dispute is opened anyway. It would keep the writes of `forged-snapshot-erases-writes-after-log-damage unsent`, at the price of the second case. That is the trade which is already made for writes in the log, so it is a choice, and not a proof.
-Not tried either: writes in `salvage/` whose `memo` is unreadable or that only the set-aside store has, and comparing two depots' writes under one tag, which a partition needs.
+A snapshot could say under which period it was reclaimed, but a thief's would name a short one. So nothing is left to try by age.
+
+**Five more attempts** were each built, and run on real processes. The test for keeping one was that it changes no answer in a fleet with no thief. Two were kept.
+
+| case | attempt | outcome |
+|---|---|---|
+| Forged *writes*, and a bad sector among the unsent ones. The depot got 7 of 20. | The writes before the damage are compared from the set-aside log (`StrandedWrites`). Only if their hashes differ are they copied, rebuilt from the store (`StoredOriginals`). No rebuilt write is ever compared, which was the earlier mend's fault. | **Kept.** It does nothing if the very first unsent write is destroyed, or the forged ones have left the depot's log. |
+| Forged tags, a lost store and an unreadable `memo`. All were lost. | The newest 200,000 own writes in `salvage/` are checked against the new store, as the unconfirmed ones are when there is a `memo`. | **Kept.** Against a forged snapshot it does nothing, since only the `memo` says what never left the disk. |
+| A forged *snapshot*, and a bad sector among the unsent writes | Rebuilding alone, on the terms on which the log's writes are copied | **Failed.** `forged-snapshot-erases-writes-after-log-damage` passed. But with no thief, a damaged disk that was rolled back across a revocation brought back five of five deleted records, which stay deleted without it. Those are the two runs of [the proof](../disputed-tags.md#what-no-rule-can-tell), so no rule passes both. |
+| Writes that only the set-aside store has (`forged-tags-meet-a-destroyed-log-and-store`, 18 of 20) | They were rebuilt from its tables, and checked like those in the set-aside log. | **Failed.** Its mode `writes` passed. But where a destroyed put had replaced an earlier unsent one, the record ended with a field that the put had removed. The earlier write had been copied already, and the later one's copy names only the original. Its mode `snapshot` is the case of the proof again. |
+| A forgery across a partition that stops short (`forged-tags-meet-confirmed-writes depot-writes-short`, 10 of 20 on one side) | After a revocation, the writer compared all that it had written out of touch with each depot that it met. | **Failed.** With a depot as the writer all 20 came through, but one that lay beyond the forgery was copied from both sides, and stayed in conflict with itself. With a train as the writer nothing changed, since it never meets that side. And every honest revocation would have had returning trains compare their whole uploads. |
+
+**Not tried:** having depots pass a train's question on to each other, or compare its writes among themselves. The first needs the train to know when a partition has healed. In the second nobody but the writer can make the copies.
 
 **What is left** mostly cannot be told from an honest fleet: [the journal](../disputed-tags.md#what-no-rule-can-tell) has the proof. A forged snapshot still erases the writes of a train that crashed while any link was up, or that had handed them to a neighbour or a dying link, if its claim stops short. Depots of an older release never give a train the forged writes, so it differs from them in those records.
 So it does if the train links before anybody is revoked, and has crashed or made more writes than were claimed, which the script shows.
@@ -70,10 +80,10 @@ That was also the attempt on the last case, and it mends only half of it. A trai
 If it never does, they stay on that side (`train-writes`, which still fails). The honest writes are everywhere, unless the forgery stopped short of them or the thief was revoked only after the partition had healed. Then each side keeps its own, and the runbook says how to find and mend them.
 Writing again without a revocation was tried too, and copied writes in honest random fleets.
 No replica but the writer can mend that: only it knows that nobody has deleted its writes meanwhile, and 60 depots would each make a copy.
-By reading, writes in `salvage/` are still lost under forged tags if the set-aside `memo` is unreadable too, or if only the set-aside store has them. A forged snapshot erases those of a train that restarts while it is restoring for any reason but damage.
-If damage takes one of the unsent writes themselves, the new log starts after it, and only the later ones are copied: 7 of 20 in `forged-snapshot-erases-writes-after-log-damage unsent`. The rest are only in the store, and copying them from there is the third attempt above.
+Writes in `salvage/` are still lost under forged tags if only the set-aside store has them, and by reading under a forged snapshot if the set-aside `memo` is unreadable. A forged snapshot erases those of a train that restarts while it is restoring for any reason but damage.
+If damage takes one of the unsent writes themselves, the new log starts after it, and against a forged snapshot only the later ones are copied: 7 of 20 in `forged-snapshot-erases-writes-after-log-damage unsent`. The rest are only in the store, and copying them from there is the third attempt above.
 A train that loses its store, and links before anybody is revoked, loses them all.
-After damage to both the log and the store, a copy is made before the writes beyond a gap are back, so by reading it can outlive a delete among those.
+After damage to both the log and the store, a copy is made before the writes beyond a gap are back, so it can outlive a removal among those.
 A thief can also erase records that the fleet already had, even at some replicas and not at others, hide a tunnel's writes in the records that it names, as a wrong wall clock can, and give two depots different writes under one tag.
 
 By reading too, a train that is rolled back across a revocation, at a depot of an older release, can still undo a delete that has yet to reach that depot. So it can if its disk is full, since the copies then cannot wait.
@@ -85,6 +95,7 @@ By reading too, a train that is rolled back across a revocation, at a depot of a
 So did `aDisputeIsSavedWhileItWaits`, `aDisputeThatACrashCutShort…`, `afterACleanStopAClaim…`, and `copiesAreRefused…`, which has a case for each of the two bounds on a peer's copies.
 `RollbackAcrossARevocationTest` (a crash, a stop and a tunnel) and the three cases of `DisputedTagsTest.writesInALogThatWasSetAside…` and `andAForgedSnapshot…` failed before their mends, and those two scripts pass since. So did `aWriterThatCrossesThePartition…`, the two cases with a large record, and `HandedOutWritesTest.norDoesAGapInItsLog`. `evenIfItRestartsOnceMore…` failed on one seed of its three.
 `aPatchToARecordOfVeryManyFields…`, both cases of `writesThatANewLogHasTakenBack…` and `andSoDoesOneThatReachesThatSideOnlyOnALaterLink` failed before their mends, and the three scripts passed after. `WriteRemainsTest` holds a copy from a few fields against one from the whole record.
+`writesOutliveABadSectorAmongThem…` and `evenIfItsMemoIsLostToo` failed before their mends, and each has an honest twin in which nothing may be copied. `WriteRemainsTest` holds rebuilt writes against the merge rules.
 `HandedOutWritesTest.norAGapThatComesOnceItsLastLinkHasEnded` has the honest case of an inherited account. The earlier testers' scripts of deleted records that came back were run again after these three mends, and none brought anything back.
 `forged-snapshot-erases-unsent-writes` passes, also with `--restart`. So do `no-room-for-the-copies`, also with no room at all, `claim-stops-short-of-the-last-tick` and `thiefs-delete-kills-later-writes`.
 
@@ -110,6 +121,9 @@ A batch is now gone through a record at a time. `DisputedWritesTest` failed befo
 A tester found that a delete of a `latest` value passed for held, in a peer's records and in the check of `salvage/`, since it leaves the value's tag and name. So it was lost under a forged tag. Values are now counted too.
 Both cases of `aDeleteOfALatestValueDoesNotPassForHeld` failed before that. The tester's script, `delete-of-a-latest-value-passes-for-held`, has a forged snapshot and no revocation, and so belongs to what is left.
 
+Against the comparison from a set-aside log, the author ran the two scripts that undid the earlier mends, and a damaged disk that was rolled back across a revocation, with and without reclaiming. Nothing came back.
+Against the check without a `memo`, 75 random honest fleets lost stores while every `memo` was ignored. In 5,800 rounds of checking no write seemed to be lacking.
+
 ## Cost
 
 After a link that ended with writes unacknowledged, confirmations wait for one more round trip, and the depot decodes a block of its log. Three messages in version 5, and more fields at the end of `memo`, which is saved once more when a replica is cut off, when it links, and at a clean stop.
@@ -117,3 +131,4 @@ Each revocation adds a clock to the lineage for each writer. Clients wait while 
 An image that is rolled back across a revocation, and by more than `--reclaim-after`, can bring back values that were replaced meanwhile.
 While a dispute waits for a backlog, none of that replica's writes counts as confirmed, and a clean stop leaves the copies for the next start. A set-aside log has one more file, `checked`, and restoring ends up to a second later, or after one read for each unsent write there.
 A writer whose tags were forged across a partition compares that span once with each depot that it meets. A dispute reads a record of very many fields twice.
+If writes before a bad sector prove to differ, clients wait for one pass over the store, and a train then replaces its store to get the forged ones. After the loss of both store and `memo`, restoring waits for up to 200,000 reads.

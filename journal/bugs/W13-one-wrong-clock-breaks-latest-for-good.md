@@ -30,9 +30,11 @@ A wider span was tried first. It did not wrap, but its step was of hours, and so
 and tells its trains (`FleetTime`, [the protocol](../../docs/protocol.md#heartbeats-and-the-state)). Clocks from before 2025 have no vote, so trains that all woke in 1970 take nobody with them. A replica whose time falls opens another clock, and so leaves its high stamps behind.
 
 A train that has agreed with one depot, and whose clock has not been set since, does not follow another, or another run, on its word alone. That is two clocks against one.
+It remembers the last two runs that it agreed with, so one is left to speak against the other if that steps ahead. A train that has stood still hears such a step too, and must follow. A heartbeat has the depot's steady clock as well, which tells the two apart: setting a wall clock does not move it.
 
 **What is left cannot be mended.** Take a depot and one train, both started afresh, whose clocks differ by an hour. If the train is slow it must follow, or it loses to older readings. If the depot is ahead it must not.
 Every clock reading, message and file is the same in the two cases, but for a shift of true time that neither can see, so any rule is wrong in one. A jump of the wall clock decides nothing, since a clock that is put right jumps too. Nor does the time of the last save.
+Nor would it help to save a witness across a restart: a train's clock may lose any time while it is off, so the train hears the same if it is now slow. And a train that has met only one run hears the same from a clock that steps ahead as from one that is put right, if both were slow alike.
 The same holds if most clocks are wrong alike. The rule chosen bounds the harm: on one depot's word a train moves by at most a day, so nothing is spoilt for longer, and beyond that only a wrong clock's own writes can lose.
 
 Nor can ranking be made exact in the records that a wrong clock wrote to. Take a writer that has restarted and heard no clock, and finds a stamp an hour ahead. It sees the same if it is itself an hour slow, and then a step puts every sound clock's later writes behind its own, which the history check caught when it was tried.
@@ -55,7 +57,7 @@ It also found a train following its depot for the second before its own vote bro
 A later attack: The vote held with a depot that was an hour or ten years ahead, also after it was put right while running, and reclaiming lost no write. In the wrong clock's own records an older reading still won if the error was under a day, which was mended and rechecked. It also won after a batch of 10,000 writes to such a record, which was not rechecked. A slow train that had restarted in an idle fleet lost to an older reading; that was mended and rechecked.
 
 The history check (seed 9121, D46) had a depot restart a day ahead, and hear only one train for 2 s. That train followed it, though it had agreed with the depot's last run. It no longer does (`aTrainThatHasAgreedWithAClock…`, which failed on every seed before).
-A tester confirmed that, and showed that the train still follows if it has restarted too, or if the new run starts right and then steps ahead. The first is the case of the proof. In the second it hears just what it would had its own machine stood still.
+A tester confirmed that, and showed that the train still follows if it has restarted too, or if the new run starts right and then steps ahead. The first is the case of the proof. The second is mended (`norOneThatRestartsRightAndThenStepsAhead`, which failed on every seed before). `FleetTimeTest` has the train that stood still, which two witnesses alone would have left slow.
 
 ## Cost
 

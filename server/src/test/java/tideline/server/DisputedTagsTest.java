@@ -230,7 +230,14 @@ class DisputedTagsTest {
 
         awaitBothHold(1 + otherWrites + 1 + 9);
         assertEquals(404, depot.get(note("saved-0")).status());
-        assertEquals(List.of("scan"), depot.get(note("large")).json().get("body").propertyStream().map(Map.Entry::getKey).toList());
+        assertEquals(
+                List.of("scan"),
+                depot.get(note("large"))
+                        .json()
+                        .get("body")
+                        .propertyStream()
+                        .map(Map.Entry::getKey)
+                        .toList());
         assertEquals(0, depot.get(note("large")).json().path("conflicts").size());
     }
 
@@ -787,7 +794,10 @@ class DisputedTagsTest {
         byte[] noise = new byte[60_000];
         new Random(1).nextBytes(noise);
         train.put(note("large"), "{\"scan\":0,\"old\":1}").expect(200);
-        train.put(note("large"), "{\"scan\":\"%s\",\"n\":1}".formatted(Base64.getEncoder().encodeToString(noise)))
+        train.put(
+                        note("large"),
+                        "{\"scan\":\"%s\",\"n\":1}"
+                                .formatted(Base64.getEncoder().encodeToString(noise)))
                 .expect(200);
         saveTen();
         train.call("DELETE", note("saved-0"), "").expect(200);

@@ -153,7 +153,8 @@ class RevocationStoreTest {
 
         authority.revoke(List.of("depot"));
 
-        RevocationLists both = RevocationLists.EMPTY.plus(Pem.readRevocations(others)).plus(Pem.readRevocations(list));
+        RevocationLists both =
+                RevocationLists.EMPTY.plus(Pem.readRevocations(others)).plus(Pem.readRevocations(list));
         assertEquals(2, both.lists().size());
     }
 

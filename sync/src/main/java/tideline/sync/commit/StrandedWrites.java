@@ -31,7 +31,8 @@ public final class StrandedWrites {
                 .flatMap(segment -> segment.blocks().stream())
                 .filter(block -> block.ranges().indexOf(span.clock()) >= 0)
                 .flatMap(block -> block.writes().stream())
-                .filter(write -> write.tag().clock() == span.clock() && span.contains(write.tag().tick()))
+                .filter(write -> write.tag().clock() == span.clock()
+                        && span.contains(write.tag().tick()))
                 .takeWhile(write -> write.tag().tick() == span.afterTick() + writes.size() + 1
                         && writes.size() < mostWrites
                         && bytes[0] < mostBytes)

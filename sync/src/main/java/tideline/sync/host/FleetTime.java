@@ -55,7 +55,8 @@ public final class FleetTime {
      */
     private record Witness(long instance, long offsetMillis, long settingMillis) {
         boolean isSameClockAs(Witness other) {
-            return instance == other.instance && Math.abs(settingMillis - other.settingMillis) < AGREE_WITHIN_MILLIS / 2;
+            return instance == other.instance
+                    && Math.abs(settingMillis - other.settingMillis) < AGREE_WITHIN_MILLIS / 2;
         }
     }
 

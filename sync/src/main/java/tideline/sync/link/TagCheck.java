@@ -147,10 +147,11 @@ final class TagCheck {
             List<TickSpan> all = checking.isEmpty() ? List.of() : confirmations.unconfirmedAmong(checking);
             overtaken = confirmations.takeOvertakenAt(peer);
             spans.addAll(overtaken);
-            stranded = (checking.isEmpty() ? List.<TickSpan>of() : confirmations.strandedAmong(checking)).stream()
-                    .map(disputes::unsettledPartOf)
-                    .filter(span -> !span.isEmpty())
-                    .toList();
+            stranded = (checking.isEmpty() ? List.<TickSpan>of() : confirmations.strandedAmong(checking))
+                    .stream()
+                            .map(disputes::unsettledPartOf)
+                            .filter(span -> !span.isEmpty())
+                            .toList();
             spans.addAll(stranded);
             // If all were handed out, it is the oldest clock that others knew before, and can have gone on with.
             boolean isRoutine = !all.isEmpty() && confirmations.handedOut().covers(checking);
