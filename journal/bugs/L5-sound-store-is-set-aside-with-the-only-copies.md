@@ -33,4 +33,4 @@ A later attack: With an older copy of `log/` and a bad MANIFEST, the store was s
 
 ## Cost
 
-The lineage is on disk twice, and read twice at a start. A flush that follows a new clock has one more fsync. What is printed from a store is a record's fields, not its writes, and may include a record whose delete had been reclaimed.
+The lineage is on disk twice, and read twice at a start. A flush that follows a new clock has one more fsync. What is printed from a store is a record's fields, not its writes. For deletes that had been reclaimed, see [W55](W55-salvage-of-a-store-ignores-reclaiming.md).

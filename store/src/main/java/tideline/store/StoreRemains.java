@@ -29,6 +29,15 @@ public record StoreRemains(ClockMap writes, boolean isWhole) {
         }
     }
 
+    /** The writes whose tombstones those tables may lack. Likewise. */
+    public static ClockMap reclaimedByLabels(List<Path> tables) {
+        try (var remains = new TableRemains(tables)) {
+            return ClockMap.of(remains.labels().stream()
+                    .flatMap(label -> AppliedMaps.fromLabel(label).reclaimProgress().map().heads().stream())
+                    .toList());
+        }
+    }
+
     /** Reads all of them, since the newest label may be what is missing. Only the labels speak for large records. */
     public static StoreRemains byLabelsAndRows(List<Path> tables) {
         StoreRemains labelled = byLabels(tables);

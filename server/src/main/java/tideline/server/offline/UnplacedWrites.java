@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tideline.base.budget.HeapShare;
@@ -50,13 +51,6 @@ public final class UnplacedWrites {
 
     /** A live record only spares some lines, which is not worth the heap that a larger one would take. */
     private static final long MOST_LIVE_BYTES = HeapShare.REPLACED.bytes() / 10;
-
-    /** @param dealtWith what is held, and what has been printed from this store and given up before */
-    private record SetAsideStore(Path folder, TableRemains tables, CachedCausalContext dealtWith) {
-        RecordState lacking(StoredRecord stored) {
-            return stateOf((stored instanceof RecordState small ? small.reduced() : stored).reduceLacking(dealtWith));
-        }
-    }
 
     private record Rows(SetAsideStore store, RowCursor cursor) {}
 
@@ -100,7 +94,8 @@ public final class UnplacedWrites {
         stores = logs.stream().allMatch(log -> log.isHeld(held))
                 ? List.of()
                 : folder.quarantine().stores().stream().map(this::openSetAside).toList();
-        present = open(folder.store());
+        new TableEnds(folder.store()).restore();
+        present = new TableRemains(folder.store());
     }
 
     /**
@@ -119,19 +114,14 @@ public final class UnplacedWrites {
             return writes.printAll(partBytes);
         } finally {
             writes.present.close();
-            writes.stores.forEach(store -> store.tables().close());
+            writes.stores.forEach(SetAsideStore::close);
         }
-    }
-
-    private static TableRemains open(Path store) {
-        new TableEnds(store).restore();
-        return new TableRemains(store);
     }
 
     private SetAsideStore openSetAside(Path store) {
         CausalContext dealtWith = held.copy();
         folder.quarantine().givenUpWith(store).forEach(log -> dealtWith.add(log.known()));
-        return new SetAsideStore(store, open(store), new CachedCausalContext(dealtWith));
+        return new SetAsideStore(store, lineage, dealtWith);
     }
 
     private long printAll(long partBytes) throws IOException {
@@ -148,13 +138,7 @@ public final class UnplacedWrites {
         if (leftOut > 0) {
             LOG.warn("{} writes are left out, since later ones have replaced all that they did", leftOut);
         }
-        for (SetAsideStore store : stores) {
-            if (store.tables().gaps() > 0) {
-                LOG.warn(
-                        "parts of {} cannot be read, and are left out. Values that they had replaced may be printed",
-                        store.folder());
-            }
-        }
+        stores.forEach(SetAsideStore::reportDoubts);
         if (lines > 0 && present.gaps() > 0) {
             LOG.warn("parts of the replica's own store cannot be read, so some removals may be missing. Let it replace"
                     + " its store and run this again, or at least import these lines on this replica");
@@ -174,36 +158,37 @@ public final class UnplacedWrites {
         RowCursor presentRows = present.rows();
         boolean hasPresent = !stores.isEmpty() && presentRows.next();
         // Not merged first, since an original that was given up could then oust its copy, and be left out itself.
-        List<Rows> cursors = new ArrayList<>(stores.stream()
-                .map(store -> new Rows(store, store.tables().rows()))
-                .toList());
+        List<Rows> cursors = new ArrayList<>(
+                stores.stream().map(store -> new Rows(store, store.rows())).toList());
         cursors.removeIf(each -> !each.cursor().next());
-        while (!cursors.isEmpty()) {
-            RowCursor lowest = cursors.stream()
-                    .map(Rows::cursor)
+        boolean visitsPresent = stores.stream().anyMatch(SetAsideStore::mayImplyRemovals);
+        while (!cursors.isEmpty() || (visitsPresent && hasPresent)) {
+            RowCursor lowest = Stream.concat(
+                            cursors.stream().map(Rows::cursor),
+                            Stream.ofNullable(visitsPresent && hasPresent ? presentRows : null))
                     .min(RowCursor::compareKeyTo)
                     .orElseThrow();
             List<Rows> rows = cursors.stream()
                     .filter(each -> each.cursor().compareKeyTo(lowest) == 0)
                     .toList();
             Key key = lowest.key();
-            if (isWanted.test(key)
-                    && !rows.stream()
-                            .allMatch(each ->
-                                    each.cursor().state().isWithin(each.store().dealtWith()))) {
-                while (hasPresent && presentRows.compareKeyTo(lowest) < 0) {
-                    hasPresent = presentRows.next();
-                }
-                boolean isPresent = hasPresent && presentRows.compareKeyTo(lowest) == 0;
+            boolean isDue =
+                    visitsPresent || rows.stream().anyMatch(each -> each.store().hasNewsIn(each.cursor()));
+            while (isDue && hasPresent && presentRows.compareKeyTo(lowest) < 0) {
+                hasPresent = presentRows.next();
+            }
+            boolean isPresent = hasPresent && presentRows.compareKeyTo(lowest) == 0;
+            if (isDue && isWanted.test(key)) {
                 print(
                         key,
                         rows.stream()
-                                .map(each -> each.store().lacking(each.cursor().state()))
+                                .map(each -> each.store().lacking(each.cursor()))
                                 .reduce(RecordState.EMPTY, RecordState::merge),
                         Objects.requireNonNullElseGet(ofLogs.records().remove(key), StrandedLogs.Writes::new),
                         isPresent ? presentRows.state() : RecordState.EMPTY,
                         since);
             }
+            hasPresent = isPresent ? presentRows.next() : hasPresent;
             cursors.removeIf(each -> rows.contains(each) && !each.cursor().next());
         }
         for (var record : ofLogs.records().entrySet()) {
@@ -221,6 +206,14 @@ public final class UnplacedWrites {
         }
         RecordState stranded = ofStores.merge(ofLogs.state());
         RecordState live = live(key, now);
+        for (SetAsideStore store : stores) {
+            stranded = store.mayImplyRemovals()
+                    ? stranded.merge(store.impliedRemovals(key, live.merge(stranded)))
+                    : stranded;
+        }
+        if (stranded.isEmpty() && ofLogs.count() == 0) {
+            return;
+        }
         List<Edit> edits = new SalvagedEdits(
                         key, stranded, live, since.wouldReplace(key, stranded), new CachedCausalContext(held))
                 .all();
@@ -251,7 +244,7 @@ public final class UnplacedWrites {
 
     private RecordState inAllStores(Key key) {
         return stores.stream()
-                .map(store -> store.lacking(store.tables().find(key)))
+                .map(store -> store.lacking(key))
                 .reduce(live(key, present.find(key)), RecordState::merge);
     }
 

@@ -35,11 +35,13 @@ final class ManifestCheck {
 
     private ManifestCheck() {}
 
-    /** @throws StoreDamagedException unless every record is sound, but for a last that may be torn */
-    static void check(Path folder) {
-        if (manifestIn(folder) instanceof Path manifest) {
-            soundBytes(read(manifest), manifest);
-        }
+    /**
+     * Returns whether there is a list.
+     *
+     * @throws StoreDamagedException unless every record is sound, but for a last that may be torn
+     */
+    static boolean check(Path folder) {
+        return manifestIn(folder) instanceof Path manifest && soundBytes(read(manifest), manifest) > 0;
     }
 
     /**

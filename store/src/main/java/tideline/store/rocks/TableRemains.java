@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -34,6 +35,8 @@ public final class TableRemains implements AutoCloseable {
     private final List<SstFileReaderIterator> iterators = new ArrayList<>();
     private final IdentityHashMap<SstFileReader, Span> spans = new IdentityHashMap<>();
     private int gaps;
+    private @Nullable ListedRows listed;
+    private boolean hasEveryTable;
 
     /** The first and the last row of a table. Null where it cannot be read. */
     private record Span(byte @Nullable [] first, byte @Nullable [] last) {
@@ -58,6 +61,45 @@ public final class TableRemains implements AutoCloseable {
         return FileTrees.children(folder).stream()
                 .filter(file -> file.toString().endsWith(".sst"))
                 .toList();
+    }
+
+    /**
+     * Goes by the store's own list from now on, if that is sound and names just these tables. One that has lost its end
+     * would hide the newest.
+     */
+    public void consultListIn(Path folder) {
+        List<Path> files = tablesIn(folder);
+        listed = ListedRows.open(folder);
+        if (listed != null && !listed.tables(folder).equals(Set.copyOf(files))) {
+            listed.close();
+            listed = null;
+        }
+        hasEveryTable = files.size() == tables.size()
+                && !ListedRows.hasSoundList(folder)
+                && new TableEnds(folder).showNoTableMissing();
+    }
+
+    /** If not, a row may have values that a sweep has since done away with, together with their tombstones. */
+    public boolean isListed() {
+        return listed != null;
+    }
+
+    /** Just what the store had of this record. Null unless its list says so, and all of that can be read. */
+    public @Nullable StoredRecord findListed(Key record) {
+        byte[] key = RowKeys.of(record);
+        int gapsBefore = gaps;
+        StoredRecord found = listed != null && listed.row(key) instanceof StoredRow row ? recordOf(key, row) : null;
+        return gaps == gapsBefore ? found : null;
+    }
+
+    /** At least what the store had of it. Null if some of that may be in a bad block, or in a table that is missing. */
+    public @Nullable StoredRecord findWhole(Key record) {
+        if (listed != null || !hasEveryTable) {
+            return findListed(record);
+        }
+        int gapsBefore = gaps;
+        StoredRecord found = find(record);
+        return gaps == gapsBefore ? found : null;
     }
 
     /** The newest, and any that it has replaced and that no compaction has dropped yet. */
@@ -114,6 +156,9 @@ public final class TableRemains implements AutoCloseable {
 
     @Override
     public void close() {
+        if (listed != null) {
+            listed.close();
+        }
         iterators.forEach(SstFileReaderIterator::close);
         tables.forEach(SstFileReader::close);
         reads.close();

@@ -1,0 +1,45 @@
+# W55. `salvage` of a store brings back what was removed and reclaimed
+
+Status: partly mended
+
+Found by: the tester of the operator's tools.
+
+Scripts: `salvage-prints-records-that-were-deleted`
+
+## How it showed
+
+A depot's store was set aside, and no peer in reach had its writes. The operator followed the runbook. Records that had been deleted for longer than `--reclaim-after` came back, in two ways:
+
+1. `tideline salvage` printed them as live.
+2. A train that had been away refilled the depot with its old records. `salvage` printed the later puts and none of the removals, so a deleted record, a removed field and a replaced value were back everywhere.
+
+## Cause
+
+`salvage` merged the rows of all the tables, in no order, and printed the tombstones that it found. A sweep drops a tombstone by replacing or deleting its row, which such a merge ignores. So once a compaction has dropped the tombstone, an older table's value stands alone.
+And nothing read the reclaimed map, which says that a value that the store no longer has was removed.
+
+## Mend
+
+Both matter only if the replica lacks some of that store's reclaimed map, and nothing changes otherwise (`SetAsideStore`).
+
+1. If the store's `MANIFEST` is sound, and names just the tables that are there, each row is read through RocksDB, which knows their order (`ListedRows`). Where that meets a bad block, the merge is used as before.
+2. The replica's own records are joined with the store's, [as with a whole snapshot](../../docs/reclaiming.md#how-it-works), and the implied tombstones are printed.
+   A missing table or a bad block would look like a removal, and so lose data. So a removal is printed only if every block that could have the record was read, and the tables are known to be all there: by the `MANIFEST`, or if that is lost, by the copies in `ends/`. Otherwise a warning names the record.
+
+## Test
+
+`SalvageOfReclaimedTest.whatItHadRemovedStaysRemoved` fails without the second mend, and the two cases after it fail if a doubt is ignored. `ListedRowsTest` holds the first.
+The tester's script for the second way passes, with the `MANIFEST` and without. That for the first passes with `listed`, and shows what is left without it.
+
+## Cost
+
+Such a `salvage` reads the replica's whole store too, and looks up each record in the one that was set aside.
+If the `MANIFEST` is lost, and a table too before its end was ever copied, that may go unseen, and the values that only it had are printed as removed.
+
+## What is left
+
+**If the `MANIFEST` is lost, the first way remains,** and `salvage` says that it may. The tables cannot say what it said. Let one have a record's value, and another, made by a later compaction, the sweep's delete of that row.
+If the value is the older, the record was deleted. If it is the newer, somebody made the record again, and the delete has only been carried along. A table that was ingested, and never compacted, has no sequence number but the one in the `MANIFEST`, so the files look alike, and leaving the value out would lose a saved write.
+RocksDB's Java interface does not even show a table's deletes. A second copy of the `MANIFEST`, kept by the running replica, would close this. It was not built, since it would change every flush in the last hours of the last session.
+
+The second way remains for the records that the warnings name.
