@@ -19,8 +19,10 @@ import tideline.record.Field;
 import tideline.record.Merge;
 import tideline.record.Op;
 import tideline.simulator.model.WriteSet;
+import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
+import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.SyncTuning;
 import tideline.sync.model.Wait;
 import tideline.sync.wire.Message.Heartbeat;
@@ -240,11 +242,29 @@ class AwaitedUploadsTest extends StateScript {
     @RepeatedTest(SEEDS)
     void anUploadThatBeginsWhileADepotIsAwaitedCountsOnceThatIsBack() {
         leaveATrainWithTheOnlyCopies();
+
+        anUploadCountsOnceADepotIsBack();
+    }
+
+    /** Such a run leaves no report, so the depot whose word is taken cannot tell its successor from a new one. */
+    @RepeatedTest(SEEDS)
+    void evenIfTheLostDiskRanTheOldestVersion() {
+        fleet.speak(ProtocolVersions.OLDEST);
+        Machine old = fleet.addDepot("depot-1", "depot-2", "depot-3");
+        fleet.speak(ProtocolVersions.NEWEST);
+        leaveATrainWithTheOnlyCopies(List.of(
+                old, fleet.addDepot("depot-2", "depot-1", "depot-3"), fleet.addDepot("depot-3", "depot-1", "depot-2")));
+
+        anUploadCountsOnceADepotIsBack();
+    }
+
+    private void anUploadCountsOnceADepotIsBack() {
         Machine away = fleet.addDepot("depot-4", "depot-3");
         become(CURRENT, away);
         fleet.runFor(ofSeconds(2));
         Runnable back = fleet.network().isolate(away);
-        wipe(lost);
+        lost.restore(DiskImage.blank());
+        lost.restartSpeaking(ProtocolVersions.NEWEST);
         mend.getLast().run();
         stay(RESTORING, ofSeconds(15), lost);
         beginUpload();
@@ -473,7 +493,10 @@ class AwaitedUploadsTest extends StateScript {
 
     /** They have reached depot-1, which is cut off from everybody. */
     private void leaveATrainWithTheOnlyCopies() {
-        List<Machine> depots = addDepots(3);
+        leaveATrainWithTheOnlyCopies(addDepots(3));
+    }
+
+    private void leaveATrainWithTheOnlyCopies(List<Machine> depots) {
         lost = depots.get(0);
         fellow = depots.get(1);
         third = depots.get(2);
