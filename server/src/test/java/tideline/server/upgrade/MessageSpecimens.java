@@ -106,7 +106,10 @@ final class MessageSpecimens {
             new Message.SalvageOffer(1, LATE),
             new Message.SalvageHeld(1, LATE),
             new Message.ProbeWrites(new byte[] {1}),
-            new Message.WritesCompared(1, 2, List.of(new byte[] {3})));
+            new Message.WritesCompared(1, 2, List.of(new byte[] {3})),
+            new Message.UploadsAwaited(List.of(1L, -2L)),
+            new Message.UploadsDelivered(List.of(1L)),
+            new Message.EarlierRun(1));
 
     private MessageSpecimens() {}
 

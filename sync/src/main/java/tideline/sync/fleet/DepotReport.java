@@ -22,14 +22,19 @@ final class DepotReport {
 
     private final String depot;
     private final long instance;
+    private final Reach reach;
     private final Map<String, Numbered<Sighting>> sightings = new LinkedHashMap<>();
     private final SequencedMap<Long, Numbered<Edition>> inherited = new LinkedHashMap<>();
     private @Nullable List<Sighting> notable;
     private long sequence;
     private long confirmedMillis = Long.MIN_VALUE;
-    private long reachedMillis = Long.MAX_VALUE;
 
     DepotReport(String depot, long instance) {
+        this(depot, instance, new Reach());
+    }
+
+    DepotReport(String depot, long instance, Reach reach) {
+        this.reach = reach;
         this.depot = depot;
         this.instance = instance;
     }
@@ -86,13 +91,8 @@ final class DepotReport {
         return confirmedMillis;
     }
 
-    /** Since when it has been live without a break. */
-    long reachedMillis() {
-        return reachedMillis;
-    }
-
-    void noteReach(boolean isLive, long nowMillis) {
-        reachedMillis = isLive ? Math.min(reachedMillis, nowMillis) : Long.MAX_VALUE;
+    Reach reach() {
+        return reach;
     }
 
     void confirm(long atMillis) {

@@ -39,6 +39,10 @@ public final class DepotsInView {
         }
     }
 
+    void noteEarlierRun(long heardMillis) {
+        earlierRunMillis = Math.max(earlierRunMillis, heardMillis);
+    }
+
     /** False for a depot that is new to all those in reach, and so has given them no sign of having held anything. */
     public boolean hasRunBefore() {
         return earlierRunMillis != NEVER;

@@ -24,6 +24,7 @@ import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.Role;
 import tideline.sync.wire.Message.Awaiting.Run;
+import tideline.sync.wire.Message.EarlierRun;
 import tideline.sync.wire.Message.FleetNews;
 import tideline.sync.wire.Message.Heartbeat;
 import tideline.sync.wire.Message.Report;
@@ -40,10 +41,9 @@ public final class FleetTracker {
 
     /**
      * @param round see {@link Sighting#isUploading}
-     * @param links from here to its depot
-     * @param reachedMillis since when that has been in reach
+     * @param links from here to its depot, or 0 while the way there is being reset
      */
-    public record Upload(String train, long round, int links, long reachedMillis) {}
+    public record Upload(String train, long round, int links, Reach depot) {}
 
     private final Environment env;
     private final ReportTable table;
@@ -55,6 +55,7 @@ public final class FleetTracker {
     private final CallersRetirements callersRetirements;
     private final Map<Session, ReportExchange> exchanges = new LinkedHashMap<>();
     private final Map<Long, Long> askedMillis = new HashMap<>();
+    private final UnreportedRuns unreported;
 
     /** @param instance as in this run's greetings */
     public FleetTracker(Environment env, long instance) {
@@ -66,6 +67,7 @@ public final class FleetTracker {
         file = new ReportFile(env, table, callersRetirements);
         roster = new Roster(env, table);
         depots = new DepotsInView(table, roster);
+        unreported = new UnreportedRuns(env, table);
         file.load();
         review();
         callersRetirements.takeRevoked().forEach(this::unretire);
@@ -76,6 +78,9 @@ public final class FleetTracker {
             strangers.add(session);
         }
         String name = session.link().name();
+        if (isReporting(session)) {
+            unreported.onUp(session.link());
+        }
         if (session.isDepot() ? roster.isNoLongerDepot(name) : roster.isRetired(name)) {
             // At once, or a crash would retire it again, and cancel whatever it is about to be owed.
             own.put(LinkObserver.sight(session, GONE, 0));
@@ -103,6 +108,9 @@ public final class FleetTracker {
             if (!isListed) {
                 callersRetirements.note(session.holder().certificate(), retiredIn(changes));
             }
+        }
+        if (news instanceof EarlierRun(long agoMillis)) {
+            depots.noteEarlierRun(env.nowMillis() - agoMillis);
         }
         table.noteRevocations(env.host().revocations().digest(), env.nowMillis());
         Objects.requireNonNull(exchange).on(news);
@@ -176,14 +184,12 @@ public final class FleetTracker {
     public List<Upload> uploadsElsewhere() {
         long sinceMillis = env.nowMillis() - Heartbeat.REPORTED_SILENCE_MILLIS;
         return table.all().stream()
-                .filter(report -> table.linksTo(report) > 0)
+                .filter(report -> report != own)
+                .filter(report -> table.isLive(report) || report.reach().mayBeOnlyReset(env.nowMillis()))
                 .flatMap(report -> report.uploading()
                         .filter(train -> train.isLinked() || train.heardMillis() > sinceMillis)
                         .map(train -> new Upload(
-                                train.name(),
-                                train.build().instance(),
-                                table.linksTo(report),
-                                Math.min(report.reachedMillis(), env.nowMillis()))))
+                                train.name(), train.build().instance(), table.linksTo(report), report.reach())))
                 .toList();
     }
 
@@ -191,7 +197,15 @@ public final class FleetTracker {
     public long lastReachedMillis() {
         return table.all().stream()
                 .filter(table::isLive)
-                .mapToLong(report -> Math.min(report.reachedMillis(), env.nowMillis()))
+                .mapToLong(report -> Math.min(report.reach().reachedMillis(), env.nowMillis()))
+                .max()
+                .orElseThrow();
+    }
+
+    /** Likewise, but for those whose link was only reset. */
+    public long lastReturnedMillis() {
+        return table.all().stream()
+                .mapToLong(report -> report.reach().returnedMillis())
                 .max()
                 .orElseThrow();
     }
@@ -350,7 +364,7 @@ public final class FleetTracker {
         table.review(heardMillis.keySet());
         table.noteRevocations(env.host().revocations().digest(), env.nowMillis());
         for (DepotReport report : table.all()) {
-            report.noteReach(table.isLive(report), env.nowMillis());
+            report.reach().note(table.isLive(report), env.nowMillis());
             if (table.isLive(report)) {
                 report.confirm(heardMillis.getOrDefault(report.instance(), env.nowMillis()));
             }

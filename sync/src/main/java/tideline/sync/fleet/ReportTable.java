@@ -144,7 +144,10 @@ final class ReportTable {
             return false;
         }
         if (news.after() == 0) {
-            byInstance.put(instance, new DepotReport(news.depot(), instance));
+            // It comes whole with each new link.
+            Reach reach = get(instance) instanceof DepotReport earlier ? earlier.reach() : new Reach();
+            reach.noteBreak();
+            byInstance.put(instance, new DepotReport(news.depot(), instance, reach));
         }
         DepotReport report = Objects.requireNonNull(get(instance));
         report.apply(news, sentMillis);

@@ -54,6 +54,8 @@ import tideline.sync.wire.Message.RunsRelease;
 import tideline.sync.wire.Message.ToRequester;
 import tideline.sync.wire.Message.ToSource;
 import tideline.sync.wire.Message.TreePlace;
+import tideline.sync.wire.Message.UploadsAwaited;
+import tideline.sync.wire.Message.UploadsDelivered;
 import tideline.sync.wire.Message.VerdictReply;
 import tideline.sync.wire.Message.WaitQuoted;
 import tideline.sync.wire.Message.WaitWanted;
@@ -111,6 +113,7 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
     private final Outbound outbound;
     private final ReclaimExchange reclaiming;
     private final NeighbourExchange neighbouring;
+    private final AskingExchange askings;
     private final GapExchange gaps;
     private final DefinitionExchange definitions;
     private final TimeExchange time;
@@ -155,6 +158,7 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
         revocations = new RevocationExchange(env, link);
         reclaiming = new ReclaimExchange(env, reclaimer, link, inbound.staged());
         neighbouring = new NeighbourExchange(env, link, outbound, confirmations);
+        askings = new AskingExchange(env, link);
         outdatedPeer = OutdatedPeer.of(link, heard.announcement().newest(), heldByPeer(), env);
         told = new OwnAnnouncements(env, link, sent, heard, outbound, owner::isRestoring);
         gaps = new GapExchange(env, link, told);
@@ -201,6 +205,15 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
 
     public NeighbourExchange neighbouring() {
         return neighbouring;
+    }
+
+    public AskingExchange askings() {
+        return askings;
+    }
+
+    @Override
+    public boolean hasAnswered(long asking) {
+        return askings.hasAnswered(asking);
     }
 
     public GapExchange gaps() {
@@ -290,6 +303,8 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
             when link.isNeighbour() -> throw new MalformedException("a neighbour speaks as a depot");
             case TreePlace place -> neighbouring.on(place);
             case HeldByDepots held -> neighbouring.on(held);
+            case UploadsAwaited awaited -> askings.on(awaited);
+            case UploadsDelivered delivered -> askings.on(delivered);
             case HoldReclaiming hold -> reclaiming.on(hold);
             case ReclaimedMap reclaimed -> {
                 reclaiming.on(reclaimed);

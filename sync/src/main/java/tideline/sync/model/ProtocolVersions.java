@@ -14,7 +14,7 @@ import tideline.base.bytes.MalformedException;
  */
 public final class ProtocolVersions {
     public static final int OLDEST = 2;
-    public static final int NEWEST = 5;
+    public static final int NEWEST = 6;
 
     /** The only release whose newest version is the oldest, in which it has no way to name itself. */
     public static final String OLDEST_RELEASE = "0.1.0";

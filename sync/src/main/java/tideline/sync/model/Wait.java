@@ -97,6 +97,16 @@ public record Wait(Reason reason, @Nullable String peer, String message) {
                         .formatted(depot, holder, holder));
     }
 
+    /** @param parent the neighbour through which a train that lists no depot has asked one */
+    public static Wait forAnswer(String parent) {
+        return new Wait(
+                Reason.BACKLOG,
+                parent,
+                ("no depot has yet said, by way of %s, that the trains have delivered their writes, which this disk may once have held."
+                                + " The links in the depots' statuses show which have not. To do without them, run %s here")
+                        .formatted(parent, ACCEPT_LOSS));
+    }
+
     public static Wait behindUploads(String depot) {
         return new Wait(
                 Reason.BACKLOG,

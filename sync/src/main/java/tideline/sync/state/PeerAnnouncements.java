@@ -233,7 +233,7 @@ public final class PeerAnnouncements {
                 && status.lags().stream().allMatch(UpstreamLag.RESTORING_FELLOW::equals);
     }
 
-    /** A train has no lags of its own, and uses their place for two signals. */
+    /** A train has no lags of its own, and uses their place for a signal. */
     public boolean signals(UpstreamLag signal) {
         return role == Role.TRAIN
                 && status() instanceof PeerStatus status

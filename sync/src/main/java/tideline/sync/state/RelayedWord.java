@@ -1,5 +1,6 @@
 package tideline.sync.state;
 
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.state.Surroundings.LinkedPeer;
@@ -9,16 +10,34 @@ import tideline.sync.wire.Upstream;
 /**
  * How a train that lists no depot comes by a depot's word. A train that is current holds what a sound depot held a few seconds
  * ago, and each train that keeps up with its parent is a few seconds further behind. So one that has kept up for that
- * long in all holds what the depot held when it began to.
+ * long in all holds what the depot held when it began to. That time counts only once the depot has answered its
+ * <em>asking</em>, and so has had the uploads that were under way.
  */
 final class RelayedWord {
+    private final RandomGenerator random;
+    private @Nullable Long asking;
+
+    /** Since when the present parent has stood by the answer. */
+    private long answeredMillis = CatchUpDeadlines.NEVER;
+
     private @Nullable LinkedPeer parent;
     private long sinceMillis;
     private int hops;
     private boolean isGiven;
 
+    RelayedWord(RandomGenerator random) {
+        this.random = random;
+    }
+
     /** @param present null unless this train lists no depot, and streams with a parent */
-    void review(@Nullable LinkedPeer present, long nowMillis) {
+    void review(@Nullable LinkedPeer present, boolean needsWord, long nowMillis) {
+        if (!needsWord) {
+            asking = null;
+        } else if (asking == null && present != null) {
+            asking = random.nextLong();
+        }
+        boolean isAnswered = asking != null && present != null && present.hasAnswered(asking);
+        answeredMillis = isAnswered ? Math.min(answeredMillis, nowMillis) : CatchUpDeadlines.NEVER;
         int through = present == null || !present.heard().isLevel(nowMillis) ? 0 : hopsThrough(present);
         if (present == null || through == 0 || !present.equals(parent)) {
             parent = through == 0 ? null : present;
@@ -29,7 +48,14 @@ final class RelayedWord {
         }
         long metMillis = present.heard().deadlines().metMillis();
         hops = metMillis >= sinceMillis ? through : 0;
-        isGiven = metMillis >= sinceMillis + through * PeerAnnouncements.HOP_MILLIS;
+        isGiven = isAnswered
+                && metMillis >= Math.max(sinceMillis, answeredMillis) + through * PeerAnnouncements.HOP_MILLIS;
+    }
+
+    /** Null unless it needs the word, and has had a parent since it began to. */
+    @Nullable
+    Long asking() {
+        return asking;
     }
 
     /** From this train up to one that is current, if each on the way is keeping up. Otherwise 0. */

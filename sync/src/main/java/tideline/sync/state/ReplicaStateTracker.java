@@ -123,6 +123,11 @@ public final class ReplicaStateTracker {
         return restoration.hasCaughtUp();
     }
 
+    /** Null unless this is a train that lists no depot, and needs one's word. */
+    public @Nullable Long asking() {
+        return restoration.asking();
+    }
+
     public @Nullable Long currentAsOfMillis() {
         return currentAsOfMillis;
     }

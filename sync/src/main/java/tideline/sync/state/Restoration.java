@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tideline.sync.commit.Salvager;
 import tideline.sync.host.Environment;
 import tideline.sync.metadata.Claim;
@@ -31,7 +32,7 @@ final class Restoration {
     private final KnownDepots depots;
     private final Salvager salvager;
     private final long startedMillis;
-    private final RelayedWord relayed = new RelayedWord();
+    private final RelayedWord relayed;
 
     /** When each of the {@link #awaitedTrains} was last linked. */
     private final Map<String, Long> awaitedMillis = new TreeMap<>();
@@ -60,11 +61,18 @@ final class Restoration {
         this.depots = depots;
         this.salvager = salvager;
         startedMillis = env.nowMillis();
+        relayed = new RelayedWord(env.host().random());
     }
 
     /** See {@link PeerStatus#newFleetRadius}. */
     int radius() {
         return env.isDepot() ? radius : isAsGoodAsCurrent ? 1 : relayed.hops();
+    }
+
+    /** See {@link RelayedWord#asking}. */
+    @Nullable
+    Long asking() {
+        return relayed.asking();
     }
 
     /** Whether it has had all that its links will bring, though it may still lack writes that it knows of. */
@@ -82,7 +90,7 @@ final class Restoration {
 
     /** @param isRestoring what the replica is telling its peers */
     void review(Surroundings around, boolean isRestoring) {
-        relayed.review(around.onlySource(), env.nowMillis());
+        relayed.review(around.onlySource(), gaps.needsRestoring(), env.nowMillis());
         isAsGoodAsCurrent = env.settings().hasNeighbours()
                 && !isRestoring
                 && around.linked().stream().anyMatch(peer -> peer.heard().isOnlyBehindRestoringFellow())

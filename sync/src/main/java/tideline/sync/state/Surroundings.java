@@ -28,6 +28,9 @@ public interface Surroundings {
 
         /** Whether a train may know of more depots than so many, besides any that it has named. */
         boolean mayKnowMoreDepotsThan(int count);
+
+        /** Whether a depot has said, by way of this neighbour, that it awaits no upload for that asking. */
+        boolean hasAnswered(long asking);
     }
 
     /** All but neighbours, whose word says nothing about the fleet. */

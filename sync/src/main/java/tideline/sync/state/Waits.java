@@ -29,7 +29,7 @@ record Waits(Environment env, KnownGaps gaps, KnownDepots depots, Restoration re
         } else if (gaps.needsRestoring()
                 && env.settings().hasNeighbours()
                 && env.settings().peers().isEmpty()) {
-            waits.add(Wait.forCurrentNeighbour());
+            waits.add(waitForRelayedWord(around));
         } else if (gaps.needsRestoring() && !(restoration.hasCaughtUp() && !lacksSoundDepot)) {
             waits.add(
                     !env.isDepot() || !lacksSoundDepot
@@ -67,6 +67,15 @@ record Waits(Environment env, KnownGaps gaps, KnownDepots depots, Restoration re
                 .forEach(peer -> waits.add(Wait.behindDamagedStore(peer.holder().name())));
         around.linked().stream().filter(LinkedPeer::isDepot).forEach(depot -> addWaitsOf(depot, waits));
         return waits.stream().distinct().limit(MOST_LISTED).toList();
+    }
+
+    private Wait waitForRelayedWord(Surroundings around) {
+        return around.onlySource() instanceof LinkedPeer parent
+                        && restoration.radius() > 0
+                        && restoration.asking() instanceof Long asking
+                        && !parent.hasAnswered(asking)
+                ? Wait.forAnswer(parent.holder().name())
+                : Wait.forCurrentNeighbour();
     }
 
     private void addWaitsOf(LinkedPeer depot, List<Wait> waits) {

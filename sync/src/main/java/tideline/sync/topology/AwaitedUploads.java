@@ -10,11 +10,10 @@ import tideline.sync.link.Session;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.wire.Message.Heartbeat;
 import tideline.sync.wire.Message.PeerStatus;
-import tideline.sync.wire.UpstreamLag;
 
 /**
- * On a depot: which of its restoring peers, the <em>askers</em>, must wait for its trains' uploads. A train may be bringing
- * writes that an asker once held, and that no depot has. It had those before that peer asked, so each train is waited for
+ * On a depot: which {@linkplain Asker askers} must wait for its trains' uploads. A train may be bringing
+ * writes that an asker once held, and that no depot has. It had those before it asked, so each train is waited for
  * only until it has once delivered what it announced then or since. No steady load or stream of arrivals prolongs that.
  */
 final class AwaitedUploads {
@@ -37,7 +36,7 @@ final class AwaitedUploads {
     private final Environment env;
     private final DistantUploads distant;
     private final Map<String, Train> trains = new LinkedHashMap<>();
-    private Map<Session, Long> askedMillis = Map.of();
+    private Map<Asker, Long> askedMillis = Map.of();
 
     /** Two, since an asker does not wait for its own upload. */
     private List<Train> furthestBehind = List.of();
@@ -50,19 +49,23 @@ final class AwaitedUploads {
         distant = new DistantUploads(env, fleet);
     }
 
-    /** Returns the askers whose wait has just ended. */
+    /** Returns the links of the askers whose wait has just ended. */
     List<Session> review(List<Session> sessions, boolean isBehind) {
-        List<Session> waiting =
+        List<Asker> waiting =
                 askedMillis.keySet().stream().filter(this::holdsUp).toList();
-        Map<Session, Long> before = askedMillis;
+        Map<Asker, Long> before = askedMillis;
         askedMillis = new LinkedHashMap<>();
         for (Session session : sessions) {
-            if (isRestoring(session) || session.heard().signals(UpstreamLag.ASKER_BELOW)) {
-                askedMillis.put(session, before.getOrDefault(session, env.nowMillis()));
-            } else if (before.containsKey(session)) {
+            if (isRestoring(session)) {
+                askedMillis.put(Asker.peerOf(session), env.nowMillis());
+            } else {
                 distant.forget(session);
             }
+            session.askings()
+                    .askedByPeer()
+                    .forEach(asking -> askedMillis.put(new Asker(session, asking), env.nowMillis()));
         }
+        askedMillis.replaceAll(before::getOrDefault);
         distant.review(askedMillis.keySet(), isBehind);
         isJustBack = !askedMillis.isEmpty()
                 && sessions.stream()
@@ -87,16 +90,34 @@ final class AwaitedUploads {
                 .toList();
         return waiting.stream()
                 .filter(asker -> askedMillis.containsKey(asker) && !holdsUp(asker))
+                .map(Asker::session)
                 .toList();
     }
 
+    /** For the askers that list no depot. */
+    void answer(List<Session> sessions) {
+        for (Session session : sessions) {
+            List<Long> askings = session.askings().askedByPeer();
+            session.askings()
+                    .answer(
+                            askings.isEmpty()
+                                    ? askings
+                                    : askings.stream()
+                                            .filter(asking -> !holdsUp(new Asker(session, asking)))
+                                            .toList());
+        }
+    }
+
     boolean holdsUp(Session peer) {
-        return askedMillis.get(peer) instanceof Long asked
-                && (distant.holdsUp(peer)
-                        || (isJustBack && !peer.isDepot())
+        return holdsUp(Asker.peerOf(peer));
+    }
+
+    private boolean holdsUp(Asker asker) {
+        return askedMillis.get(asker) instanceof Long asked
+                && (distant.holdsUp(asker)
+                        || (isJustBack && !asker.session().isDepot())
                         || furthestBehind.stream()
-                                .anyMatch(train -> train.deliveredMillis < asked
-                                        && !train.name.equals(peer.link().name())));
+                                .anyMatch(train -> train.deliveredMillis < asked && !train.name.equals(asker.name())));
     }
 
     private void note(Session session) {

@@ -28,7 +28,11 @@ final class DistantUploads {
     /** The round that is under way as an asker asks may have begun before the train had the asker's writes. */
     private static final int ROUNDS = 2;
 
-    private static final class Asker {
+    /** News can queue afresh at each link on its way. A depot that falls behind more often than this is only unsteady. */
+    private static final int MOST_QUEUES = 4;
+
+    /** How far one asker has got. */
+    private static final class Wait {
         final String name;
         final boolean isDepot;
         boolean mayHaveLost;
@@ -39,25 +43,34 @@ final class DistantUploads {
         /** Or when this depot had caught up, if it was behind then, since the news of an upload queues behind a backlog. */
         long askedMillis;
 
+        /** How often this depot has fallen behind since the asking. */
+        int queues;
+
         long heldUntilMillis = Long.MIN_VALUE;
         long linkedMillis;
 
-        Asker(String name, long askedMillis, boolean mayHaveLost, boolean isDepot) {
+        Wait(String name, long askedMillis, boolean mayHaveLost, boolean isDepot) {
             this.name = name;
             this.isDepot = isDepot;
             this.askedMillis = askedMillis;
             this.mayHaveLost = mayHaveLost;
+        }
+
+        void askAfresh(long atMillis) {
+            askedMillis = atMillis;
+            queues = 0;
         }
     }
 
     private final Environment env;
     private final FleetTracker fleet;
 
-    /** By run. */
-    private final Map<String, Asker> askers = new LinkedHashMap<>();
+    /** By {@link Asker#id}. */
+    private final Map<String, Wait> waits = new LinkedHashMap<>();
 
     private long reviewedMillis;
     private long reachedMillis;
+    private boolean wasBehind;
 
     DistantUploads(Environment env, FleetTracker fleet) {
         this.env = env;
@@ -65,78 +78,96 @@ final class DistantUploads {
     }
 
     /** @param isBehind whether this depot is, or one that it is linked to */
-    void review(Set<Session> restoring, boolean isBehind) {
+    void review(Set<Asker> askers, boolean isBehind) {
         reviewedMillis = env.nowMillis();
-        askers.values().removeIf(asker -> asker.linkedMillis < reviewedMillis - REMEMBERED_MILLIS);
-        if (askers.size() > MOST_ASKERS) {
-            askers.clear();
+        waits.values().removeIf(wait -> wait.linkedMillis < reviewedMillis - REMEMBERED_MILLIS);
+        if (waits.size() > MOST_ASKERS) {
+            waits.clear();
         }
-        for (Session session : restoring) {
-            askers.computeIfAbsent(session.link().process(), _ -> newAsker(session)).linkedMillis = reviewedMillis;
+        for (Asker asker : askers) {
+            waits.computeIfAbsent(asker.id(), _ -> newWait(asker)).linkedMillis = reviewedMillis;
         }
-        if (!restoring.isEmpty() && reachedMillis != fleet.lastReachedMillis()) {
-            reachedMillis = fleet.lastReachedMillis();
-            // A depot that has just come into reach may know a train that was a stranger here.
-            for (Asker asker : askers.values()) {
-                if (!asker.mayHaveLost && fleet.isKnownElsewhere(asker.name)) {
-                    asker.mayHaveLost = true;
-                    asker.askedMillis = reviewedMillis;
-                }
-            }
+        if (!askers.isEmpty()) {
+            noteDepotsInReach();
         }
         if (isBehind) {
-            // A queue takes so long to show. One that begins later can hold no news from before the asking.
-            askers.values().stream()
-                    .filter(asker -> reviewedMillis < asker.askedMillis + PeerAnnouncements.HOP_MILLIS)
-                    .forEach(asker -> asker.askedMillis = reviewedMillis);
+            waits.values().forEach(this::postpone);
         }
-        if (askers.values().stream().anyMatch(this::isWatching)) {
+        wasBehind = isBehind;
+        if (waits.values().stream().anyMatch(this::isWatching)) {
             List<Upload> uploads = fleet.uploadsElsewhere();
-            askers.values().stream().filter(this::isWatching).forEach(asker -> follow(asker, uploads));
+            waits.values().stream().filter(this::isWatching).forEach(wait -> follow(wait, uploads));
         }
     }
 
-    /** It has stopped asking, and may begin again. */
+    /** For a peer that is not restoring. It may have finished at another depot, and may have to ask again. */
     void forget(Session session) {
-        askers.remove(session.link().process());
+        if (!waits.isEmpty() && !session.isSuperseded()) {
+            waits.remove(Asker.peerOf(session).id());
+        }
     }
 
     /** As of the last review. */
-    boolean holdsUp(Session restoring) {
-        return askers.get(restoring.link().process()) instanceof Asker asker && reviewedMillis < asker.heldUntilMillis;
+    boolean holdsUp(Asker asker) {
+        return waits.get(asker.id()) instanceof Wait wait && reviewedMillis < wait.heldUntilMillis;
     }
 
     /** A train that is new has lost nothing, and need not wait for the slowest link in the fleet. */
-    private Asker newAsker(Session session) {
-        String name = session.link().name();
+    private Wait newWait(Asker asker) {
+        Session session = asker.session();
+        // No depot sees a train that lists none, so nothing tells whether that is new.
         boolean mayHaveLost = session.isDepot()
+                || asker.asking() != null
                 || !fleet.isStranger(session)
-                || env.lineage().writers().contains(name);
-        return new Asker(name, reviewedMillis, mayHaveLost, session.isDepot());
+                || env.lineage().writers().contains(asker.name());
+        return new Wait(asker.name(), reviewedMillis, mayHaveLost, session.isDepot());
     }
 
-    private boolean isWatching(Asker asker) {
-        return asker.mayHaveLost
-                && (asker.linkedMillis > reviewedMillis - Heartbeat.REDIAL_MILLIS || !asker.rounds.isEmpty());
-    }
-
-    private void follow(Asker asker, List<Upload> uploads) {
-        Set<String> unfinished = new HashSet<>();
-        // A depot that has run before waits for all the others, perhaps for hours, and so asks afresh as each is back.
-        // Only it can tell whether it has, since a run of the oldest version leaves no report.
-        long askedMillis = asker.isDepot ? Math.max(asker.askedMillis, fleet.lastReachedMillis()) : asker.askedMillis;
-        for (Upload upload : uploads) {
-            boolean isAdmitted =
-                    reviewedMillis < Math.max(askedMillis, upload.reachedMillis()) + Heartbeat.REDIAL_MILLIS
-                            && !upload.train().equals(asker.name);
-            // A new link counts its rounds afresh.
-            if ((isAdmitted || asker.rounds.containsKey(upload.train()))
-                    && upload.round() - asker.rounds.merge(upload.train(), upload.round(), Math::min) < ROUNDS) {
-                unfinished.add(upload.train());
-                long arrivalMillis = reviewedMillis + upload.links() * PeerAnnouncements.HOP_MILLIS;
-                asker.heldUntilMillis = Math.max(asker.heldUntilMillis, arrivalMillis);
+    private void noteDepotsInReach() {
+        if (reachedMillis != fleet.lastReachedMillis()) {
+            reachedMillis = fleet.lastReachedMillis();
+            // A depot that has just come into reach may know a train that was a stranger here.
+            for (Wait wait : waits.values()) {
+                if (!wait.mayHaveLost && fleet.isKnownElsewhere(wait.name)) {
+                    wait.mayHaveLost = true;
+                    wait.askAfresh(reviewedMillis);
+                }
             }
         }
-        asker.rounds.keySet().retainAll(unfinished);
+        // A depot that has run before waits for all the others, perhaps for hours, and so asks afresh as each is back.
+        // Only it can tell whether it has, since a run of the oldest version leaves no report.
+        long returnedMillis = fleet.lastReturnedMillis();
+        waits.values().stream()
+                .filter(wait -> wait.isDepot && wait.askedMillis < returnedMillis)
+                .forEach(wait -> wait.askAfresh(returnedMillis));
+    }
+
+    /** A queue takes so long to show. One that begins later can hold no news from before the asking. */
+    private void postpone(Wait wait) {
+        if (reviewedMillis < wait.askedMillis + PeerAnnouncements.HOP_MILLIS) {
+            wait.queues += wasBehind ? 0 : 1;
+            wait.askedMillis = wait.queues <= MOST_QUEUES ? reviewedMillis : wait.askedMillis;
+        }
+    }
+
+    private boolean isWatching(Wait wait) {
+        return wait.mayHaveLost
+                && (wait.linkedMillis > reviewedMillis - Heartbeat.REDIAL_MILLIS || !wait.rounds.isEmpty());
+    }
+
+    private void follow(Wait wait, List<Upload> uploads) {
+        Set<String> unfinished = new HashSet<>();
+        for (Upload upload : uploads) {
+            boolean isAdmitted = upload.depot().hasYetToReportAfter(wait.askedMillis)
+                    && !upload.train().equals(wait.name);
+            // A new link counts its rounds afresh.
+            if ((isAdmitted || wait.rounds.containsKey(upload.train()))
+                    && upload.round() - wait.rounds.merge(upload.train(), upload.round(), Math::min) < ROUNDS) {
+                unfinished.add(upload.train());
+                long arrivalMillis = reviewedMillis + upload.links() * PeerAnnouncements.HOP_MILLIS;
+                wait.heldUntilMillis = Math.max(wait.heldUntilMillis, arrivalMillis);
+            }
+        }
+        wait.rounds.keySet().retainAll(unfinished);
     }
 }

@@ -66,9 +66,9 @@ final class HeartbeatSender {
         }
         ReplicaStateTracker.Report report = stateTracker.report();
         if (uploads == null) {
-            boolean asks = (toldRestoring && env.settings().peers().isEmpty()) || hasAskerBelow(sessions);
+            AskingRelay.relay(sessions, env.name(), stateTracker.asking());
             boolean isLate = isUploadLate(sessions);
-            sessions.forEach(session -> session.sendHeartbeatIfDue(report, root, signalsFor(session, asks, isLate)));
+            sessions.forEach(session -> session.sendHeartbeatIfDue(report, root, signalsFor(session, isLate)));
             return;
         }
         List<Owed> owed = owed(sessions);
@@ -78,6 +78,7 @@ final class HeartbeatSender {
         uploads.review(sessions, behindSinceMillis != NOT_BEHIND).stream()
                 .filter(Session::isDepot)
                 .forEach(asker -> asker.told().sendMap(true));
+        uploads.answer(sessions);
         List<Owed> owedForTrains = withRestoringFellows(owed, sessions, isInTouch);
         for (Session session : sessions) {
             List<Owed> toTell = withUploadsFor(session, session.isDepot() ? owed : owedForTrains);
@@ -152,20 +153,10 @@ final class HeartbeatSender {
                 .anyMatch(parent -> parent.told().isPeerLate() || parent.heard().signals(UpstreamLag.LATE_ABOVE));
     }
 
-    private boolean hasAskerBelow(List<Session> sessions) {
-        return sessions.stream()
-                .anyMatch(each ->
-                        each.heard().signals(UpstreamLag.ASKER_BELOW) && NeighbourTree.isChild(each, env.name()));
-    }
-
-    /** A train that lists no depot can neither ask one about uploads nor tell it of any, so its neighbours do that. */
-    private Lags signalsFor(Session peer, boolean asks, boolean isLate) {
-        if (!(asks || isLate) || !peer.link().canTake(DiskDoubted.class)) {
-            return Lags.NONE;
-        }
-        boolean isChild = NeighbourTree.isChild(peer, env.name());
-        return (isChild ? isLate : asks)
-                ? new Lags(List.of(isChild ? UpstreamLag.LATE_ABOVE : UpstreamLag.ASKER_BELOW), List.of(), true)
+    /** A train that lists no depot cannot tell one that its upload is late, so those below it do. */
+    private Lags signalsFor(Session peer, boolean isLate) {
+        return isLate && peer.link().canTake(DiskDoubted.class) && NeighbourTree.isChild(peer, env.name())
+                ? new Lags(List.of(UpstreamLag.LATE_ABOVE), List.of(), true)
                 : Lags.NONE;
     }
 

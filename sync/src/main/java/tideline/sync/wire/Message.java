@@ -354,6 +354,21 @@ public sealed interface Message {
     record HeldByDepots(ClockMap map) implements Message {}
 
     /**
+     * From a train, towards a depot: the trains that list no depot and are restoring, here or below. It replaces the last.
+     *
+     * @param askings a random number for each
+     */
+    @Since(6)
+    record UploadsAwaited(List<Long> askings) implements Message {
+        /** Any others are passed on once these are done. */
+        public static final int MOST_ASKINGS = 64;
+    }
+
+    /** Those of the receiver's askings for which a depot awaits no upload. It too replaces the last. */
+    @Since(6)
+    record UploadsDelivered(List<Long> askings) implements Message {}
+
+    /**
      * How many bytes have reached the sender on this link while it had a backlog, whole messages or not.
      *
      * @param isBusy whether they are coming faster than it can log them, so that no link is what holds it back
@@ -391,6 +406,10 @@ public sealed interface Message {
     /** Asks for the changes that follow the edition that the sender holds. */
     @Since(3)
     record ReportWanted(ReportChanges.Edition held) implements FleetNews {}
+
+    /** The sender had met an earlier run of the receiver, which left no report, and last heard it so long ago. */
+    @Since(6)
+    record EarlierRun(long agoMillis) implements FleetNews {}
 
     /** From the receiving end of a stream. Each {@link Request} numbers a new stream, and ends the one before. */
     sealed interface ToSource extends Message {

@@ -19,9 +19,6 @@ public record UpstreamLag(Tag witness, int hops) {
     /** To a peer that is restoring: the sender's trains have yet to deliver. It has no hop left, so it reaches no other depot. */
     public static final UpstreamLag UPLOADS = new UpstreamLag(UNNAMED, MAX_HOPS);
 
-    /** From a train, towards its depot: it, or one below it, lists no depot and is restoring. */
-    public static final UpstreamLag ASKER_BELOW = new UpstreamLag(UNNAMED, 2);
-
     /** From a train to its children: an upload on their way to a depot is late. */
     public static final UpstreamLag LATE_ABOVE = new UpstreamLag(UNNAMED, 1);
 

@@ -49,6 +49,10 @@ class CodecFuzzTest {
                         new Message.WritesCompared(1, 1, List.of(new byte[] {1}))),
                 link(new Message.SalvageOffer(1, map), new Message.SalvageHeld(1, map)),
                 link(
+                        new Message.UploadsAwaited(List.of(1L, -2L)),
+                        new Message.UploadsDelivered(List.of(1L)),
+                        new Message.EarlierRun(1_000)),
+                link(
                         new Message.Fingerprints(List.of(new Message.Fingerprints.Fingerprint(1, 7))),
                         new Message.Ancestors(List.of(1L), map),
                         new Message.Lacking(map)),

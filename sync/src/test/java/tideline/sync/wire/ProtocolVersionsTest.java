@@ -28,15 +28,16 @@ class ProtocolVersionsTest {
         assertEquals(3, read("8200"));
         assertEquals(4, read("828000"));
         assertEquals(5, read("82808000"));
-        assertEquals(5, read("8280808000"), "a later release that speaks 2 to 6");
-        assertEquals(5, read("8500"), "a later release that speaks 5 and 6");
+        assertEquals(6, read("8280808000"));
+        assertEquals(6, read("828080808000"), "a later release that speaks 2 to 7");
+        assertEquals(6, read("8600"), "a later release that speaks 6 and 7");
     }
 
     @Test
     void withNoneInCommonBothRangesAreNamed() {
         assertEquals(
-                "versions 6 to 7 of the protocol cannot link with versions 2 to 5",
-                assertThrows(MalformedException.class, () -> read("8600")).getMessage());
+                "versions 7 to 8 of the protocol cannot link with versions 2 to 6",
+                assertThrows(MalformedException.class, () -> read("8700")).getMessage());
         assertThrows(MalformedException.class, () -> read("01"));
     }
 

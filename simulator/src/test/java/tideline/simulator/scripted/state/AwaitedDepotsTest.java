@@ -6,10 +6,14 @@ import static tideline.sync.model.ReplicaState.CURRENT;
 import static tideline.sync.model.ReplicaState.RESTORING;
 
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.RepeatedTest;
 import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Machine;
+import tideline.simulator.world.NetworkRoute;
+import tideline.simulator.world.Socket;
 import tideline.sync.metadata.Memo;
+import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.ReplicaSettings;
 import tideline.sync.model.Role;
 import tideline.sync.model.Wait;
@@ -49,6 +53,49 @@ class AwaitedDepotsTest extends StateScript {
         wipe(lost);
 
         waitsForTheSecond(lost);
+    }
+
+    /** That run left no report, and its only fellow in reach forgets it as soon as the new one links. */
+    @RepeatedTest(SEEDS)
+    void orIfTheLostDiskRanTheOldestVersion() {
+        Machine lost = loseADiskOfTheOldestVersion();
+
+        waitsForTheSecond(lost);
+    }
+
+    @RepeatedTest(SEEDS)
+    void thoughItsSuccessorsFirstLinksAreReset() {
+        Machine lost = loseADiskOfTheOldestVersion();
+        Machine fellow = fleet.at("depot-3");
+        fleet.network().setRoute(lost, fellow, new NetworkRoute(200, 1_000, 64 * 1024));
+        fleet.runUntil(() -> fellow.status().links().stream()
+                .anyMatch(link ->
+                        link.peer().equals("depot-1") && Objects.equals(link.version(), ProtocolVersions.NEWEST)));
+
+        List.copyOf(lost.sockets()).forEach(Socket::reset);
+
+        waitsForTheSecond(lost);
+    }
+
+    private Machine loseADiskOfTheOldestVersion() {
+        fleet.speak(ProtocolVersions.OLDEST);
+        Machine lost = fleet.addDepot("depot-1", "depot-3");
+        fleet.speak(ProtocolVersions.NEWEST);
+        Machine away = fleet.addDepot("depot-2", "depot-4");
+        Machine fellow = fleet.addDepot("depot-3", "depot-4");
+        Machine beyond = fleet.addDepot("depot-4");
+        foundWithWrites();
+        fleet.network().separate(lost, fellow);
+        fleet.network().separate(away, beyond);
+        list(away, "depot-4", "depot-1");
+        fleet.runFor(ofSeconds(12));
+        save(lost, 5);
+        runUntilCaughtUp(away);
+        fleet.network().heal();
+        fleet.network().isolate(away);
+        lost.restore(DiskImage.blank());
+        lost.restartSpeaking(ProtocolVersions.NEWEST);
+        return lost;
     }
 
     @RepeatedTest(SEEDS)

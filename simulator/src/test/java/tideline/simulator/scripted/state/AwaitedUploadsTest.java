@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.RepeatedTest;
 import tideline.log.LogLimits;
 import tideline.record.Field;
@@ -37,6 +38,7 @@ class AwaitedUploadsTest extends StateScript {
     private Machine train;
     private Runnable arrive;
     private List<Runnable> mend;
+    private List<Machine> arriving;
     private WriteSet once;
 
     @RepeatedTest(SEEDS)
@@ -489,6 +491,115 @@ class AwaitedUploadsTest extends StateScript {
 
         become(CURRENT, wiped);
         finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void norAFellowWhoseLinkKeepsBeingReset() {
+        List<Machine> star = addStarWithTrainsArrivingAt("depot-2");
+        fleet.network().flap(star.get(2), star.getFirst(), ofSeconds(6), ofSeconds(1));
+
+        wipe(star.getLast());
+
+        become(CURRENT, star.getLast());
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void evenIfThatIsWhereTheTrainsArrive() {
+        List<Machine> star = addStarWithTrainsArrivingAt("depot-3");
+        fleet.network().flap(star.get(2), star.getFirst(), ofSeconds(8), ofSeconds(1));
+
+        become(CURRENT, fleet.addDepot("depot-5", "depot-1"));
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void orEachResetLeavesTheAskersDepotBehind() {
+        List<Machine> star = addStarWithTrainsArrivingAt("depot-2");
+        Machine wiped = fleet.addTrain("wiped", "depot-1");
+        become(CURRENT, wiped);
+        save(wiped, 1);
+        runUntilCaughtUp(star.getFirst());
+        keepWriting(Stream.concat(Stream.of(star.get(2)), arriving.stream()).toArray(Machine[]::new));
+        fleet.network().setRoute(star.get(2), star.getFirst(), new NetworkRoute(100, 1_000, 64 * 1024));
+        fleet.network().flap(star.get(2), star.getFirst(), ofSeconds(4), ofMillis(500));
+
+        wipe(wiped);
+
+        assertTrue(
+                fleet.timeline().runUntil(() -> wiped.isUp() && wiped.state() != RESTORING, 90_000), fleet::toString);
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void butAnUploadIsWaitedForThroughResetsOfItsDepotsLink() {
+        leaveATrainWithTheOnlyCopies();
+        saveMoreThanResetsCouldHide();
+        beginUpload();
+        fleet.network().flap(fellow, third, ofSeconds(5), ofSeconds(1));
+        wipe(lost);
+
+        mend.getLast().run();
+
+        isRestoredWhole(lost);
+    }
+
+    @RepeatedTest(SEEDS)
+    void andSoIsOneThatBeganDuringAResetInWhichTheAskerLinked() {
+        leaveATrainWithTheOnlyCopies();
+        become(CURRENT, fleet.addDepot("depot-4", "depot-3"));
+        fleet.runFor(ofSeconds(12));
+        saveMoreThanResetsCouldHide();
+        Runnable steady = fleet.network().flap(fellow, third, ofMillis(1), ofMillis(3_500));
+        fleet.runFor(ofMillis(10));
+        steady.run();
+
+        wipe(lost);
+        mend.getLast().run();
+        beginUpload();
+
+        isRestoredWhole(lost);
+    }
+
+    @RepeatedTest(SEEDS)
+    void orWhileTheLinkThatThenBrokeWasSilent() {
+        leaveATrainWithTheOnlyCopies();
+        become(CURRENT, fleet.addDepot("depot-4", "depot-3"));
+        fleet.runFor(ofSeconds(12));
+        saveMoreThanResetsCouldHide();
+        fleet.timeline().after(7_000, fleet.network().separate(fellow, third));
+
+        wipe(lost);
+        mend.getLast().run();
+        beginUpload();
+
+        isRestoredWhole(lost);
+    }
+
+    private void saveMoreThanResetsCouldHide() {
+        for (int i = 0; i < 4; i++) {
+            saveBacklog(train);
+        }
+        once = fleet.clients().saved();
+    }
+
+    /** The hub is depot-1. Some train is always uploading. */
+    private List<Machine> addStarWithTrainsArrivingAt(String depot) {
+        List<Machine> star = Stream.concat(
+                        Stream.of(fleet.addDepot("depot-1")),
+                        IntStream.rangeClosed(2, 4).mapToObj(i -> fleet.addDepot("depot-" + i, "depot-1")))
+                .toList();
+        arriving = IntStream.rangeClosed(1, 6)
+                .mapToObj(i -> fleet.addTrain("train-" + i, depot))
+                .toList();
+        fleet.converge();
+        keepWriting(arriving.toArray(Machine[]::new));
+        for (Machine each : arriving) {
+            fleet.network().setRoute(each, fleet.at(depot), new NetworkRoute(400, 1_000, 64 * 1024));
+            fleet.network().flap(each, fleet.at(depot), ofSeconds(7), ofMillis(100));
+            fleet.runFor(ofMillis(1_200));
+        }
+        return star;
     }
 
     /** They have reached depot-1, which is cut off from everybody. */

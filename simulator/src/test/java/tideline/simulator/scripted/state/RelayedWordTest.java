@@ -9,9 +9,13 @@ import static tideline.sync.model.ReplicaState.OFFLINE;
 import static tideline.sync.model.ReplicaState.RESTORING;
 
 import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.RepeatedTest;
+import tideline.record.Field;
+import tideline.record.Merge;
+import tideline.record.Op;
 import tideline.simulator.model.WriteSet;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
@@ -97,21 +101,114 @@ class RelayedWordTest extends StateScript {
     @RepeatedTest(SEEDS)
     void aCoachWaitsForAnUploadAtItsEnginesDepot() {
         coupleUp();
-        Machine holder = fleet.addTrain("holder", "depot-1");
+        beginUploadAt(depot);
+
+        wipe(last);
+
+        isRestoredWhole(last);
+        become(CURRENT, engine);
+    }
+
+    @RepeatedTest(SEEDS)
+    void orAtAnotherDepotThoughItsEngineIsNew() {
+        coupleUp();
+        Machine far = fleet.addDepot("depot-2", "depot-1");
+        become(CURRENT, far);
+        beginUploadAt(far);
+        fleet.neighbours(List.of("new-engine", "new-coach"));
+
+        fleet.addTrain("new-engine", "depot-1");
+
+        isRestoredWhole(fleet.addTrain("new-coach"));
+    }
+
+    @RepeatedTest(SEEDS)
+    void orThoughAnotherCoachHadAskedBeforeThatUploadBegan() {
+        coupleUp();
+        Machine far = fleet.addDepot("depot-2", "depot-1");
+        become(CURRENT, far);
+        fleet.neighbours(List.of(engine.toString()));
+        for (int i = 0; i < 12; i++) {
+            saveBacklog(depot);
+        }
+        Machine stuck = fleet.addTrain("stuck");
+        fleet.network().setRoute(stuck, engine, NetworkRoute.slow(1));
+        fleet.runFor(ofSeconds(5));
+        beginUploadAt(far);
+        assertEquals(RESTORING, stuck.state());
+
+        wipe(last);
+
+        isRestoredWhole(last);
+    }
+
+    @RepeatedTest(SEEDS)
+    void orThoughItsAskingIsQueuedOnItsWayToTheDepot() {
+        coupleUp();
+        beginUploadAt(depot);
+        fleet.network().setRoute(engine, depot, NetworkRoute.slow(1));
+        byte[] noise = new byte[20_000];
+        fleet.random().nextBytes(noise);
+        save(
+                engine,
+                Op.PUT,
+                Merge.KEEP,
+                "photo",
+                Field.of("jpeg", '"' + Base64.getEncoder().encodeToString(noise) + '"'));
+        fleet.runFor(ofSeconds(1));
+
+        wipe(coach);
+
+        isRestoredWhole(coach);
+    }
+
+    @RepeatedTest(SEEDS)
+    void itsEngineIsNotHeldUpMeanwhile() {
+        coupleUp();
+        Machine far = fleet.addDepot("depot-2", "depot-1");
+        become(CURRENT, far);
+        beginUploadAt(far);
+
+        wipe(coach);
+
+        stay(CURRENT, ofSeconds(20), engine);
+        assertTrue(coach.status().waitingFor().contains(Wait.forAnswer(engine.toString())), fleet::toString);
+        isRestoredWhole(coach);
+    }
+
+    @RepeatedTest(SEEDS)
+    void nobodyWaitsForAnAnswerThatAnOlderDepotCannotGive() {
+        coupleUp();
+        depot.restartSpeaking(5);
+
+        wipe(last);
+
+        become(OFFLINE, last);
+    }
+
+    @RepeatedTest(SEEDS)
+    void orThatAnOlderEngineCannotPassOn() {
+        coupleUp();
+        engine.restartSpeaking(5);
+
+        wipe(coach);
+        wipe(last);
+
+        become(OFFLINE, coach, last);
+    }
+
+    private void beginUploadAt(Machine receiver) {
+        fleet.neighbours(List.of());
+        Machine holder = fleet.addTrain("holder", receiver.toString());
         become(CURRENT, holder);
-        fleet.network().setRoute(holder, depot, NetworkRoute.slow(1));
+        fleet.network().setRoute(holder, receiver, NetworkRoute.slow(1));
         Runnable exit = fleet.network().isolate(holder);
         fleet.runFor(ofSeconds(12));
         for (int i = 0; i < 6; i++) {
             saveBacklog(holder);
         }
         exit.run();
-        runUntilMidDelta(depot);
-
-        wipe(last);
-
-        isRestoredWhole(last);
-        become(CURRENT, engine);
+        runUntilMidDelta(receiver);
     }
 
     @RepeatedTest(SEEDS)
