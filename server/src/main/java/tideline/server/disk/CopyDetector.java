@@ -1,6 +1,8 @@
 package tideline.server.disk;
 
 import java.io.IOException;
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -53,9 +55,10 @@ public record CopyDetector(Path log) {
             Path current = log.resolveSibling("store").resolve("CURRENT");
             Path memo = log.resolve(ReplicaMetadata.FILE);
             return STABLE_FILE_SYSTEMS.contains(fileSystem)
-                    && (saved.isEmpty()
+                    && ((saved.isEmpty()
                             ? isOlderThanItsBirth(Files.exists(current) ? current : memo)
-                            : isOlderThanItsBirth(current) && isOlderThanItsBirth(memo));
+                            : isOlderThanItsBirth(current) && isOlderThanItsBirth(memo))
+                    || isAnyPutBackSince(Files.getLastModifiedTime(current)));
         } catch (IOException _) {
             return false;
         }
@@ -78,7 +81,27 @@ public record CopyDetector(Path log) {
         }
     }
 
-    /** For a file that is written once and renamed. */
+    /** A copy from the last run has the very same CURRENT, but some file of the log has then been made since, and set back. */
+    private boolean isAnyPutBackSince(FileTime lastStart) throws IOException {
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(log)) {
+            for (Path file : files) {
+                if (!file.getFileName().toString().startsWith(FILE) && wasSetBackSince(lastStart, file)) {
+                    return true;
+                }
+            }
+            return false;
+        } catch (DirectoryIteratorException failure) {
+            throw failure.getCause();
+        }
+    }
+
+    private static boolean wasSetBackSince(FileTime lastStart, Path file) throws IOException {
+        FileTime birth = (FileTime) Files.getAttribute(file, "creationTime");
+        // If it is only the wall clock that was set back, the inode's own time of change is before the birth too.
+        FileTime inodeChanged = (FileTime) Files.getAttribute(file, "unix:ctime");
+        return isOlderThanItsBirth(file) && birth.compareTo(lastStart) > 0 && inodeChanged.compareTo(birth) >= 0;
+    }
+
     private static boolean isOlderThanItsBirth(Path file) throws IOException {
         BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
         return attributes.lastModifiedTime().compareTo(attributes.creationTime()) < 0;

@@ -13,6 +13,8 @@ import java.time.Instant;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tideline.base.bytes.ByteWriter;
 import tideline.base.disk.ChecksummedFile;
 import tideline.base.disk.FileTrees;
@@ -98,6 +100,25 @@ class CopyDetectorTest {
         Files.delete(current);
         Files.write(current, new byte[1]);
         assertFalse(copies.wasCopied());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"memo", "000000000001.log"})
+    void soIsACopyFromItsLastRunThatWasPutBackOverIt(String replaced) throws Exception {
+        Path log = Files.createDirectory(dir.resolve("log"));
+        Path current = Files.write(Files.createDirectory(dir.resolve("store")).resolve("CURRENT"), new byte[1]);
+        // The kernel's clock for files moves only every few milliseconds.
+        Thread.sleep(50);
+        Path file = Files.write(log.resolve(replaced), new byte[1]);
+        assertFalse(new CopyDetector(log).wasCopied());
+
+        Files.setLastModifiedTime(file, Files.getLastModifiedTime(current));
+
+        assumeFalse(Files.getAttribute(file, "creationTime").equals(Files.getLastModifiedTime(file)), "no births");
+        assertTrue(new CopyDetector(log).wasCopied());
+        Files.delete(current);
+        Files.write(current, new byte[1]);
+        assertFalse(new CopyDetector(log).wasCopied(), "it has run since");
     }
 
     /** Its two times are then equal, as they are where there is no time of birth. */
