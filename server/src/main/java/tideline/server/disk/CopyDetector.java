@@ -56,9 +56,9 @@ public record CopyDetector(Path log) {
             Path memo = log.resolve(ReplicaMetadata.FILE);
             return STABLE_FILE_SYSTEMS.contains(fileSystem)
                     && ((saved.isEmpty()
-                            ? isOlderThanItsBirth(Files.exists(current) ? current : memo)
-                            : isOlderThanItsBirth(current) && isOlderThanItsBirth(memo))
-                    || isAnyPutBackSince(Files.getLastModifiedTime(current)));
+                                    ? isOlderThanItsBirth(Files.exists(current) ? current : memo)
+                                    : isOlderThanItsBirth(current) && isOlderThanItsBirth(memo))
+                            || isAnyPutBackSince(Files.getLastModifiedTime(current)));
         } catch (IOException _) {
             return false;
         }

@@ -1,6 +1,7 @@
 package tideline.sync.metadata;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
@@ -38,6 +39,12 @@ public record ReplicaMetadata(
 
     public static final String FILE = "memo";
     private static final int VERSION = 4;
+
+    /**
+     * Saved among the contacts. An earlier release drops one that is not among its peers, and so saves a memo of its own as it
+     * starts. Otherwise it could hand writes out, and leave behind a memo which says that they never left.
+     */
+    private static final Contact NOBODY = new Contact("", "");
 
     /** With no more known of its gaps than older releases save. */
     public ReplicaMetadata(
@@ -80,7 +87,9 @@ public record ReplicaMetadata(
         var released = new ReplicaMetadata(
                 restoring,
                 membership,
-                in.list(_ -> new Contact(in.string(), in.string())),
+                in.list(_ -> new Contact(in.string(), in.string())).stream()
+                        .filter(contact -> !contact.equals(NOBODY))
+                        .toList(),
                 ClockMap.readFrom(in),
                 in.list(_ -> new Lease(in.string(), in.varLong())),
                 in.remaining() == 0
@@ -148,7 +157,9 @@ public record ReplicaMetadata(
     byte[] toBytes() {
         ByteWriter out = new ByteWriter().varLong(VERSION).bool(restoring);
         membership.writeTo(out);
-        out.list(contacts, (contact, _) -> out.string(contact.address()).string(contact.name()));
+        out.list(
+                Stream.concat(contacts.stream(), Stream.of(NOBODY)).toList(),
+                (contact, _) -> out.string(contact.address()).string(contact.name()));
         confirmed.writeTo(out);
         out.list(leases, (lease, _) -> out.string(lease.holder()).varLong(lease.position()));
         out.list(

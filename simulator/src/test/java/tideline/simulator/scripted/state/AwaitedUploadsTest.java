@@ -24,9 +24,11 @@ import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
 import tideline.sync.model.ProtocolVersions;
+import tideline.sync.model.ReplicaState;
 import tideline.sync.model.SyncTuning;
 import tideline.sync.model.Wait;
 import tideline.sync.wire.Message.Heartbeat;
+import tideline.sync.wire.Message.PeerStatus;
 import tideline.sync.wire.Message.Writes;
 import tideline.sync.wire.UpstreamLag;
 
@@ -574,6 +576,27 @@ class AwaitedUploadsTest extends StateScript {
         beginUpload();
 
         isRestoredWhole(lost);
+    }
+
+    @RepeatedTest(SEEDS)
+    void aRunThatFinishedRestoringElsewhereAsksAfreshWhenItMustRestoreAgain() {
+        leaveATrainWithTheOnlyCopies();
+        var first = new FalseDepot(third);
+        announce(first, RESTORING);
+        first.hangUp();
+        fleet.runFor(ofSeconds(10));
+        var again = new FalseDepot(third);
+        announce(again, CURRENT);
+        beginUpload();
+
+        announce(again, RESTORING);
+
+        assertTrue(again.lastHeard().status().lags().contains(UpstreamLag.UPLOADS));
+    }
+
+    private void announce(FalseDepot asker, ReplicaState state) {
+        asker.say(new Heartbeat(0, Long.MAX_VALUE, 0, 0, 0, new PeerStatus(state, false, false, List.of(), 0, 0)));
+        fleet.runFor(ofSeconds(2));
     }
 
     private void saveMoreThanResetsCouldHide() {

@@ -20,6 +20,7 @@ final class FalseDepot implements Connection {
     private final Codec codec = new Codec();
     private Listener listener;
     private Message.Hello greeting;
+    private Message.Heartbeat lastHeard;
 
     FalseDepot(Machine victim) {
         this.victim = victim;
@@ -37,6 +38,10 @@ final class FalseDepot implements Connection {
         });
     }
 
+    Message.Heartbeat lastHeard() {
+        return lastHeard;
+    }
+
     void hangUp() {
         victim.loop().run(() -> listener.onClosed("it hung up"));
     }
@@ -45,6 +50,9 @@ final class FalseDepot implements Connection {
     public void send(byte[]... parts) {
         if (greeting == null) {
             greeting = (Message.Hello) codec.decode(joined(parts));
+        } else if ("MRB".indexOf(parts[0][0]) >= 0 && codec.decode(joined(parts)) instanceof Message.Heartbeat beat) {
+            // The maps are decoded too, since the codec writes its own as changes from them.
+            lastHeard = beat;
         }
     }
 
