@@ -15,6 +15,8 @@ Every map has at most 450,000 heads, and every message 8 MiB. A link that repeat
 | `StoreUnsound` | no fields | Nothing. |
 | `FleetClock` | any time, clamped; taken only by a train, and not from a neighbour | The train stamps by it until its own depot next speaks. |
 | `DiskDoubted` | any time, which is only compared | For that run, the sender's own word on a gap in the log. |
+| `UploadsAwaited`, `UploadsDelivered` | 64 numbers, which replace the last | A depot remembers each for ten minutes, and at most 16,384. Beyond that, real askers wait once more. A parent can end its child's wait early, as it can by saying `current`. |
+| `EarlierRun` | a time of at most a century; only from a depot | For that run, a depot that is restoring waits for all the others, as it would after a forged report. |
 | `HoldReclaiming` | a map, and at most ten periods | Tombstones are kept that much longer, revoked or not. It costs only space. |
 | `SalvageOffer`, `SalvageHeld` | a map each, one for each request. The blocks that follow are checked as any others | The set-aside log is marked as sent, as if the thief had been given its writes before the damage. |
 | `ResumeHints` | a map | Nothing. It shapes only the sender's own snapshot. |

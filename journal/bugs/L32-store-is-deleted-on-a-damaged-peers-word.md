@@ -4,7 +4,9 @@ Status: partly mended
 
 Found by: the tester of the core.
 
-Scripts: `store-is-deleted-on-a-damaged-peers-word`, `store-is-deleted-before-a-long-scan-ends`
+Scripts: `store-is-deleted-before-a-long-scan-ends`
+
+The scripts for the parts that are mended are not kept in the project: `store-is-deleted-on-a-damaged-peers-word`.
 
 ## How it showed
 

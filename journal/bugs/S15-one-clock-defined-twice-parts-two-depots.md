@@ -2,7 +2,9 @@
 
 Status: partly mended
 
-Scripts: `one-clock-defined-twice-parts-two-depots`, `one-clock-has-two-names`
+Scripts: `one-clock-has-two-names`
+
+The scripts for the parts that are mended are not kept in the project: `one-clock-defined-twice-parts-two-depots`.
 
 Found by: a review of the fields of the link messages.
 

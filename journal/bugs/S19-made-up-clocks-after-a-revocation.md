@@ -2,7 +2,9 @@
 
 Status: partly mended
 
-Scripts: `made-up-clocks-after-a-revocation`, `false-depot-overfills-the-map`
+Scripts: `false-depot-overfills-the-map`
+
+The scripts for the parts that are mended are not kept in the project: `made-up-clocks-after-a-revocation`.
 
 Found by: an attack on the mend of S3.
 

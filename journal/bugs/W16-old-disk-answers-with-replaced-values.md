@@ -2,7 +2,7 @@
 
 Status: partly mended
 
-Scripts: `rolled-back-image-answers-with-replaced-values`, `live-copy-put-back-over-an-older-folder-passes-for-the-original over`
+Scripts: `rolled-back-image-answers-with-replaced-values`, `live-copy-put-back-over-an-older-folder-passes-for-the-original`
 
 ## How it showed
 
@@ -19,6 +19,8 @@ Nothing in a folder said where it had been written.
 
 A folder with no `place`, as an older release's is, counts as copied if `store/CURRENT` was last changed before it was born. `cp -a`, `rsync -a` and `tar` all leave that, and every start makes that file anew. With no store, `log/memo` is judged in its place.
 
+A copy from the folder's last run has the very same `CURRENT`. So any folder also counts as copied if some file in `log/` was born after `CURRENT` was written, and is older than its birth. A folder that was moved, and has run since, has no such file.
+
 ## What is left, and why
 
 In each case an honest restart leaves the very same folder, and a replica that is out of reach has nothing else to go by.
@@ -26,7 +28,7 @@ In each case an honest restart leaves the very same folder, and a replica that i
 | the old folder | is the same as that of a replica which |
 |---|---|
 | an image that was rolled back | has been switched off since the image was taken |
-| a copy from the last minute before a crash, written over the same files | crashed as the copy was taken, and whose files were then given to another owner or touched |
+| a copy from the last minute before a crash, or from an older release's last run, written over the same files, if no file of the log had been replaced since | stopped as the copy was taken, and whose files were then given to another owner or touched |
 | one of an older release, copied without its times | made those files just now, as far as their inodes and births show |
 | on a file system that keeps neither stable | was mounted again |
 
@@ -47,8 +49,10 @@ At first only `memo` was looked at, with 2 s of slack. A tester found both fault
 
 A flaky run of `CopyDetectorTest` showed one more. A copy of `place` that is written within the tick of its birth has two equal times, which passed for having no birth, and it may get the freed inode. `soIsOneWhoseFileWasWritten…` failed before that was mended.
 
-The last tester put a copy of a *running* 0.1.0 train back over its folder, with no start in between. `store/CURRENT` is then the very same file, and only `log/memo` is older than its birth, as it also is in a folder that was moved long ago. **A fix is left to try:** ask whether any file was changed after the memo's birth.
+Another tester put a copy of a *running* 0.1.0 train back over its folder, with no start in between. `store/CURRENT` is then the very same file, and only `log/memo` is older than its birth, as it also is in a folder that was moved long ago.
+Asking whether any file had changed after the memo's birth would not do, since `cp` leaves the later files where they are. Asking whether there has been a *start* since does. `soIsACopyFromItsLastRun…` failed before, and the script's mode `over` passed, as did the three earlier scripts. Its mode for `rsync` was not run.
+The script now shows what is left: the train makes no write of its own, so its memo is never replaced.
 
 ## Cost
 
-A new file, and one small synced write a minute. A folder that is moved to another file system is `restoring` until it has caught up, and on a lone depot with no train that takes `accept-loss`.
+A new file, and one small synced write a minute. A folder that is moved to another file system is `restoring` until it has caught up, and on a lone depot with no train that takes `accept-loss`. So is one whose wall clock was set back past the birth of a file of the log, if that file is given to another owner before the next start.

@@ -4,7 +4,9 @@ Status: partly mended
 
 Found by: the search for bugs at the start of the round. The refused scans, and the table ends, by the history check.
 
-Scripts: `bad-label-table-refuses-every-scan`, `bad-table-end-refuses-its-whole-range`, `train-gives-up-its-store-on-a-one-way-link`, `store-is-given-up-for-a-snapshot-that-cannot-fit`, `bad-block-refuses-records-that-never-lay-in-it`
+Scripts: `train-gives-up-its-store-on-a-one-way-link`, `store-is-given-up-for-a-snapshot-that-cannot-fit`, `bad-block-refuses-records-that-never-lay-in-it`
+
+The scripts for the parts that are mended are not kept in the project: `bad-label-table-refuses-every-scan`, `bad-table-end-refuses-its-whole-range`.
 
 ## How it showed
 

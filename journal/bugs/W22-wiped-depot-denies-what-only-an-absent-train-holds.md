@@ -2,7 +2,7 @@
 
 Status: partly mended
 
-Scripts: `wiped-depot-denies-what-only-an-absent-train-holds`, `wiped-depot-forgets-a-train-that-leaves-its-fellow`, `flapping-fellow-keeps-a-replaced-depot-restoring`, `engine-does-not-ask-for-its-wiped-coach distant`
+Scripts: `wiped-depot-denies-what-only-an-absent-train-holds`, `wiped-depot-forgets-a-train-that-leaves-its-fellow`, `flapping-fellow-keeps-a-replaced-depot-restoring`
 
 Found by: the author of the history check, and for a damaged log the tester of the core.
 
@@ -36,9 +36,12 @@ A depot that waited for that train would give 503 for weeks with every link up, 
 **So are trains at depots further off.** A depot's report now marks each train that has yet to deliver what it held as it linked, or that has neighbours and is 2.5 s late. The giver holds an asker back for those that were so marked as it asked, or as their depot came into reach (`DistantUploads`),
 and then for 6 s a link, by when their writes have come or some depot on the way says that it is behind. A train that no depot had seen before this link, and that has never written, is new, and is spared this.
 
-The asking counts from when the giver has caught up, if it is behind a depot then, since the mark queues behind that backlog. For a depot that has run before it counts afresh as each of the others comes into reach.
+The asking counts from when the giver has caught up, if it is behind a depot then, since the mark queues behind that backlog. It moves on so at most four times. For a depot it counts afresh as each of the others returns.
+A depot that is back within 5 s has not returned, but only had a link reset (`Reach`). The uploads that were awaited there still are, and no later one is added. What it was taken to have reported in the 5 s before the break does not count, since the link may have been silent.
 A follower whose upload to its parent is late sends its own depot its map each second, since that depot cannot see the stream. So it does while a train above it says that its own is late.
-A train that lists no depot has its neighbours ask for it. The depot then holds up the train that passed the question on, which is `catching-up` meanwhile, and so gives no word.
+
+**A train that lists no depot asks for itself.** It draws a number, its *asking*, which its neighbours pass on to a depot (`AskingRelay`). The depot judges that as it would a train that had lost its disk, and sends the number back while it awaits no upload for it.
+The train's seconds of keeping up with its parent count only from then. So an asking that is late only prolongs the wait, and the engine is not held up.
 
 **A train that has announced writes to the asker itself is waited for after it has left.** That is a saved claim, as a depot's backlog is, and lapses in the same ways. A new depot is spared it.
 Trains that first link more than 2.5 s after a depot's word was had, with no depot awaited, are waited for only while they stay, or the wait might never end.
@@ -51,6 +54,13 @@ Trains that first link more than 2.5 s after a depot's word was had, with no dep
 It was not kept. That depot cannot tell which askers ever held those writes, and of 2,400 trains some are always in a tunnel or parked with an upload unfinished. So it comes to the same as waiting for every train.
 
 So does a train that links somewhere only after the asking, or that has no link of its own to any depot, nor has any train that holds those writes. Some train is always arriving, so a replica that began again for each might never be done.
+
+**Beside a replica of link version 5 or earlier,** on the way from a train that lists no depot, no answer can come and none is awaited. That replica cannot pass an asking on, and the only other way is for such a train to stay `restoring` until all of them are upgraded.
+
+**A depot that keeps dropping out for over 5 s,** while trains keep arriving, holds a new or replaced depot up until it has stayed for as long as one wait takes. The third script shows it. That costs only time, and ends once the link is steady.
+Asking afresh only for a depot that had run before was tried, and gave a wrong answer (see below). Having the asker say that it is new was not tried, and would not help a replaced one.
+
+**News that is held up without showing.** A link between depots counts as behind after 4.5 s, and an upload is admitted for 2.5 s. By reading, a queue between the two can hide an upload that began just before the asking, and so can a giver that falls behind a fifth time. No run has shown either, and no mend was tried.
 
 **A train on a new disk** also denies writes that only a depot out of reach holds, if its own depot has a sound fellow. That is the owner's rule for a depot's word. A train cannot know whether it is new,
 so the only other way is for one dead depot to keep every new train `restoring`.
@@ -79,10 +89,21 @@ A train that never keeps up is waited for at a distant depot only until it has d
 A fifth got the same answer in four more ways. The holder was a follower, or began to upload while the asker waited for a depot, or the news of it queued behind a backlog. And a restart made a wiped train that had never written pass for new.
 All were mended, with five cases of `AwaitedUploadsTest` that failed on every seed before, and the scripts pass.
 A sixth wiped a train that lists no depot, and put such a train between a follower and its fetcher. Both were mended (`RelayedWordTest.aCoachWaits…` and `aWipedTrainWaits…` failed before), and the scripts pass. A wiped train also passed for new at a depot that was cut off from those which knew it. That is now asked again as each comes into reach, and no train has the word in the first second after that isolation, before the reports are in (`AwaitedUploadsTest.norThatItsDepot…`). Those three mends have not been attacked.
-The same tester kept a *new* depot `restoring` with a fellow whose link flapped, since it too asked afresh each time. So is a replaced one, until that link steadies.
-Letting only a depot with an earlier report ask afresh ended the first wait, and **was undone**: a run of 0.1.0 leaves no report, so a depot that replaced one denied a write that it had confirmed (`replaced-depot-of-an-older-release-does-not-ask-afresh`, which passes again).
+The same tester kept a *new* depot `restoring` with a fellow whose link flapped, since it too asked afresh each time. So was a replaced one.
+Letting only a depot with an earlier report ask afresh ended the first wait, and **was undone**: a run of 0.1.0 leaves no report, so a depot that replaced one denied a write that it had confirmed (`replaced-depot-of-an-older-release-does-not-ask-afresh`, which passes again). `AwaitedUploadsTest.evenIfTheLostDiskRanTheOldestVersion` fails on every seed with that put back.
 
-The last tester found that a wiped train which lists no depot still denies its own write while the holder uploads: if its engine has never written and the holder is at another depot, if another coach is restoring already, or if the engine's own upload is slow. The depot judges the engine, and not the coach that asks through it. **A fix is left to try:** have the coach's own asking reach the depot.
+Another tester attacked that undoing. A wiped depot whose earlier run was 0.1.0 or 0b2edc2 gave only 503 while the holder uploaded at a distant depot, also if it was itself restarted, if the giver was, or if the awaited depot flapped four times. So did one of this release when the holder's depot was restarted.
+In all six runs it showed the write 10 to 11 s after the link was uncapped. That was before the mends below.
+
+A seventh found that a wiped train which lists no depot still denied its own write while the holder uploaded: if its engine had never written and the holder was at another depot, if another coach was restoring already, or if the engine's own upload was slow.
+The engine's heartbeats only signalled that somebody below was restoring, so the depot judged the engine, and the coach took silence for an answer. The asking replaced that signal. `RelayedWordTest.orAtAnotherDepot…` and the three after it failed on every seed before, and the script passes in those three modes.
+
+Its developer then settled the flapping link, and two leads from the testers' reading. Each has a case of `AwaitedUploadsTest` that failed before.
+
+- A link that was reset every few seconds restarted the wait each time (`norAFellowWhoseLinkKeepsBeingReset`, and `evenIfThatIsWhereTheTrainsArrive` on two seeds of three). Both scripts with breaks of 1 s pass.
+  `butAnUploadIsWaitedForThroughResets…` and `orWhileTheLinkThatThenBrokeWasSilent` are for the opposite fault, and each fails with its part of `Reach` taken out.
+- A giver that fell behind every few seconds kept a wiped train `restoring` without end (`orEachResetLeavesTheAskersDepotBehind`). Hence the limit of four.
+- A run that had finished restoring at another depot, and had to restore again within ten minutes, was judged by its first asking (`aRunThatFinishedRestoringElsewhere…`). It is now forgotten whenever it is seen not to be restoring. One that is never seen so still is, like an asker whose link was down that long.
 
 ## Cost
 
@@ -90,5 +111,5 @@ A depot, or a train with neighbours, takes 2.5 s longer to restore. A new or res
 A depot, or a train that has lost its disk, also waits for the uploads under way at every other depot in reach, and then 6 s for each link to the furthest of those.
 A train, new or not, waits for the writes that a neighbour has announced, even after that has left, and a replaced depot for those of its own trains. Retiring that train ends the wait.
 A new train that is restarted while it restores waits as a wiped one does. A late follower sends its depot a map each second, and that depot says `catching-up` meanwhile, as it does for any other late train.
-A train that lists no depot waits for uploads even if it is new, and its engine says `catching-up` meanwhile.
+A train that lists no depot waits for uploads even if it is new. Version 6 of the links has two messages for that.
 A stolen train that announces writes and never sends them can keep those replicas `restoring` until it is revoked. The status names the depot, and `accept-loss` ends the wait. A depot of an earlier release waits for no train, and marks none in its report.

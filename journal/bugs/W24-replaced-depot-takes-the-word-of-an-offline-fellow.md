@@ -25,6 +25,7 @@ The asker applies the same rule to the depots that it lists or knows of itself (
 
 - Those are the depots that its folder or its trains name, and all that any depot in reach has met. Its own earlier report, which a fellow gives back, counts too. Retired and revoked ones do not.
 - It applies only if the view of the fleet has an earlier run of this depot. One that is new has lost nothing, and so can still join while another is dead. It waits for the reports that it has been offered before it decides that.
+- A run of 0.1.0 leaves no report, and a fellow's sighting of it is replaced as the next run links. So that fellow tells the next run of it, on each link (`UnreportedRuns`).
 - A link that has died is reported for 5 s more. So in its first 5 s it counts only the depots that it is linked to itself.
 - A depot that joined after it was last heard of has only copied the giver, and does not count as that one's sound fellow.
 
@@ -32,6 +33,8 @@ The asker applies the same rule to the depots that it lists or knows of itself (
 
 **A depot that none of those in reach has ever met.** It joined the lost depot while that was cut off from all the others. Take that run, and one in which it was never started. If only the newcomer dials, then after the wipe every disk in reach,
 every setting and every message is the same in both. The second is a healthy fleet, which must become `current`, so the first does too. The same holds for a depot that has lost its disk before any of those in reach had heard of it, since it looks like one that is new.
+
+That includes a lost run of 0.1.0 which no depot in reach has met since its own upgrade, as 0.1.0 keeps no sightings. If just one has, the sign is also lost should that one restart in the moment before its first message to the new run arrives. Saving it was not tried.
 
 The lost depot could have refused the newcomer until some fellow knew its name. But that matters only in the runs in which it then loses its disk, and there it turns a write that is denied for a time into one that is gone.
 
@@ -73,8 +76,11 @@ A second tester passed the earlier scripts with a giver of 0b2edc2 or 85565ec, a
 A third gave a retired depot's name to a train. A depot that was replaced later waited for that name for good. It now goes by the name's latest role (`AwaitedDepotsTest.andStaysOverIfItsNameIsGivenToATrain`, which failed on every seed before).
 A fourth found that the retired depot's own fellows still waited for it, and said `offline`. They now go by the role too (`OfflineTest.aRetiredFellowStaysOver…`, likewise).
 
+A fifth noticed that a wiped depot of 0.1.0 with one fellow in reach passed for new. In the simulator it then said `current` without its own write, which an absent depot held. That was mended: `AwaitedDepotsTest.orIfTheLostDiskRanTheOldestVersion` and the case after it failed on every seed before.
+
 ## Cost
 
 A depot on a new or restored disk stays `restoring` until every other depot is back, retired or revoked. So does a new one that was restarted after its first link. Its trains stay `catching-up` meanwhile. The status names the missing depots, and `accept-loss` also ends the wait.
+Version 6 of the links has `EarlierRun`.
 A depot that a thief has made up must be retired by name, if the asker is a hub, or if the thief put it in the asker's own earlier report. So must a revoked one that only the lost disk had met.
 A depot whose sound fellows have no link to each other also waits for any address that it lists and that does not answer, which widens [C39](C39-dead-address-keeps-all-depots-restoring.md).

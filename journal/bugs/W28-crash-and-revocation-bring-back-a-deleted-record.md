@@ -27,6 +27,8 @@ No stream starts until that save is on the disk (`HandedOutWrites.mayHandOut`).
 Streams go on all the same if the save fails, or hangs for 30 s, since a failing disk must not keep the only copies from leaving. A crash before any later save then left the false account.
 So the account now counts only beside an empty file, `memo-seal`, which is deleted when such a save fails, before any stream starts. That needs no room, and no write to any file.
 
+An earlier release knows nothing of the account, and kept the `memo` until something in it changed. So each `memo` now names a contact at no address. Every release drops that as it starts, and saves a `memo` of its own, with no account.
+
 ## What is left, and why
 
 A disk that takes no change at all, because it has hung or turned read-only, and that is later used again. No fix is possible. Take a train with unsent writes in a tunnel, and two runs:
@@ -37,7 +39,11 @@ A disk that takes no change at all, because it has hung or turned read-only, and
 When the train is back, its disk is the same in both, and so is all that any depot holds or was ever sent. Writing again is wrong in the first, and not doing so loses the writes in the second. Of the two, the loss is the worse.
 The first run can be ruled out only by sending nothing from such a disk, and then the only copies die with it, against the rule that whatever is still readable reaches the fleet.
 
-If the train uploaded straight to a depot, as in the script, that depot could remember who had brought each clock's writes, and so narrow the case. That was not built. It would have to be kept for ever, and known at every depot, where a thief can forge it.
+If the train uploaded straight to a depot, as in the script, and returns to that depot, the case could be narrowed. **That was designed, and not tried.** The depot would have to keep, for ever, a hash of the last write that each writer brought on its own link.
+Its tick alone will not do: a machine that was reverted with its memory has other writes under those tags ([L17](L17-reverted-machine-reuses-tags.md)), which would then be lost. Nor may other depots be told, since a thief could forge that.
+It takes a new file and a change to how every upload is logged, where a mistake loses writes, for a case that needs a dead disk, a crash, a revocation and a long absence together.
+
+An earlier release whose disk is full cannot replace the `memo` either, and knows nothing of the seal. No change to this release can make it leave a sign.
 
 ## Test
 
@@ -49,6 +55,9 @@ At first streams did not wait for the save. The tester of the core killed a trai
 
 A later tester found nothing with a clean stop, a second crash or an upgrade. Uploads began within 0.6 s from a full disk or one that refused the `memo`, and after 31 s from a frozen one.
 
+Another saw by reading that the account might outlast a return to 0.1.0, and it did. A train went back with unsent orders, uploaded them, and was killed before it had saved the acknowledgement. It came back upgraded after a revocation, and 20 of 20 deleted orders returned, with no disk fault.
+With the contact at no address that script passed twice, against the real 0.1.0. The suite has no earlier release to run, so `ReplicaMetadataTest` holds only the bytes which that relies on.
+
 ## Cost
 
-One more empty file. An account that an earlier build saved has no seal, and is taken to have had links. One more byte in `memo`, which is saved once more when the last link ends and when the first comes up. An upload after a tunnel waits for that fsync. A train that crashes while any link is up no longer defends its writes against a forged snapshot whose claim stops short of its last tick.
+One more empty file. An account that an earlier build saved has no seal, and is taken to have had links. Three more bytes in `memo`, which is saved once more when the last link ends and when the first comes up. An upload after a tunnel waits for that fsync. A train that crashes while any link is up no longer defends its writes against a forged snapshot whose claim stops short of its last tick.

@@ -4,7 +4,9 @@ Status: partly mended
 
 Found by: the search for bugs at the start of the round. The full Btrfs by an attacker of its mend, and a memo that fails with an IO error by its author, in review.
 
-Scripts: `current-after-half-a-catch-up`, `full-btrfs-forgets-a-backlog`, `full-btrfs-with-no-marks-forgets-a-backlog`
+Scripts: `full-btrfs-with-no-marks-forgets-a-backlog`
+
+The scripts for the parts that are mended are not kept in the project: `current-after-half-a-catch-up`, `full-btrfs-forgets-a-backlog`.
 
 ## How it showed
 
