@@ -46,6 +46,7 @@ public final class ReplicaStateTracker {
 
     private final Environment env;
     private final KnownGaps gaps;
+    private final FleetMembership fleet;
     private final KnownDepots depots;
     private final Salvager salvager;
     private final FollowUps followUps;
@@ -70,6 +71,7 @@ public final class ReplicaStateTracker {
             @Nullable ReplicaMetadata saved) {
         this.env = env;
         this.gaps = gaps;
+        this.fleet = fleet;
         this.depots = depots;
         this.salvager = salvager;
         this.followUps = followUps;
@@ -241,7 +243,8 @@ public final class ReplicaStateTracker {
 
     /** Returns when the latest of a depot's announcements that has been met was made. */
     private long update(Surroundings around, boolean savedAsRestoring) {
-        boolean alone = !around.hasPeers() && !env.settings().hasNeighbours() && !depots.hasFellows();
+        boolean hasHadDepot = !env.isDepot() && !fleet.membership().depots().isEmpty();
+        boolean alone = !around.hasPeers() && !env.settings().hasNeighbours() && !depots.hasFellows() && !hasHadDepot;
         long offlineMillis = alone ? CatchUpDeadlines.NEVER : Long.MIN_VALUE;
         long behindMillis = around.hasUnfinishedHandshakes() ? Long.MIN_VALUE : CatchUpDeadlines.NEVER;
         long metMillis = Long.MIN_VALUE;

@@ -41,6 +41,31 @@ class OfflineTest extends StateScript {
     }
 
     @RepeatedTest(SEEDS)
+    void aTrainThatHasHadADepotIsOfflineThoughItNoLongerListsAny() {
+        fleet.addDepot("depot-1");
+        Machine train = fleet.addTrain("train-1", "depot-1");
+        save(fleet.at("depot-1"), 5);
+        fleet.converge();
+        ReplicaSettings was = train.settings();
+
+        train.restartWith(new ReplicaSettings(was.name(), was.role(), was.address(), List.of(), was.fleet()));
+
+        stay(OFFLINE, ofSeconds(20), train);
+        train.restartWith(was);
+        become(CURRENT, train);
+    }
+
+    @RepeatedTest(SEEDS)
+    void butOneThatHasAlwaysBeenAloneIsCurrent() {
+        Machine train = fleet.addTrain("train-1");
+        become(RESTORING, train);
+
+        train.acceptLoss();
+
+        become(CURRENT, train);
+    }
+
+    @RepeatedTest(SEEDS)
     void aHubRemembersItsFellowsBeyondTheRetentionAndAcrossARestart() {
         Machine hub = fleet.addDepot("depot-1");
         Machine spoke = fleet.addDepot("depot-2", "depot-1");

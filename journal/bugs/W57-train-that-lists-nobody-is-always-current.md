@@ -1,0 +1,31 @@
+# W57. A train that is started without its peers is `current` for ever
+
+Status: mended
+
+Found by: the tester of the core.
+
+## How it showed
+
+A train of a fleet was started without its `peer` lines. It was `current` at once, passed `wait_for=current`, and gave 404 for the depot's later writes (B11).
+
+## Cause
+
+A replica that lists no peer was taken to be the whole fleet, unless it remembered fellows. Only a depot has those.
+
+## Mend
+
+A train is not alone if its membership names any depot, as that of every release does once it has joined. It is then `offline` without one.
+
+This departs from the letter of the owner's table of states, in which only a replica with peers configured can be `offline`. It follows the later rule that a train is never more hopeful than its depot. A train that has never had a depot is `current`, as the table says.
+
+## Test
+
+`OfflineTest.aTrainThatHasHadADepot…` failed on every seed without the mend, and the case after it is for the opposite fault. The tester's script passes.
+
+## Attack
+
+None yet.
+
+## Cost
+
+`wait_for=current` times out on such a train, also on a copy of its folder that is opened only for reading.
