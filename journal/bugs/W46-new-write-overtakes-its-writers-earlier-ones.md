@@ -39,7 +39,7 @@ The script that showed the bug, `new-write-overtakes-its-writers-earlier-ones`, 
 
 ## Cost
 
-Two messages in version 5 of the links, which builds from before this mend do not know, and the file `sent`. New writes wait for the earlier ones, as they would with no damage, and for one more request on each link.
+Two messages in version 6 of the links, and the file `sent`. New writes wait for the earlier ones, as they would with no damage, and for one more request on each link.
 A thief that forges the rest of those tags after some of the writes have gone is no longer found out by the account.
 A record that the earlier writes made, and a new plain write deleted, is now shown by peers until the refill ends, as the others in [W34](W34-delete-during-a-store-refill-is-undone.md) are.
 

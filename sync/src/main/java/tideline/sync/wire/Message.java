@@ -453,7 +453,7 @@ public sealed interface Message {
     record Ack(long stream, long messages) implements ToSource {}
 
     /** The part of a {@link SalvageOffer} that the requester holds. Its own map may have clocks that the source lacks. */
-    @Since(5)
+    @Since(6)
     record SalvageHeld(long stream, ClockMap part) implements ToSource {}
 
     record Cancel(long stream) implements ToSource {}
@@ -494,7 +494,7 @@ public sealed interface Message {
      *
      * @param known all the writes that the set-aside log names
      */
-    @Since(5)
+    @Since(6)
     record SalvageOffer(long stream, ClockMap known) implements ToRequester {}
 
     /** Answers a {@link Resume}, just before the {@link VerdictReply}. */
