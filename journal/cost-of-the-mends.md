@@ -110,4 +110,4 @@ An index now reads each block by a system call (W40), which none of these runs m
 | A batch line may have `salvaged`, which earlier releases refuse. Each batch of those adds up to two clocks to the lineage, and up to two files to a new folder `owed/`, which earlier releases ignore. | L29, W33 |
 | The log's times of arrival count running time. | C34 |
 | The API has `allow_partial`, `Idempotency-Key`, `POST /v1/accept-loss` and more fields in the status. The clients believe no answer without `Tideline-State`. | L6, W11, W18 |
-| An index's checkpoint has version 2. Every index is built again once after an upgrade, or after going back, and its queries wait or scan meanwhile. | W52 |
+| An index's checkpoint may have one more map at its end. | W52 |

@@ -26,4 +26,5 @@ That holds whether the tombstone or the value came by a step, a build or a snaps
 
 ## Cost
 
-The checkpoint has a new version, so every index is built again once, which also cures those that are wrong already. The index notes each tombstone in a small table. That was not timed.
+A checkpoint may have one more map at its end. An index that is wrong already stays so until it is built again: the first form of the mend rebuilt every index at the upgrade, which `NewerFormatsTest` forbids.
+The index notes each tombstone in a small table. That was not timed.

@@ -9,6 +9,7 @@ import tideline.base.bytes.ByteWriter;
 import tideline.base.bytes.MalformedException;
 import tideline.base.disk.ChecksummedFile;
 import tideline.clock.ClockMap;
+import tideline.query.segment.HeldLevels;
 import tideline.query.segment.IndexFailure;
 import tideline.query.segment.SegmentFolder;
 import tideline.query.segment.SegmentLevels;
@@ -17,10 +18,10 @@ import tideline.store.row.KeyRange;
 /**
  * The state from which an index goes on after a restart. It holds that state's segments, so their files stay. Thread-safe.
  *
- * <pre>format | map | tombstones' reach | unbuilt ranges | each level's segments, with their dead rows</pre>
+ * <pre>format | map | unbuilt ranges | each level's segments, with their dead rows | [tombstones' reach]</pre>
  */
 final class IndexCheckpoint {
-    private static final int FORMAT = 2;
+    private static final int FORMAT = 1;
 
     private final SegmentFolder folder;
     private final Path file;
@@ -70,24 +71,26 @@ final class IndexCheckpoint {
     private static ByteWriter bodyOf(IndexState state) {
         ByteWriter out = new ByteWriter().varLong(FORMAT);
         state.map().writeTo(out);
-        state.tombstoneReach().writeTo(out);
         out.list(
                 state.unbuilt(),
                 (range, _) ->
                         out.sized(range.from()).sized(range.until() instanceof byte[] until ? until : new byte[0]));
         state.levels().writeTo(out);
+        if (!state.tombstoneReach().isEmpty()) {
+            state.tombstoneReach().writeTo(out);
+        }
         return out;
     }
 
     private IndexState readFrom(ByteReader in) {
         MalformedException.unless(in.varLong() == FORMAT, "unknown format");
         ClockMap map = ClockMap.readFrom(in);
-        ClockMap tombstoneReach = ClockMap.readFrom(in);
         List<KeyRange> unbuilt = in.list(_ -> {
             byte[] from = in.sized();
             byte[] until = in.sized();
             return new KeyRange(from, until.length == 0 ? null : until);
         });
-        return new IndexState(SegmentLevels.readFrom(in, folder), unbuilt, map, tombstoneReach);
+        HeldLevels levels = SegmentLevels.readFrom(in, folder);
+        return new IndexState(levels, unbuilt, map, in.remaining() == 0 ? ClockMap.EMPTY : ClockMap.readFrom(in));
     }
 }
