@@ -95,7 +95,7 @@ An index now reads each block by a system call (W40), which none of these runs m
 | `log/receipts`, `log/receipts-older` and two `log/receipts-tail` files are new, and earlier releases ignore them. | W11 |
 | Version 5 of the links has `FleetClock`, sent only while wall clocks differ. | W13 |
 | `log/sector-copy` and `log/sector-copy-of-clocks`, of 16 KB each, which earlier releases ignore. | L4 |
-| Version 6 of the links has `SalvageOffer` and `SalvageHeld`, and a set-aside log may have an empty file `sent`. After damage, new writes leave only behind the earlier ones. | W46, C53 |
+| Version 6 of the links has `SalvageOffer` and `SalvageHeld`, and a set-aside log may have a file `sent`. After damage, new writes leave only behind the earlier ones. | W46, C53 |
 | Version 5 of the links has `DiskDoubted`, and `log/memo` keeps its time. | W14 |
 | Version 5 of the links has `HoldReclaiming` and `ResumeHints`, and snapshots between neighbours. `log/reclaim` has more at its end. | C12, C22, C31 |
 | Version 5 also has `Fingerprints`, `Ancestors` and `Lacking`, and takes maps of 450,000 heads. `log/lineage` may name a clock again, with no parents, after a theft; earlier releases then cannot open it. | S15, S19 |

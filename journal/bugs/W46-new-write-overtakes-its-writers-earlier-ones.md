@@ -21,7 +21,7 @@ The rule for gaps is the one for taking writes back, held against the peer's map
 
 Afterwards all is as if they had been sent just before the damage, and the acknowledgement lost, which was handled already. They come back with the snapshot, are checked against the store, and only then leave `salvage/`.
 The one difference is the old `memo`, which may say that they never left the disk. After a revocation, [that would pass for a forgery](../disputed-tags.md), and one that had been deleted and reclaimed meanwhile would be written again.
-So the set-aside log gets an empty file `sent` before the first block goes, and that account is then not believed. A peer that already has tags which never left is sent nothing, so the account is kept where it is needed ([S1](S1-forged-snapshot-erases-unsent-writes.md)).
+So before each message goes, every set-aside log notes its writes in a file `sent`, which is added to that account. As with an undamaged log, a claim that goes beyond them is still taken for [a forgery](S1-forged-snapshot-erases-unsent-writes.md), and a peer that already has tags which never left is sent nothing.
 Nothing is sent from a log that has been printed, since its writes may have been imported ([W33](W33-imported-salvage-is-applied-a-second-time.md)).
 
 ### What was tried before
@@ -34,13 +34,24 @@ Nothing is sent from a log that has been printed, since its writes may have been
 
 ## Test
 
-`SendingFromSalvageTest`, in the simulator. Seven of its nine cases fail without the mend, and the other two hold what must not change. `oneThatIsDeletedAndReclaimed…` also fails if the old account is still believed.
+`SendingFromSalvageTest`, in the simulator. All but two of its cases fail without the mend, and the other two hold what must not change. `oneThatIsDeletedAndReclaimed…` also fails if the old account is still believed.
 The script that showed the bug, `new-write-overtakes-its-writers-earlier-ones`, passes. So did 600 fresh random fleets, but for one with no damage, which fails alike without the mend.
+
+## Attack
+
+A tester found three faults in the first form, in which `sent` was an empty file that made the whole account void, and only in the log that had sent. The first two were **new losses**, to a thief that was revoked in time:
+
+- 200 writes, of which some had gone into a link that ended before the depot had logged any.
+- Writes that were made after the damage, and never sent, if the train then restarted. The new log's account was dropped with the old.
+- With two set-aside logs, the other took the depot for a holder of forgeries, and sent nothing.
+
+The file now names the writes, in each log. `DisputedTagsTest.evenThoseThatMayHaveBeenSentFromSalvage` and `SendingFromSalvageTest.orItsLogHadBeenSetAsideOnceBefore` hold that, and the tester's two scripts pass in all their modes.
 
 ## Cost
 
-Two messages in version 6 of the links, and the file `sent`. New writes wait for the earlier ones, as they would with no damage, and for one more request on each link.
-A thief that forges the rest of those tags after some of the writes have gone is no longer found out by the account.
+Two messages in version 6 of the links, and the file `sent`, which is synced for each message. New writes wait for the earlier ones, as they would with no damage, and for one more request on each link.
+A forged snapshot can erase writes that went into a dying link, if it claims no more than those. That is so of any train (S1), and this one used to meet that risk only after its refill.
+If the disk has no room for `sent`, an empty file stands for all the log's writes after a restart.
 A record that the earlier writes made, and a new plain write deleted, is now shown by peers until the refill ends, as the others in [W34](W34-delete-during-a-store-refill-is-undone.md) are.
 
 ## What is left

@@ -15,6 +15,7 @@ import tideline.base.bytes.ByteWriter;
 import tideline.base.bytes.MalformedException;
 import tideline.base.disk.ChecksummedFile;
 import tideline.base.disk.Disk;
+import tideline.base.disk.DiskFullException;
 import tideline.base.disk.ReadRefusedException;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
@@ -333,13 +334,22 @@ public final class SalvagedLog {
         disk.replace(GIVEN_UP, new byte[0]);
     }
 
-    /** Notes that any of its writes may have gone from here to a peer. The file is empty, so that a full disk takes it. */
-    public void markSent() {
-        disk.replace(SENT, new byte[0]);
+    /** Notes all the writes that may have gone from salvage to a peer. A full disk gets an empty file, which stands for any. */
+    public void markSent(ClockMap writes) {
+        var out = new ByteWriter();
+        writes.writeTo(out);
+        try {
+            disk.replace(SENT, ChecksummedFile.toBytes(out));
+        } catch (DiskFullException _) {
+            disk.replace(SENT, new byte[0]);
+        }
     }
 
-    public boolean wasSent() {
-        return disk.list().contains(SENT);
+    public ClockMap sent() {
+        return disk.list().contains(SENT)
+                ? ChecksummedFile.parse(disk.readIfAble(SENT), ClockMap::readFrom)
+                        .orElse(known())
+                : ClockMap.EMPTY;
     }
 
     public boolean wasGivenUp() {

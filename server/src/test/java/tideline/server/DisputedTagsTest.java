@@ -40,6 +40,7 @@ import tideline.record.Op;
 import tideline.record.Write;
 import tideline.server.Config.Security;
 import tideline.server.certs.CertificateAuthority;
+import tideline.server.disk.Quarantine;
 import tideline.sync.metadata.LastContact;
 import tideline.sync.metadata.Memo;
 import tideline.sync.metadata.ReplicaMetadata;
@@ -294,6 +295,27 @@ class DisputedTagsTest {
         }
         saveTen();
         loseStore();
+
+        depot.close();
+        revokeThief();
+        train = new TestServer(secured("train-1", Role.TRAIN, restartDepot(ProtocolVersions.NEWEST)));
+
+        awaitBothHold(10);
+    }
+
+    /** As if the first of them had gone from salvage into a link that was dying. */
+    @Test
+    void evenThoseThatMayHaveBeenSentFromSalvage() throws Exception {
+        enterTunnelWithALogThatWasCut();
+        try (var thief = new Forger(depot, ClockMap.EMPTY)) {
+            thief.installSnapshotOf(ClockMap.of(List.of(new Tag(lastSent.clock(), lastSent.tick() + 30))));
+        }
+        saveTen();
+        loseStore();
+        TestServer.train(dir, "train-1", NOBODY).close();
+        new Quarantine(dir.resolve("train-1/salvage"))
+                .logs()
+                .forEach(log -> log.markSent(ClockMap.of(List.of(new Tag(lastSent.clock(), lastSent.tick() + 1)))));
 
         depot.close();
         revokeThief();

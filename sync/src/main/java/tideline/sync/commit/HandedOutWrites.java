@@ -53,12 +53,11 @@ public final class HandedOutWrites {
      */
     static @Nullable ClockMap beforeDamage(Environment env, List<SalvagedLog> setAside) {
         return setAside.size() == 1
-                        && !setAside.getFirst().wasSent()
                         && Memo.load(setAside.getFirst().disk()) instanceof ReplicaMetadata old
                         && old.accountForNewLog() instanceof LastContact account
                         && account.handedOut().heads().stream()
                                 .allMatch(head -> env.lineage().knows(head.clock()))
-                ? account.handedOut()
+                ? account.handedOut().union(setAside.getFirst().sent().writtenBy(env.name(), env.lineage()))
                 : null;
     }
 

@@ -62,7 +62,13 @@ final class SalvagedOwnWrites {
 
     private ClockMap own;
     private volatile ClockMap checked = ClockMap.EMPTY;
-    private volatile boolean wasSent;
+
+    /** What may have left from salvage since, which that account cannot know of. */
+    private volatile ClockMap sent;
+
+    /** The part of that which a peer has acknowledged, since this start. */
+    private volatile ClockMap taken = ClockMap.EMPTY;
+
     private boolean isBusy;
 
     /** It is tried again, and keeps the log meanwhile, but a damaged store must not keep the replica restoring. */
@@ -77,7 +83,7 @@ final class SalvagedOwnWrites {
         this.log = log;
         memo = log.isSpent() ? null : Memo.load(log.disk());
         own = ownAmong(log.known());
-        wasSent = log.wasSent();
+        sent = log.sent();
         if (log.isSpent()) {
             return;
         }
@@ -101,27 +107,37 @@ final class SalvagedOwnWrites {
 
     /** Whether the log must keep some of these, even if it is in the way of a snapshot that has their tags. */
     boolean neverLeft(ClockMap writes) {
+        return neverLeft(writes, taken);
+    }
+
+    private boolean neverLeft(ClockMap writes, ClockMap except) {
         return account() instanceof LastContact contact
-                && !env.causalContext(checked.union(contact.handedOut())).covers(ownAmong(writes));
+                && !env.causalContext(checked.union(contact.handedOut()).union(except))
+                        .covers(ownAmong(writes));
     }
 
     /**
-     * The log's next blocks for a peer, if that lacks some of these writes. On the upkeep lane.
+     * The log's next blocks for a peer, if that lacks some of these writes. On the upkeep lane, as is the next.
      *
-     * <p>Its account of what had left the disk is given up first, or honest peers would seem to hold forgeries. So a peer
-     * that has tags which never left gets nothing: that account is all that defends the writes under those.
+     * <p>A peer that has tags which never left gets none. To send what follows them would be to say that they had.
      */
-    List<Block> handOut(ClockMap writes, CausalContext heldByPeer) {
+    List<Block> nextFor(ClockMap writes, CausalContext heldByPeer) {
         CausalContext named = env.causalContext(log.known());
-        if (heldByPeer.covers(writes.meet(named)) || neverLeft(log.known().meet(heldByPeer))) {
-            return List.of();
+        return heldByPeer.covers(writes.meet(named)) || neverLeft(log.known().meet(heldByPeer), sent)
+                ? List.of()
+                : log.nextFor(heldByPeer);
+    }
+
+    /** Before these leave from any set-aside log, or honest peers would seem to hold forgeries of them. */
+    void noteLeaving(ClockMap writes) {
+        if (!log.isSpent() && !writes.notPlainlyIn(sent).isEmpty()) {
+            log.markSent(sent.union(writes));
+            sent = sent.union(writes);
         }
-        List<Block> blocks = log.nextFor(heldByPeer);
-        if (!blocks.isEmpty() && !wasSent) {
-            log.markSent();
-            wasSent = true;
-        }
-        return blocks;
+    }
+
+    void noteTaken(ClockMap writes) {
+        taken = taken.union(writes);
     }
 
     /** @param known has all the writes that the log names. The lineage may have learnt of more of their clocks. */
@@ -189,7 +205,7 @@ final class SalvagedOwnWrites {
         try (View view = env.store().view()) {
             // After the view, so that it covers every tombstone that is missing there.
             CausalContext reclaimed = env.causalContext(env.store().reclaimed());
-            CausalContext mayHaveLeft = mayHaveLeft();
+            CausalContext mayHaveLeft = mayHaveLeft(span.clock(), reclaimed);
             var store = new RecordOutlines(view, List.of());
             List<Write> lacked = new ArrayList<>();
             long[] bytes = {0};
@@ -212,13 +228,15 @@ final class SalvagedOwnWrites {
     /**
      * Where tombstones have been reclaimed, a write that has been deleted looks like one that never came. It is then copied
      * on the same terms as in {@link TagDisputes#onUnseen}: it never left this disk, and somebody has been revoked since.
+     * Those that were sent from salvage may never have arrived. As there, a claim that goes beyond them counts for nothing.
      */
-    private CausalContext mayHaveLeft() {
+    private CausalContext mayHaveLeft(long clock, CausalContext reclaimed) {
+        boolean isSentPassed = reclaimed.tickOf(clock) > env.causalContext(sent).tickOf(clock);
         return env.causalContext(
                 account() instanceof LastContact contact
                                 && contact.revocations()
                                         != env.host().revocations().digest()
-                        ? contact.handedOut()
+                        ? contact.handedOut().union(isSentPassed ? ClockMap.EMPTY : sent)
                         : env.store().applied());
     }
 
@@ -291,7 +309,7 @@ final class SalvagedOwnWrites {
 
     /** Of what had left this disk when the log was set aside, unless any write may have. */
     private @Nullable LastContact account() {
-        return memo != null && !wasSent && memo.lastContact() instanceof LastContact contact && !contact.hadLinks()
+        return memo != null && memo.lastContact() instanceof LastContact contact && !contact.hadLinks()
                 ? contact
                 : null;
     }

@@ -105,10 +105,7 @@ public final class Salvager {
 
     /** This replica's own among those, and any whose clocks nobody has made known, since they may be its own. */
     public ClockMap ownKnown() {
-        return ClockMap.of(survey.known().heads().stream()
-                .filter(head -> !env.lineage().knows(head.clock())
-                        || env.lineage().require(head.clock()).writer().equals(env.name()))
-                .toList());
+        return mayBeOwn(survey.known());
     }
 
     /** Those of its own that new writes would overtake, since the new log has them after those, or not at all. */
@@ -126,12 +123,26 @@ public final class Salvager {
         ClockMap own = overtakable();
         Supplier<List<Block>> work = () -> unprinted.stream()
                 .filter(log -> !marked.contains(log))
-                .map(log -> ownWrites.get(logs.indexOf(log)).handOut(own, heldByPeer))
+                .map(log -> ownWrites.get(logs.indexOf(log)).nextFor(own, heldByPeer))
                 .filter(blocks -> !blocks.isEmpty())
                 .findFirst()
                 .orElse(List.of());
         env.offloadRetryable(
                 Lane.UPKEEP, "sending salvaged writes", work, blocks -> then.accept(blocks.orElse(List.of())));
+    }
+
+    /** Saves that these blocks are about to be sent, and tells {@code then} whether they may be. Two logs may have one write. */
+    public void noteLeaving(List<Block> blocks, Consumer<Boolean> then) {
+        ClockMap own = mayBeOwn(ClockMap.of(blocks.stream()
+                .flatMap(block -> block.ranges().lastTags().stream())
+                .toList()));
+        env.runRetryable(
+                Lane.UPKEEP, "sending salvaged writes", () -> ownWrites.forEach(each -> each.noteLeaving(own)), then);
+    }
+
+    /** A peer has logged these writes of this replica's. A full disk may now give them up, and get them back from there. */
+    public void noteTaken(ClockMap own) {
+        ownWrites.forEach(each -> each.noteTaken(own));
     }
 
     /** The heads that are news. It is no sign of an old disk that a peer holds what was in a store that has been given up. */
@@ -231,6 +242,11 @@ public final class Salvager {
             return new Offer(wantsBlocks ? nextBlocks(held, holdsOthersWrites) : List.of(), survey(held));
         };
         env.loop().offload(Lane.UPKEEP, work, offer -> onOffer(offer, extent.end(), caughtUp, wantsBlocks));
+    }
+
+    private ClockMap mayBeOwn(ClockMap writes) {
+        return writes.where(head -> !env.lineage().knows(head.clock())
+                || env.lineage().require(head.clock()).writer().equals(env.name()));
     }
 
     private void onOffer(Offer offer, long logEnd, boolean caughtUp, boolean wantedBlocks) {

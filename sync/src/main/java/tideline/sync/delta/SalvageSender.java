@@ -32,7 +32,7 @@ import tideline.sync.wire.Peer;
 public final class SalvageSender {
     private enum Phase {
         READY,
-        /** A lane is reading or packing, and has {@link #held}. */
+        /** A lane is reading, packing or saving, and may have {@link #held}. */
         WORKING,
         /** There is no more that this peer needs, or could take. */
         DRAINED,
@@ -82,7 +82,7 @@ public final class SalvageSender {
 
     /** @param onTaken is given the writes of this replica's that the peer has now logged */
     public void onAck(long messages, Consumer<ClockMap> onTaken) {
-        window.confirm(messages, env.nowMillis(), onTaken);
+        window.confirm(messages, env.nowMillis(), onTaken.andThen(salvager::noteTaken));
     }
 
     public void pump() {
@@ -147,14 +147,24 @@ public final class SalvageSender {
 
     private void onPacked(BlockPacker.Batch batch) {
         if (phase == Phase.WORKING && batch.read() instanceof LogRead.Found(var blocks, long _)) {
-            phase = Phase.READY;
-            unsent.removeIf(block -> held.covers(block.ranges()));
-            window.sent(Blocks.sizeBytes(blocks), env.nowMillis(), batch.ownWrites());
-            confirmations.handedOut().add(batch.ownWrites());
-            env.counters().writesSent += Blocks.writeCount(blocks);
-            List<byte[]> bytes = blocks.stream().map(Block::bytes).toList();
-            peer.send(new Writes(stream, 0, !unsent.isEmpty(), bytes));
-            env.changed();
+            salvager.noteLeaving(blocks, isNoted -> {
+                if (phase == Phase.WORKING) {
+                    phase = isNoted ? Phase.READY : Phase.DRAINED;
+                    if (isNoted) {
+                        send(blocks, batch.ownWrites());
+                    }
+                    env.changed();
+                }
+            });
         }
+    }
+
+    private void send(List<Block> blocks, ClockMap ownWrites) {
+        unsent.removeIf(block -> held.covers(block.ranges()));
+        window.sent(Blocks.sizeBytes(blocks), env.nowMillis(), ownWrites);
+        confirmations.handedOut().add(ownWrites);
+        env.counters().writesSent += Blocks.writeCount(blocks);
+        peer.send(new Writes(
+                stream, 0, !unsent.isEmpty(), blocks.stream().map(Block::bytes).toList()));
     }
 }

@@ -105,6 +105,23 @@ class SendingFromSalvageTest extends Script {
         }
     }
 
+    /** The second log's memo too says that the write which both logs have never left the disk. */
+    @RepeatedTest(SEEDS)
+    void orItsLogHadBeenSetAsideOnceBefore() {
+        Runnable leaveFirst = fleet.network().isolate(train);
+        fleet.runFor(ofSeconds(15));
+        save(train, 3);
+        train.process().store().flush();
+        train.damageLog(_ -> {});
+        train.start();
+        writeAroundTheDamage(train, 2);
+        leaveFirst.run();
+        leaveTunnel.run();
+
+        requireOrderAt(depot);
+        finish();
+    }
+
     @RepeatedTest(SEEDS)
     void aDepotDoesTheSameForItsTrains() {
         writeAroundTheDamage(depot, 2);
