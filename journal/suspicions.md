@@ -98,7 +98,6 @@ Leads from the last testers, and from one experiment:
 Leads from the testers of `c562c56b` and after, each seen once or only read:
 
 - One export was older than the queries that followed it, just after a snapshot, though `/v1/clocks` had not changed. That map is what a replica holds, and it runs ahead of what reads show during a catch-up, as 24 tries of 24 confirmed. So the checker was probably wrong, but those tries met no snapshot.
-- The status page drops a key that comes twice in a selector, where the API would refuse it.
 - A power cut just after `restore` kept the data, but left the files owned by root.
 - A table's end is not restored if its mark cannot be made, and L33 holds up the cut of the log that a dispute of tags waits for.
 - Beside a frozen fellow, a catch-up took 24 to 26 s in eight runs, and 57 s once under heavy load.

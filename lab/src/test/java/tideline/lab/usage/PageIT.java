@@ -236,6 +236,21 @@ class PageIT {
     }
 
     @Test
+    void aSelectorThatHasAKeyTwiceIsRefusedAndLosesNoCondition() {
+        fleet.depot().records("rails", Json.class).patch("R3", Map.of("wear", 3));
+        browser.open(fleet.depotUrl() + "/?#records");
+        browser.click("#collection option:last-child");
+        browser.awaitText("#record-list", "R3");
+
+        browser.click("#query summary");
+        browser.type("#selector", "{\"wear\":{\"$gte\":4},\"wear\":{\"$lt\":9}}\n");
+
+        browser.awaitText("#record-note", "wear");
+        // Or the next test's address would not load the page afresh.
+        browser.open("about:blank");
+    }
+
+    @Test
     void aFleetOfThousandsShowsTheMostUrgentFirstAndFindsAnyOther() {
         browser.open(fleet.depotUrl());
         browser.awaitText("#fleet-rows", "train-1");

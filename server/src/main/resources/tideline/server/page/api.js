@@ -32,10 +32,10 @@ export async function getRecord(collection, id) {
 }
 
 export async function postExactly(path, body) {
-  return parseRecords(await call(path, { method: "POST", body: JSON.stringify(body) }, { "Content-Type": "application/json" }));
+  return parseRecords(await call(path, { method: "POST", body }, { "Content-Type": "application/json" }));
 }
 
-export const parseExactly = (text) =>
+const parseExactly = (text) =>
   JSON.parse(text, (_, value, context) => (typeof value === "number" && context ? JSON.rawJSON(context.source) : value));
 
 const parseRecords = (text) => parseExactly(withoutDepths(text));

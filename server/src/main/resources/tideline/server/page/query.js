@@ -1,20 +1,24 @@
 // The query box: a selector as JSON, and the fields to sort by as words.
 
-import { parseExactly, postExactly } from "./api.js";
+import { postExactly } from "./api.js";
 import { byId } from "./dom.js";
 
 export const isQuerying = () => byId("query").open;
 
 /** A page in the form of a scan's, and a note on how it was found. */
 export async function queryPage(collection, bookmark, limit) {
-  const page = await postExactly("v1/query", { collection, selector: selector(), sort: sort(), bookmark, limit });
+  const rest = JSON.stringify({ collection, sort: sort(), bookmark, limit });
+  const page = await postExactly("v1/query", `{"selector":${selector()},${rest.slice(1)}`);
   const note = page.index ? `Found with the index ${page.index}.` : "No index fits, so the collection was scanned.";
   return { records: page.records, next: page.bookmark, note };
 }
 
+/** As it was typed. Parsing would keep only the last of a key that comes twice, and so drop a condition. */
 function selector() {
+  const text = byId("selector").value.trim() || "{}";
   try {
-    return parseExactly(byId("selector").value.trim() || "{}");
+    JSON.parse(text);
+    return text;
   } catch (error) {
     throw new Error(`The selector is not JSON. ${error.message}`);
   }
