@@ -137,7 +137,7 @@ class StoreReplacementTest extends Script {
 
     @RepeatedTest(SEEDS)
     void noCopyIsDeletedOnTheWordOfAPeerWhoseStoreIsDamaged() {
-        assertTrue(train.replica().isHeldByPeer(ClockMap.EMPTY));
+        fleet.runUntil(() -> train.replica().isHeldByPeer(ClockMap.EMPTY));
 
         Runnable meet = fleet.network().isolate(train);
         fleet.runFor(ofSeconds(15));
@@ -147,8 +147,7 @@ class StoreReplacementTest extends Script {
             assertFalse(train.replica().isHeldByPeer(ClockMap.EMPTY));
             return train.state() == ReplicaState.CURRENT;
         });
-        fleet.runFor(ofSeconds(10));
-        assertFalse(train.replica().isHeldByPeer(ClockMap.EMPTY));
+        assertNoPeersWordCountsFor(10);
     }
 
     @RepeatedTest(SEEDS)
@@ -156,9 +155,8 @@ class StoreReplacementTest extends Script {
         depot.slowDown(Lane.BULK, Integer.MAX_VALUE);
         train.loseStore();
         train.start();
-        fleet.runFor(ofSeconds(20));
 
-        assertFalse(train.replica().isHeldByPeer(ClockMap.EMPTY));
+        assertNoPeersWordCountsFor(20);
     }
 
     @RepeatedTest(SEEDS)
@@ -185,6 +183,14 @@ class StoreReplacementTest extends Script {
         assertFalse(wasReported(ReplicaEvent.StoreGivenUp.class));
         returns.removeFirst().run();
         fleet.runUntil(() -> wasReported(ReplicaEvent.StoreGivenUp.class));
+    }
+
+    /** It is asked all along, since only that has a peer read its store. */
+    private void assertNoPeersWordCountsFor(int seconds) {
+        for (int second = 0; second < seconds; second++) {
+            fleet.runFor(ofSeconds(1));
+            assertFalse(train.replica().isHeldByPeer(ClockMap.EMPTY));
+        }
     }
 
     /** By number, since repacking renames them. */

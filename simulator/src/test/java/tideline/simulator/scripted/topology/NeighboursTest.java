@@ -281,7 +281,7 @@ class NeighboursTest extends Yard {
             takeDepotsOffItsList(coach);
             keepWriting(depot);
             fleet.runFor(BEYOND_RETENTION);
-            assertTrue(coach.replica().isHeldByPeer(ClockMap.EMPTY));
+            fleet.runUntil(() -> coach.replica().isHeldByPeer(ClockMap.EMPTY));
 
             if (isDamaged) {
                 // Or the parent would give up its own for the depot's.
