@@ -13,6 +13,7 @@ Every map has at most 450,000 heads, and every message 8 MiB. A link that repeat
 | `Awaiting` | 64 runs, which replace the last | Nothing. |
 | `LetOff` | taken only from a depot, for a run that is awaited and not linked | That wait is over for good. A thief that passes for a depot can so end one early, and the revocation does not bring it back. |
 | `StoreUnsound` | no fields | Nothing. |
+| `CheckStore`, `StoreChecked` | no fields; one question for each name, one reading at a time, and no answer unasked | Nothing, once that reading has ended. Until it is revoked, a thief can keep one thread reading the store. |
 | `FleetClock` | any time, clamped; taken only by a train, and not from a neighbour | The train stamps by it until its own depot next speaks. |
 | `DiskDoubted` | any time, which is only compared | For that run, the sender's own word on a gap in the log. |
 | `UploadsAwaited`, `UploadsDelivered` | 64 numbers, which replace the last | A depot remembers each for ten minutes, and at most 16,384. Beyond that, real askers wait once more. A parent can end its child's wait early, as it can by saying `current`. |

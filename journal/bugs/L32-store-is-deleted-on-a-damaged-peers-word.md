@@ -1,16 +1,14 @@
 # L32. A store that was set aside is deleted on a damaged peer's word
 
-Status: partly mended
+Status: mended
 
-Found by: the tester of the core.
+Found by: the tester of the core. The holes in the first two mends, by an attacker and by the developer.
 
-Scripts: `store-is-deleted-before-a-long-scan-ends`
-
-The scripts for the parts that are mended are not kept in the project: `store-is-deleted-on-a-damaged-peers-word`.
+Scripts: `store-is-deleted-on-a-damaged-peers-word`, `store-is-deleted-before-the-depot-meets-its-bad-block`, `store-is-deleted-before-a-long-scan-ends`
 
 ## How it showed
 
-A train set its store aside for a bad MANIFEST. Its tables were sound, but took the room that a new store needed. A second after it linked to a depot that had said that its own store was damaged, it deleted them. The records in the depot's bad block were then on no disk.
+A train set its store aside for a bad MANIFEST. Its tables were sound, but took the room that a new store needed. A second after it linked to a depot whose own store was damaged, it deleted them. The records in the depot's bad block were then on no disk.
 
 ## Cause
 
@@ -18,26 +16,31 @@ Making room went by the peer's map alone. So did the deleting of set-aside segme
 
 ## Mend
 
-Both now count only a peer that has not said `StoreUnsound`, has been heard for 3 s since its link came up, and is still being heard (`LinkManager.heldByPeers`).
+**A copy is deleted for room only once a peer that holds its writes has read its whole store, after being asked to.** The replica sends `CheckStore` to each such peer (`LinkManager.checkHolders`).
+The peer applies what it has logged, reads every record as fast as it can (`StoreCheck`), and answers `StoreChecked`. If it meets damage it says `StoreUnsound` instead, and the copy stays. An answer counts for a minute, and only while its peer is being heard.
+One reading serves all who had asked before it began. It goes on if the link drops, and its answer is kept for ten minutes, or a train between tunnels would never get one.
+
+Two earlier mends guessed at the same thing, and have been taken out:
+
+| the peer's word counted | what was wrong |
+|---|---|
+| 3 s after the link came up, unless it had said `StoreUnsound` | It found its damage only some seconds into its scan. |
+| once it had offered its log or ended a scan, or else after 40 s on a full disk | A peer that is short of room scans in pieces, and had not reached the block. Segments did not wait even for that. |
+
+The replica could also have left all such deleting to an operator. But a train whose store takes between a third and a half of its disk would then need one for every bad block, and that person would need the same check.
 
 ## Test
 
-`StoreReplacementTest.noCopyIsDeletedOnTheWordOfAPeerWhoseStoreIsDamaged` failed without the mend. The script passes.
+`StoreReplacementTest.notEvenOnceTheDiskIsFull`, `norOnAReadingOfLongAgo` and `aReadingCountsThoughTheLinkHasDroppedMeanwhile` failed on the second mend, and `noCopyIsDeletedOnTheWord…` and `norOnThatOfOneWhichHasYetToRead…` on what came before it.
+The three scripts pass, and so does `coach-with-a-half-full-disk-is-never-refilled`.
 
 ## Attack
 
-An attacker found two holes.
-
-- `store-is-deleted-before-the-depot-meets-its-bad-block`: the peer found its damage only some seconds into its scan. A store is now kept until the peer has offered its log or has ended a scan, or else until the snapshot has run out of room and the link is 40 s old.
-  `StoreReplacementTest.norOnThatOfOneWhichHasYetToRead…` failed without that, and the script passes.
-- `coach-with-a-half-full-disk-is-never-refilled`: a train that lists no depot gave its store up on its parent's word, but never deleted it on that word. One list of peers now serves for both, and neighbours tell each other of damage. The script passes.
+An attacker found the hole in the first mend. That attacker also found that a train which lists no depot gave its store up on its parent's word, but never deleted it on that word. One list of peers now serves for both, and neighbours tell each other of damage.
 
 ## Cost
 
-Room is made 3 to 40 s later, and the first part of the snapshot may be fetched twice. Beside a damaged depot the train stays `restoring`, as it would have anyway. Neighbours now send `StoreUnsound`.
+Two new messages, of version 6. Room is made later by the time that a peer takes to read its store, which is not throttled, and the first part of the snapshot may be fetched twice. A depot that needs the room asks every linked replica that holds its writes.
+**A peer of an earlier release never answers,** so beside only such peers a replica with no room for two stores stays `restoring` until one is upgraded, or [an operator makes room](../../docs/runbook.md#when-something-is-wrong).
 
-## What is left
-
-If the train runs out of room before the peer's scan has reached a bad block that nobody has met, the old store is still deleted, and with it the last sound copy of that block. That takes a peer which scans in pieces for lack of room, or a link that is faster than the scan.
-Waiting for the scan's end in every case is not enough by itself: a source gives up a scan half a minute after its taker has left, so the train would never be refilled. It was not tried.
-Left to try is a request that the peer read its whole store first, or deleting the old tables one by one as their keys arrive.
+The reading does not go past the operating system's cache, and a block can go bad after it. Either is then the failure of a disk that was known to hold the only copy, as after any handing over.

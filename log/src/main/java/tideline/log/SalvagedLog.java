@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -285,6 +286,14 @@ public final class SalvagedLog {
     /** Whether the disk has refused some of what was read, so that another reading may find more. */
     public boolean wasRefused() {
         return wasRefused;
+    }
+
+    /** The least that a peer must hold for {@link #giveWay} to delete anything. */
+    public Optional<ClockMap> nextToGiveWay() {
+        return IntStream.range(1, segments.size())
+                .mapToObj(this::checkpointAt)
+                .flatMap(Stream::ofNullable)
+                .findFirst();
     }
 
     /** Forgets what it made of any sector that the disk refused. */

@@ -98,6 +98,8 @@ public final class Server implements AutoCloseable {
     /** Writes of which this disk's only copy is in a store that was set aside. Null unless that store is in the way. */
     private volatile @Nullable List<ClockMap> onlyInQuarantine;
 
+    private volatile boolean wantsRoomOfStores;
+
     /** Returns once the replica has recovered, and answers clients and peers. */
     public static Server start(Config config) throws StartupException {
         return start(config, new ClientPort());
@@ -358,9 +360,12 @@ public final class Server implements AutoCloseable {
     }
 
     private void tidyUntilDone() {
-        boolean replaceable =
-                onlyInQuarantine instanceof List<ClockMap> only && only.stream().allMatch(replica::isHeldByPeer);
-        loop.offload(Lane.UPKEEP, () -> tidy(replaceable), done -> {
+        // Each question costs a peer a reading of its whole store.
+        boolean replaceable = wantsRoomOfStores
+                && onlyInQuarantine instanceof List<ClockMap> only
+                && only.stream().allMatch(replica::isHeldByPeer);
+        boolean wantsRoom = replica.wantsRoom();
+        loop.offload(Lane.UPKEEP, () -> tidy(replaceable, wantsRoom), done -> {
             if (!done) {
                 loop.schedule(1_000, this::tidyUntilDone);
             }
@@ -368,12 +373,15 @@ public final class Server implements AutoCloseable {
     }
 
     /** Makes up the reserve, and deletes what was set aside once nothing more can be wanted of it. */
-    private boolean tidy(boolean storesAreReplaceable) {
+    private boolean tidy(boolean storesAreReplaceable, boolean wantsRoom) {
         if (storesAreReplaceable) {
             folder.quarantine().makeRoom();
         } else if (onlyInQuarantine == null && folder.quarantine().crowdsTheDisk()) {
             onlyInQuarantine = folder.quarantine().onlyInStores(lineage);
         }
+        wantsRoomOfStores = wantsRoom
+                ? !folder.quarantine().stores().isEmpty()
+                : folder.quarantine().hasStoreInTheWay();
         boolean isRestoring = stored.reviewSetAside();
         boolean reserved = folder.reserve().refill();
         return !isRestoring && folder.quarantine().clearIfSpent() && reserved;

@@ -259,9 +259,9 @@ public final class Replica {
         return waiters.await(() -> confirmations.isOnPeer(tag), then);
     }
 
-    /** Whether a peer that is linked now is known to hold all these writes. */
+    /** Whether a peer that is linked now has shown that it can read all these writes. If not, those that hold them are asked to. */
     public boolean isHeldByPeer(ClockMap writes) {
-        return links.isHeldByPeer(writes, wantsRoom());
+        return !links.checkHolders(writes).isEmpty();
     }
 
     /** Whether snapshots on their way in or out are on the disk. They are dropped once a write has found it full. */
@@ -452,7 +452,7 @@ public final class Replica {
             logMaintenance.tick(needsRoom, !snapshots.isEmpty());
             snapshots.tick(needsRoom);
             installation.tick(permit.isTaken());
-            salvager.tick(stateTracker.hasCaughtUp(), wantsRoom() ? links::heldByPeers : List::of);
+            salvager.tick(stateTracker.hasCaughtUp(), wantsRoom() ? links::checkHolders : _ -> List.of());
             for (String revoked : depots.takeRevoked()) {
                 reclaimer.forgetDepot(revoked);
                 links.fleetTracker().ifPresent(tracker -> tracker.depots().noteRevoked(revoked));

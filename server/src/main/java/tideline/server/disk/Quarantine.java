@@ -102,8 +102,11 @@ public final class Quarantine {
 
     /** Whether a store here takes room that its successor needs, and the logs here name all that it holds. */
     public boolean crowdsTheDisk() {
-        return setAside("store").stream().anyMatch(this::isInTheWay)
-                && logs().stream().allMatch(SalvagedLog::isAccountedFor);
+        return hasStoreInTheWay() && logs().stream().allMatch(SalvagedLog::isAccountedFor);
+    }
+
+    public boolean hasStoreInTheWay() {
+        return stores().stream().anyMatch(this::isInTheWay);
     }
 
     /** Deletes such stores. Even a damaged one may be the last copy of its writes, so the caller must know of another. */

@@ -109,7 +109,9 @@ final class MessageSpecimens {
             new Message.WritesCompared(1, 2, List.of(new byte[] {3})),
             new Message.UploadsAwaited(List.of(1L, -2L)),
             new Message.UploadsDelivered(List.of(1L)),
-            new Message.EarlierRun(1));
+            new Message.EarlierRun(1),
+            new Message.CheckStore(),
+            new Message.StoreChecked());
 
     private MessageSpecimens() {}
 

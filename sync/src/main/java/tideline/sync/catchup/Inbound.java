@@ -120,7 +120,6 @@ public final class Inbound implements CatchUpPermit.Holder {
     private @Nullable Queued queued;
     private long belowCutoffSinceMillis;
     private boolean isUrgent;
-    private boolean hasSeenScanEnd;
 
     public Inbound(
             Environment env,
@@ -184,10 +183,7 @@ public final class Inbound implements CatchUpPermit.Holder {
             case Queued news -> queued = news.place() == 0 ? null : news;
             case KeyReached reached -> receiver(SnapshotReceiver.class).on(reached);
             case Offer offer -> receiver(SnapshotReceiver.class).on(offer);
-            case Chunk chunk -> {
-                hasSeenScanEnd |= chunk.total() > 0;
-                receiver(SnapshotReceiver.class).on(chunk);
-            }
+            case Chunk chunk -> receiver(SnapshotReceiver.class).on(chunk);
             case SnapshotSent _ -> receiver(SnapshotReceiver.class).onLastChunk();
             case End _ -> onEnd();
         }
@@ -224,11 +220,6 @@ public final class Inbound implements CatchUpPermit.Holder {
     @Override
     public boolean isBusy() {
         return logging() instanceof DeltaReceiver delta && delta.isBusy();
-    }
-
-    /** Whether the peer has offered its log, or has read its store through for a snapshot and so met any bad block. */
-    public boolean hasShownItCanServe() {
-        return reply != null && (!isBelowCutoff(reply) || hasSeenScanEnd);
     }
 
     /** Since when the peer has had nothing but a snapshot to offer; null unless its last verdict said so. */

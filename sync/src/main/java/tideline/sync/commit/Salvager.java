@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import tideline.clock.CausalContext;
@@ -54,6 +55,9 @@ public final class Salvager {
     private final boolean isRefillingStore;
 
     private final CausalContext loggedAtStart;
+
+    /** For each log that could make room, the writes that a peer must have first. */
+    private volatile List<ClockMap> nextToGiveWay = List.of();
 
     private Survey survey;
     private long placedThrough;
@@ -206,9 +210,9 @@ public final class Salvager {
     /**
      * Goes on trying after its turn is over, since a peer that was away may yet bring what a gap held.
      *
-     * @param replaceable what linked peers hold, if the room that it takes here is wanted for their snapshot
+     * @param holdersOf what those peers hold that can replace some writes, if the room that they take here is wanted
      */
-    public void tick(boolean caughtUp, Supplier<List<CausalContext>> replaceable) {
+    public void tick(boolean caughtUp, Function<ClockMap, List<CausalContext>> holdersOf) {
         if (!survey.isSpent()) {
             ownWrites.forEach(own -> own.tick(survey.known()));
         }
@@ -218,7 +222,7 @@ public final class Salvager {
         busy = true;
         LogExtent extent = env.log().extent();
         CausalContext held = env.causalContext(extent.newest());
-        List<CausalContext> heldByPeers = replaceable.get();
+        List<CausalContext> heldByPeers = nextToGiveWay.stream().map(holdersOf).flatMap(List::stream).toList();
         Predicate<ClockMap> isOnAnotherDisk = onAnotherDisk();
         boolean readsAgain = env.nowMillis() >= readAgainMillis;
         readAgainMillis = readsAgain ? env.nowMillis() + READ_AGAIN_MILLIS : readAgainMillis;
@@ -226,6 +230,7 @@ public final class Salvager {
                 !placing && !StoreRecovery.snapshotNeedsTheRoom(env.storage(), env.name(), confirmations.confirmed());
         boolean holdsOthersWrites = passesUnnamedGaps;
         Supplier<Offer> work = () -> {
+            List<ClockMap> next = new ArrayList<>();
             for (SalvagedLog log : logs) {
                 SalvagedOwnWrites own = ownWrites.get(logs.indexOf(log));
                 if (readsAgain) {
@@ -238,7 +243,9 @@ public final class Salvager {
                     heldByPeers.forEach(heldByPeer -> log.giveWay(heldByPeer, own::neverLeft));
                     log.deleteIfSafe(held, isOnAnotherDisk.and(own::hasChecked));
                 });
+                log.nextToGiveWay().filter(writes -> !own.neverLeft(writes)).ifPresent(next::add);
             }
+            nextToGiveWay = next;
             return new Offer(wantsBlocks ? nextBlocks(held, holdsOthersWrites) : List.of(), survey(held));
         };
         env.loop().offload(Lane.UPKEEP, work, offer -> onOffer(offer, extent.end(), caughtUp, wantsBlocks));
@@ -324,7 +331,7 @@ public final class Salvager {
                     throw new IllegalStateException("a salvaged block was rejected: " + reason);
             }
             placing = false;
-            tick(caughtUp, List::of);
+            tick(caughtUp, _ -> List.of());
         }));
     }
 }

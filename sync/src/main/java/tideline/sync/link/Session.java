@@ -65,8 +65,6 @@ import tideline.sync.wire.UpstreamLag;
 
 /** A link that is up: a stream each way if either end wants them, and the heartbeats and maps that go beside them. */
 public final class Session implements Link.Handler, Inbound.Listener, Surroundings.LinkedPeer {
-    private static final long SCAN_MILLIS = 40_000;
-
     /** Decides what needs a view of all the links. */
     public interface Owner {
         boolean isRestoring();
@@ -119,6 +117,7 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
     private final TimeExchange time;
     private final TagCheck tagCheck;
     private final TagWitness witness;
+    private final PeerStoreCheck storeCheck;
     private final WriteTally tally = new WriteTally();
     private final long upMillis;
     private final @Nullable OutdatedPeer outdatedPeer;
@@ -170,6 +169,7 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
                 this::heldByPeer,
                 revocations::isSettled);
         witness = new TagWitness(env, link);
+        storeCheck = new PeerStoreCheck(env, link);
         if (isOwnDepot() || (env.isDepot() && isDepot())) {
             confirmations.keepOnly(heldByPeer());
         } else if (env.isDepot()) {
@@ -299,6 +299,8 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
                 hasUnsoundStore = true;
                 owner.onComparison(link, unsound);
             }
+            case Message.CheckStore request -> owner.onComparison(link, request);
+            case Message.StoreChecked _ -> storeCheck.onChecked();
             case ReclaimedMap _, HoldReclaiming _, Comparison _, GapNews _
             when link.isNeighbour() -> throw new MalformedException("a neighbour speaks as a depot");
             case TreePlace place -> neighbouring.on(place);
@@ -552,9 +554,8 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
         return hasUnsoundStore && inbound().snapshotOfferedMillis() != null;
     }
 
-    /** A source goes on with a scan for half a minute after its taker has run out of room. */
-    public boolean hasHadTimeToScan() {
-        return link.heardMillis() - upMillis >= SCAN_MILLIS;
+    public PeerStoreCheck storeCheck() {
+        return storeCheck;
     }
 
     /** A peer that knows of damage to its store says so just after its map, and not in it. */

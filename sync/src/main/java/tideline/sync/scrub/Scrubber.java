@@ -8,11 +8,13 @@ import tideline.sync.host.Lane;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.ReplicaStatus;
 import tideline.sync.retention.LogMaintenance;
+import tideline.sync.wire.Message.CheckStore;
 import tideline.sync.wire.Message.CompareRange;
 import tideline.sync.wire.Message.Comparison;
 import tideline.sync.wire.Message.RangeDeclined;
 import tideline.sync.wire.Message.RangeDiffers;
 import tideline.sync.wire.Message.RangeDigest;
+import tideline.sync.wire.Message.StoreChecked;
 import tideline.sync.wire.Message.StoreUnsound;
 import tideline.sync.wire.Peer;
 
@@ -45,11 +47,13 @@ public final class Scrubber {
     private final ComparisonServer server;
     private final ScrubThrottle saving;
     private final StoreReplacement replacement;
+    private final StoreCheck check;
 
     public Scrubber(Environment env, LogMaintenance logMaintenance) {
         this.env = env;
         var store = new StoreReader(env);
         replacement = new StoreReplacement(env);
+        check = new StoreCheck(env, store);
         divergences = new Divergences(env);
         ScrubProgress saved = ScrubProgress.load(env.storage().disk());
         logScrub = new LogScrub(env, logMaintenance, new ScrubThrottle(env, 31 / 64.0));
@@ -83,6 +87,7 @@ public final class Scrubber {
 
     public void tick(ReplicaState state, Peers peers) {
         replacement.tick(peers::all, peers::holdCutoff);
+        check.tick();
         if (!env.storeHealth().isLasting() && !isCatchingUp(state)) {
             server.tick();
         }
@@ -95,6 +100,8 @@ public final class Scrubber {
             case RangeDeclined _ -> client.forget(peer);
             case RangeDiffers _ -> server.onDiffers(peer);
             case StoreUnsound _ -> replacement.onUnsound(peer);
+            case CheckStore _ -> check.onAsked(peer);
+            case StoreChecked _ -> {}
         }
     }
 
@@ -102,6 +109,7 @@ public final class Scrubber {
         client.forget(peer);
         server.forget(peer);
         replacement.forget(peer);
+        check.forget(peer);
     }
 
     public ReplicaStatus.Scrub describe() {

@@ -10,7 +10,7 @@ import tideline.sync.host.Lane;
 /** Reads the store in order of key, over and over, which has it verify the checksum of every block. */
 final class StoreScrub {
     /** @param last null at the end of the store */
-    private record Step(@Nullable Key last, long sizeBytes) {}
+    record Step(@Nullable Key last, long sizeBytes) {}
 
     private final Environment env;
     private final StoreReader store;
@@ -63,7 +63,7 @@ final class StoreScrub {
         return step.sizeBytes() + throttle.pauseBytes();
     }
 
-    private static Step readStep(View view, @Nullable Key after, int maxBytes) {
+    static Step readStep(View view, @Nullable Key after, int maxBytes) {
         long sizeBytes = 0;
         try (RecordCursor cursor = view.all(after)) {
             while (cursor.next()) {

@@ -277,19 +277,18 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
     }
 
     /**
-     * For deleting a store that was set aside. A peer may find its own damaged only as it scans it for the snapshot.
-     *
-     * @param wantsRoom whether that snapshot cannot come until the store has gone
+     * For deleting the only copy here of some writes. Returns all that is held by each peer which holds them, and has just
+     * read its whole store. Other holders are asked to, since they may have a bad block that they have yet to meet.
      */
-    public boolean isHeldByPeer(ClockMap writes, boolean wantsRoom) {
-        return soundRefillers()
-                .filter(session -> session.inbound().hasShownItCanServe() || (wantsRoom && session.hasHadTimeToScan()))
-                .anyMatch(session -> session.heldByPeer().covers(writes));
-    }
-
-    /** Of those whose word is good enough to delete a copy here. */
-    public List<CausalContext> heldByPeers() {
-        return soundRefillers().map(Session::heldByPeer).toList();
+    public List<CausalContext> checkHolders(ClockMap writes) {
+        List<Session> holders = refillers().stream()
+                .filter(session -> session.seemsToHaveSoundStore() && session.heldByPeer().covers(writes))
+                .toList();
+        holders.forEach(session -> session.storeCheck().askIfDue());
+        return holders.stream()
+                .filter(session -> session.storeCheck().hasPassed())
+                .map(Session::heldByPeer)
+                .toList();
     }
 
     /** A train and its depot exchange maps only when they meet. After that, it is the stream that tells. */
@@ -505,10 +504,6 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
                                 && offersWayToDepot(session)
                                 && session.link().canSwapSnapshots()))
                 .toList();
-    }
-
-    private Stream<Session> soundRefillers() {
-        return refillers().stream().filter(Session::seemsToHaveSoundStore);
     }
 
     /** Only such a neighbour is followed across a gap in its log. */

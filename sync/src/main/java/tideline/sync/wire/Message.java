@@ -254,6 +254,14 @@ public sealed interface Message {
     @Since(4)
     record StoreUnsound() implements Comparison {}
 
+    /** The sender wants to delete its copy of writes that the receiver holds, so that should read its whole store. */
+    @Since(6)
+    record CheckStore() implements Comparison {}
+
+    /** Every record of the sender's store has been read or written since the receiver asked, and none was damaged. */
+    @Since(6)
+    record StoreChecked() implements Comparison {}
+
     /** The last {@link RangeDigest} did not match. */
     @Since(3)
     record RangeDiffers() implements Comparison {}

@@ -42,6 +42,8 @@ class CodecFuzzTest {
                 link(
                         new Message.FleetClock(1_000, true),
                         new Message.DiskDoubted(1_000),
+                        new Message.CheckStore(),
+                        new Message.StoreChecked(),
                         new Message.HoldReclaiming(map, 5),
                         new Message.ResumeHints(1, map, true),
                         new Message.CompareWrites(1, 20, List.of(7L)),

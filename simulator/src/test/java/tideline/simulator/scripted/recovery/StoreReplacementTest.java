@@ -160,6 +160,45 @@ class StoreReplacementTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
+    void notEvenOnceTheDiskIsFull() {
+        keepWriting();
+        fleet.converge();
+        depot.slowDown(Lane.BULK, Integer.MAX_VALUE / 2, Integer.MAX_VALUE);
+        train.loseStore();
+        train.shareRoomWithSalvage(3_000);
+        long setAsideBytes = train.salvageBytes();
+        train.start();
+        keepWriting(train);
+        fleet.runUntil(() -> train.replica().wantsRoom());
+        fleet.runFor(ofSeconds(60));
+
+        assertTrue(train.salvageBytes() >= setAsideBytes, "segments have gone");
+        assertNoPeersWordCountsFor(30);
+    }
+
+    @RepeatedTest(SEEDS)
+    void norOnAReadingOfLongAgo() {
+        fleet.runUntil(() -> train.replica().isHeldByPeer(ClockMap.EMPTY));
+        fleet.runFor(ofSeconds(61));
+        depot.slowDown(Lane.BULK, Integer.MAX_VALUE / 2, Integer.MAX_VALUE);
+
+        assertNoPeersWordCountsFor(20);
+    }
+
+    @RepeatedTest(SEEDS)
+    void aReadingCountsThoughTheLinkHasDroppedMeanwhile() {
+        depot.slowDown(Lane.BULK, 5_000, 6_000);
+        assertNoPeersWordCountsFor(3);
+        Runnable meet = fleet.network().isolate(train);
+        keepWriting();
+        fleet.runFor(ofSeconds(500));
+        depot.slowDown(Lane.BULK, Integer.MAX_VALUE / 2, Integer.MAX_VALUE);
+        meet.run();
+
+        fleet.runUntil(() -> train.replica().isHeldByPeer(ClockMap.EMPTY));
+    }
+
+    @RepeatedTest(SEEDS)
     void peersThatHoldItAllOnlyBetweenThemAreEnough() {
         Machine other = fleet.addTrain("train-2", "depot-1");
         keepWriting();
