@@ -21,6 +21,7 @@ A file that has become empty is believed only at the fourth look in a row, and i
 ## Test
 
 `WatchedFilesTest` has a file that is empty for one look, and one that is missing in between. The script failed in its modes `anew` and `rewritten` on the first mend, and passes now.
+The parts of the second mend were later taken out. `evenIfItWasMissingInBetween` then failed, and so did `theTokensAreParsedFromTheReading…`, which was added for the second reading.
 
 ## Attack
 
