@@ -2,6 +2,7 @@ package tideline.base.disk;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
@@ -39,7 +40,7 @@ public final class FileTrees {
                 : path.toFile().length();
     }
 
-    /** Gives all that is in a folder to the folder's own user and group. */
+    /** Gives all that is in a folder to the folder's own user and group, durably. */
     public static void giveToOwnerOf(Path folder) throws IOException {
         PosixFileAttributes wanted = Files.readAttributes(folder, PosixFileAttributes.class);
         try (Stream<Path> all = Files.walk(folder)) {
@@ -48,7 +49,16 @@ public final class FileTrees {
                 if (!file.getOwner().equals(wanted.owner())) {
                     file.setOwner(wanted.owner());
                     file.setGroup(wanted.group());
+                    sync(path);
                 }
+            }
+        }
+    }
+
+    private static void sync(Path path) throws IOException {
+        if (!Files.isSymbolicLink(path)) {
+            try (FileChannel channel = FileChannel.open(path)) {
+                channel.force(true);
             }
         }
     }

@@ -86,6 +86,38 @@ class DiskFaultsIT {
         }
     }
 
+    /** Or the service could not open its folder. */
+    @Test
+    void whatRootHasRestoredStillBelongsToTheServiceAfterAPowerCut() throws Exception {
+        var service = dir.getFileSystem().getUserPrincipalLookupService().lookupPrincipalByName("nobody");
+        try (var disk = Mount.ext4(dir.resolve("disk"), dir.resolve("image"));
+                var depot = replica("depot", Role.DEPOT, dir.resolve("data"))) {
+            depot.start();
+            notes.write(depot.api(), 20, 100);
+            String launcher = depot.spec().launcher().getLast();
+            String backup = dir.resolve("backup").toString();
+            Path data = Files.setOwner(Files.createDirectory(disk.path().resolve("data")), service);
+            for (List<String> command : List.of(
+                    List.of(
+                            launcher,
+                            "backup",
+                            backup,
+                            "--url",
+                            depot.api().url().toString()),
+                    List.of(launcher, "restore", backup, "--data", data.toString()))) {
+                assertEquals(0, new ProcessBuilder(command).start().waitFor());
+            }
+
+            Path afterTheCut = Files.copy(dir.resolve("image"), dir.resolve("image-after"));
+            try (var after = Mount.ext4(dir.resolve("after"), afterTheCut);
+                    var all = Files.walk(after.path().resolve("data"))) {
+                for (Path path : all.toList()) {
+                    assertEquals(service, Files.getOwner(path), path.toString());
+                }
+            }
+        }
+    }
+
     /** It marks the writes as printed, and they are then given up without a question. */
     @Test
     void whatSalvageHasPrintedIntoAFileOutlastsAPowerCut() throws Exception {

@@ -1,0 +1,31 @@
+# C55. A power cut gives a restored folder back to root
+
+Status: mended
+
+Found by: the tester of the operator's tools.
+
+Scripts: none
+
+## How it showed
+
+Root restored a backup into a folder of the service's user, and the power was cut a moment after the command had ended. The data was there, but belonged to root, so the service could not have opened it.
+
+## Cause
+
+`restore` changes the owners last, and did not sync that.
+
+## Mend
+
+Each file and folder is synced once it has its owner (`FileTrees.giveToOwnerOf`).
+
+## Test
+
+`DiskFaultsIT.whatRootHasRestoredStillBelongs…` failed without the mend.
+
+## Attack
+
+None yet. A restore that is cut short still leaves files of root's, and has to be run again in an empty folder.
+
+## Cost
+
+One fsync for each file of the restored folder.
