@@ -90,18 +90,18 @@ class SalvagedLinesTest {
         }
     }
 
+    /** Or a crash between the two would leave copies that never remove their originals. */
     @Test
-    void whatIsOwedIsSavedOnceItCanBeAndNothingMoreIsImportedTillThen() throws Exception {
+    void noCopyIsSavedBeforeWhatItOwes() throws Exception {
         try (var depot = TestServer.depot(dir, "depot")) {
             Path owed = Files.writeString(dir.resolve("depot/owed"), "in the way");
-            depot.call("POST", "/v1/batch", line(STRANDED, "")).expect(200);
-            String next = line(STRANDED + "0", "");
-            depot.call("POST", "/v1/batch", next).expect(507);
+            depot.call("POST", "/v1/batch", line(STRANDED, "")).expect(503);
+            depot.get(RECORD).expect(404);
 
             Files.delete(owed);
 
-            TestServer.eventually(
-                    "it is saved", () -> depot.call("POST", "/v1/batch", next).status() == 200);
+            depot.call("POST", "/v1/batch", line(STRANDED, "")).expect(200);
+            depot.call("POST", "/v1/batch", line(STRANDED + "0", "")).expect(200);
             assertEquals(2, FileTrees.children(owed).size());
         }
     }
