@@ -107,7 +107,7 @@ An index now reads each block by a system call (W40), which none of these runs m
 | An authority's folder has a file `.lock~`. | S28 |
 | Without TLS, each frame between two replicas of this release has four or six bytes of checksum. | W38 |
 | Batch lines and change events have `nulls`, which earlier releases refuse. A feed's ids carry a fingerprint, and an earlier release answers them with `reset`. | L24, W37 |
-| A batch line may have `salvaged`, which earlier releases refuse. Each batch of those adds up to two clocks to the lineage, and up to two files to a new folder `owed/`, which earlier releases ignore. | L29, W33 |
+| A batch line may have `salvaged`, which earlier releases refuse. Each batch of those adds up to two clocks to the lineage, and up to two files to a new folder `owed/`, which earlier releases ignore. Other writes wait while those are synced. | L29, W33 |
 | The log's times of arrival count running time. | C34 |
 | The API has `allow_partial`, `Idempotency-Key`, `POST /v1/accept-loss` and more fields in the status. The clients believe no answer without `Tideline-State`. | L6, W11, W18 |
 | An index's checkpoint may have one more map at its end. | W52 |

@@ -38,11 +38,19 @@ That attack also showed that the file `given-up` had made a worse bug: a later l
 **Originals that arrive all the same** do so from an absent peer, or after a forced loss and an import at another replica. The replica that imports notes in `owed/` each original that it has copied, and removes its values within a second of holding it (`OwedByCopies`).
 A copy also takes a higher clock than its original, so it stays the value that is shown, and a `latest` one hides its original for good. `SalvageModelTest.andStillDoesIfTheOriginalsArrive…` failed before, and the script failed with every replica linked, which is now its control.
 
-A tester had originals arrive in seven random fleets of 1,500 records, with kills, reclaiming, snapshots and an older peer, and that held. Two finds were mended. On a full disk the import was saved and its note dropped: it now gets 507, and a note that fails all the same is tried again.
-And only `latest` copies outranked their originals, so a patch could replace an original and leave its copy. Each has a case in `SalvagedLinesTest`, which failed before. After that the tester's two scripts passed, as did a passing lack of room for `owed/` and two more fleets. A kill between a batch and its note was tried, and settled nothing.
+A tester had originals arrive in seven random fleets of 1,500 records, with kills, reclaiming, snapshots and an older peer, and that held. Two finds were mended. On a full disk the import was saved and its note dropped: it now gets 507.
+And only `latest` copies outranked their originals, so a patch could replace an original and leave its copy. Each has a case in `SalvagedLinesTest`, which failed before. After that the tester's two scripts passed, as did a passing lack of room for `owed/` and two more fleets.
 
-**What is left.** Until the importing replica has the originals, and the others have its removals, those others show the originals, as the script now has it. They do for good if that replica has lost its disk, or stopped between saving a batch and its note. And an absent peer's own delete or overwrite names only the original, so the copy outlives it.
-Two mends for the first were built, and neither was kept:
+Two leads of that tester's were true, and are mended:
+
+- **The note was written after its batch,** so a crash between the two left copies that never removed their originals. The commit now writes it before it logs them (`CopyNotes`), and logs nothing if it cannot.
+  A note counts only once its last copy is held, and the clock of a batch that fails is never used again, or it would remove originals that have no copies. That did away with the notes that waited in memory.
+  `SalvagedLinesTest.noCopyIsSavedBefore…` replaces a case that demanded the old order. `FailedWriteTest.noOtherWriteGetsTheTag…` failed with the clock kept. No real process was killed at that moment.
+- **A note that a start could not read** was passed over for that whole run. It is now tried in each round (`OwedByCopiesTest.aNoteThatAStartCouldNotRead…`, which failed without that).
+
+A third is true, and meant: one imported line marks its whole log as printed, if that was given up with `--force`. In a trial, `salvage` then printed none of the other 199 lines, said how to get them, and printed all once `given-up` was deleted.
+
+**What is left.** Until the importing replica has the originals, and the others have its removals, those others show the originals, as the script now has it. They do for good if that replica has lost its disk, or its note has rotted. Two mends for that were built, and neither was kept:
 
 | way | why it lost |
 |---|---|
@@ -51,6 +59,8 @@ Two mends for the first were built, and neither was kept:
 
 Until they are linked, the damaged replica cannot tell this case from one with no import, in which it must take its writes back. From then on they are saved writes which the delete had not seen. Only a tombstone that is never reclaimed could hold them off from the start, and earlier releases would reclaim it all the same.
 
+An absent peer's own delete or overwrite names only the original, so the copy outlives it. **No mend for that was tried.** The importing replica could remove a copy whose original arrives already replaced, but not once that tombstone has been reclaimed, and a wrong guess there would erase a value.
+
 ## Cost
 
-An operator who prints writes and gives them up must import them: the replica no longer takes them back if their gap is filled later. They stay in `salvage/`, and can be printed again once `given-up` is deleted. Earlier releases ignore that file, and the folder `owed/`. That keeps the id and the field names of each imported line until its original arrives, which is usually never. A batch gets 507 unless some 4 MB are free beside it.
+An operator who prints writes and gives them up must import them: the replica no longer takes them back if their gap is filled later. They stay in `salvage/`, and can be printed again once `given-up` is deleted. Earlier releases ignore that file, and the folder `owed/`. That keeps the id and the field names of each imported line until its original arrives, which is usually never. Other writes wait for the two or four fsyncs of a batch's note, and the batch gets 507 or 503 if that cannot be saved.

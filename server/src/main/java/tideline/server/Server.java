@@ -170,13 +170,13 @@ public final class Server implements AutoCloseable {
         disk.register(tableEnds::giveWay);
         disk.register(blockingReplica::canMakeRoom);
         owed = new OwedByCopies(folder.owedByCopies(), stored.store(), lineage);
+        replica.noteCopiesIn(owed);
         var api = new HttpApi(
                 config.replica().name(),
                 blockingReplica,
                 queries,
                 feedEpochs,
                 new PutsWhileRestoring(folder.putsWhileRestoring(), replica::restoringSpell),
-                owed,
                 guard::tokens,
                 new Metrics(this::vitals),
                 answers);

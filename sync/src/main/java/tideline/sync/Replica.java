@@ -19,6 +19,7 @@ import tideline.sync.catchup.Outbound;
 import tideline.sync.catchup.SenderFactory;
 import tideline.sync.commit.Applier;
 import tideline.sync.commit.Confirmations;
+import tideline.sync.commit.CopyNotes;
 import tideline.sync.commit.FollowUps;
 import tideline.sync.commit.GroupCommitter;
 import tideline.sync.commit.InvariantChecker;
@@ -243,6 +244,11 @@ public final class Replica {
                     .toList();
             salvager.noteImported(originals, () -> committer.write(edits, key, done));
         }
+    }
+
+    /** From any thread, before any salvaged edit is written. */
+    public void noteCopiesIn(CopyNotes notes) {
+        committer.noteCopiesIn(notes);
     }
 
     /** Returns the way to stop waiting, as do the next two. */

@@ -36,7 +36,6 @@ import tideline.server.api.json.JsonOutput;
 import tideline.server.api.json.StateHeader;
 import tideline.server.api.queries.IndexCalls;
 import tideline.server.api.queries.QueryCalls;
-import tideline.server.api.records.OwedByCopies;
 import tideline.server.api.records.PreconditionCost;
 import tideline.server.api.records.PutsWhileRestoring;
 import tideline.server.api.records.RecordReads;
@@ -74,7 +73,6 @@ public final class HttpApi implements Handler {
             QueryEngine engine,
             FeedEpochs feedEpochs,
             PutsWhileRestoring ownPuts,
-            OwedByCopies owed,
             Supplier<Tokens> tokens,
             Metrics metrics,
             SpoolSpace spools) {
@@ -86,7 +84,7 @@ public final class HttpApi implements Handler {
         this.reads = new RecordReads(replica, scheduler, ownPuts);
         var queries = new QueryCalls(replica, reads, engine, scheduler);
         this.repeats = new RepeatedWrites(replica);
-        var writes = new RecordWrites(replica, repeats, new PreconditionCost(store, scheduler), ownPuts, owed, metrics);
+        var writes = new RecordWrites(replica, repeats, new PreconditionCost(store, scheduler), ownPuts, metrics);
         var indexes = new IndexCalls(engine, writes);
         var changeFeeds = new ChangeFeeds(replica, name, replica::confirmed, feedEpochs, spools);
         var backups = new BackupCall(replica);

@@ -100,6 +100,10 @@ public final class GroupCommitter {
         commitNext();
     }
 
+    public void noteCopiesIn(CopyNotes notes) {
+        logWriter.noteCopiesIn(notes);
+    }
+
     public void deliver(RemoteBatch batch) {
         deliveries.add(batch);
         commitNext();

@@ -2,6 +2,7 @@ package tideline.sync.commit;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ import tideline.record.block.FittedWrites;
 import tideline.record.origin.SalvagedCopies;
 import tideline.store.api.Draft;
 import tideline.store.api.StoreFailedException;
+import tideline.store.api.View;
 import tideline.sync.commit.RemoteBatch.Sender;
 import tideline.sync.host.Environment;
 import tideline.sync.host.MapGrowth;
@@ -78,6 +80,7 @@ final class LogWriter {
     private final ReceiptFile receipts;
     private final FollowUps followUps;
 
+    private volatile CopyNotes copyNotes = CopyNotes.NONE;
     private long lastStampMillis;
     private long lastTick;
     private CausalContext logged;
@@ -90,6 +93,10 @@ final class LogWriter {
         this.logged = env.causalContext(env.newest());
     }
 
+    void noteCopiesIn(CopyNotes notes) {
+        copyNotes = notes;
+    }
+
     /**
      * @throws DiskFullException if nothing was logged
      * @throws RequestFault likewise
@@ -97,14 +104,27 @@ final class LogWriter {
     Commit commit(List<ClientRequest> requests, List<RemoteBatch> deliveries, BlindEdits blind, Moment now)
             throws RequestFault {
         reviewClock(now);
-        boolean isSalvaged = !requests.isEmpty() && requests.getFirst().isSalvaged();
-        if (isSalvaged) {
-            long clock =
-                    SalvagedCopies.clockFor(requests.getFirst().edits(), lastTick > 0 ? now.newClock() : running.id());
-            if (clock != running.id()) {
-                leaveClock(clock);
+        if (requests.isEmpty() || !requests.getFirst().isSalvaged()) {
+            return log(requests, deliveries, blind, now);
+        }
+        long clock = SalvagedCopies.clockFor(requests.getFirst().edits(), lastTick > 0 ? now.newClock() : running.id());
+        if (clock != running.id()) {
+            leaveClock(clock);
+        }
+        try {
+            return log(requests, deliveries, blind, now);
+        } finally {
+            // Its next value in a field would replace the copy's, seen or not. And a note must not take other writes
+            // for copies.
+            if (lastTick > 0 || copyNotes.withdraw(clock)) {
+                leaveClock(~now.newClock());
             }
         }
+    }
+
+    private Commit log(List<ClientRequest> requests, List<RemoteBatch> deliveries, BlindEdits blind, Moment now)
+            throws RequestFault {
+        boolean isSalvaged = !requests.isEmpty() && requests.getFirst().isSalvaged();
         var preconditions =
                 new Preconditions(requests.stream().map(ClientRequest::edits).toList());
         FittedWrites fitted;
@@ -147,10 +167,6 @@ final class LogWriter {
             }
         }
         append(blocks, writes.size());
-        if (isSalvaged && lastTick > 0) {
-            // Its next value in a field would replace the copy's, seen or not.
-            leaveClock(~now.newClock());
-        }
         return new Commit(writes, spans, answers, outcomes);
     }
 
@@ -328,11 +344,15 @@ final class LogWriter {
 
     private FittedWrites copiesOf(ClientRequest request) {
         long clock = nextTag().clock();
-        List<Write> copies = env.store()
-                .prepareAsGiven(
-                        view -> SalvagedCopies.of(
-                                request.edits(), clock, env.causalContext(view.applied()), view.highestStamp()),
-                        env.name());
+        var held = env.causalContext(ClockMap.EMPTY);
+        Function<View, List<Write>> copy = view -> {
+            held.add(view.applied());
+            return SalvagedCopies.of(request.edits(), clock, held, view.highestStamp());
+        };
+        List<Write> copies = env.store().prepareAsGiven(copy, env.name());
+        if (!copies.isEmpty()) {
+            copyNotes.note(request.edits(), held, copies.getLast().tag());
+        }
         return new FittedWrites(copies, copies.stream().map(Write::tag).toList());
     }
 

@@ -1,6 +1,8 @@
 package tideline.server.api.records;
 
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,7 +17,7 @@ import org.slf4j.LoggerFactory;
 import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
 import tideline.base.disk.ChecksummedFile;
-import tideline.base.disk.DiskFullException;
+import tideline.base.disk.Disk;
 import tideline.base.disk.FileDisk;
 import tideline.base.disk.FileTrees;
 import tideline.clock.CausalContext;
@@ -37,6 +39,7 @@ import tideline.record.origin.SalvagedCopies;
 import tideline.store.api.Store;
 import tideline.store.api.StoreDamagedException;
 import tideline.store.api.View;
+import tideline.sync.commit.CopyNotes;
 
 /**
  * The removals that {@link Salvaged} copies could not make, since a tombstone must not come before its value: of values that
@@ -45,7 +48,7 @@ import tideline.store.api.View;
  *
  * <pre>a file for each batch   CRC-32C | its last tag | what was held before it | (key | (tag | all fields? | names)...)...</pre>
  */
-public final class OwedByCopies {
+public final class OwedByCopies implements CopyNotes {
     private static final Logger LOG = LoggerFactory.getLogger(OwedByCopies.class);
 
     /**
@@ -53,8 +56,6 @@ public final class OwedByCopies {
      * with all the earlier values of its clock, so these come last by name, and remove nothing if one of those stands.
      */
     private static final String CLAIMS = "record-claims-";
-
-    private static final long SPARE_BYTES = 4 << 20;
 
     /** @param done to be run once the removals, if there are any, are saved */
     public record Round(List<Edit> removals, Runnable done) {}
@@ -84,10 +85,8 @@ public final class OwedByCopies {
     private final Lineage lineage;
     private final Map<Path, Account> accounts = new ConcurrentSkipListMap<>();
 
-    /** What the disk has yet to take. No more is imported meanwhile, which bounds it. */
-    private final Map<Path, Batch> unsaved = new ConcurrentSkipListMap<>();
-
-    private volatile boolean hasReadFolder;
+    /** The files that earlier runs left, and that have yet to be read. Null until the folder has been listed. */
+    private volatile @Nullable List<Path> unread;
 
     public OwedByCopies(Path folder, Store store, Lineage lineage) {
         this.folder = folder;
@@ -95,27 +94,13 @@ public final class OwedByCopies {
         this.lineage = lineage;
     }
 
-    /** To be asked before these are saved, since the log can have room for them where the disk has none for a new file. */
-    boolean hasRoomFor(List<Edit> edits) {
-        return unsaved.isEmpty()
-                && folder.resolveSibling(".").toFile().getUsableSpace()
-                        >= SPARE_BYTES
-                                + edits.stream().mapToLong(Edit::heapBytes).sum();
-    }
-
-    /**
-     * Only once the copies are saved, or an original could be removed that has none.
-     *
-     * @param before what was held before that
-     */
-    void add(List<Edit> edits, ClockMap before, Tag lastCopy) {
-        var heldBefore = new CausalContext(lineage, before);
-        var heldNow = new CausalContext(lineage, store.applied());
+    @Override
+    public void note(List<Edit> edits, CausalContext heldBefore, Tag lastCopy) {
         List<Debt> values = new ArrayList<>();
         List<Debt> claims = new ArrayList<>();
         for (Edit edit : edits) {
             Salvaged original = Objects.requireNonNull(edit.salvaged());
-            if (heldNow.covers(original.tag())) {
+            if (heldBefore.covers(original.tag())) {
                 continue;
             }
             List<Replaced> unheld = SalvagedCopies.replacedBy(edit).stream()
@@ -142,41 +127,33 @@ public final class OwedByCopies {
                 .filter(clock -> heldBefore.covers(clock, 1))
                 .map(clock -> new Tag(clock, heldBefore.tickOf(clock)))
                 .toList();
-        unsaved.put(folder.resolve(prefix + "%016x".formatted(lastCopy.clock())), new Batch(lastCopy, held, debts));
-        if (!saveAll()) {
-            LOG.warn("cannot write to {} yet, so do not stop this replica until it has room", folder);
-        }
+        var batch = new Batch(lastCopy, held, debts);
+        String name = nameOf(prefix, lastCopy.clock());
+        accounts.put(folder.resolve(name), accountOf(batch));
+        new FileDisk(folder).replace(name, ChecksummedFile.toBytes(bytesOf(batch)));
     }
 
-    /** Returns whether it could. */
-    private synchronized boolean saveAll() {
-        try {
-            for (var batch : List.copyOf(unsaved.entrySet())) {
-                String name = String.valueOf(batch.getKey().getFileName());
-                new FileDisk(folder).replace(name, ChecksummedFile.toBytes(bytesOf(batch.getValue())));
-                accounts.put(batch.getKey(), accountOf(batch.getValue()));
-                unsaved.remove(batch.getKey());
+    @Override
+    public boolean withdraw(long clock) {
+        boolean wasBegun = false;
+        for (String prefix : List.of("", CLAIMS)) {
+            Path file = folder.resolve(nameOf(prefix, clock));
+            if (accounts.remove(file) != null) {
+                wasBegun = true;
+                try {
+                    FileTrees.delete(file);
+                } catch (UncheckedIOException _) {
+                    // It never falls due, since its copies will never be held.
+                }
             }
-            return true;
-        } catch (DiskFullException | UncheckedIOException _) {
-            return false;
         }
+        return wasBegun;
     }
 
     /** Null if nothing is due, or the disk will not say. */
     public @Nullable Round nextRound() {
-        saveAll();
         try {
-            if (!hasReadFolder) {
-                FileTrees.children(folder)
-                        .forEach(file -> read(file)
-                                .ifPresentOrElse(
-                                        batch -> accounts.putIfAbsent(file, accountOf(batch)),
-                                        () -> LOG.warn(
-                                                "{} cannot be read, so the values that it names stay if they ever arrive",
-                                                file)));
-                hasReadFolder = true;
-            }
+            readEarlierFiles();
             var held = new CausalContext(lineage, accounts.isEmpty() ? ClockMap.EMPTY : store.applied());
             for (var account : List.copyOf(accounts.entrySet())) {
                 if (account.getValue().settled().equals(account.getValue().owed())) {
@@ -191,6 +168,30 @@ public final class OwedByCopies {
             // A later round may find the file readable, or the store replaced.
         }
         return null;
+    }
+
+    /** One that cannot be read is tried again in each round, since many refusals pass. */
+    private void readEarlierFiles() {
+        List<Path> files = unread instanceof List<Path> left ? left : FileTrees.children(folder);
+        List<Path> refused = new ArrayList<>();
+        for (Path file : files) {
+            if (file.toString().endsWith(Disk.DRAFT)) {
+                continue;
+            }
+            if (read(file).orElse(null) instanceof Batch batch) {
+                accounts.putIfAbsent(file, accountOf(batch));
+            } else if (!Files.notExists(file, LinkOption.NOFOLLOW_LINKS)) {
+                refused.add(file);
+            }
+        }
+        if (unread == null && !refused.isEmpty()) {
+            LOG.warn("cannot read {}; until that passes, the values named there stay if they arrive", refused);
+        }
+        unread = refused;
+    }
+
+    private static String nameOf(String prefix, long clock) {
+        return prefix + "%016x".formatted(clock);
     }
 
     private Round roundOf(Path file, Batch batch, CausalContext held) {

@@ -1,13 +1,13 @@
 package tideline.server.api.records;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.CausalContext;
-import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.clock.Tag;
 import tideline.record.Edit;
@@ -37,7 +37,6 @@ public final class RecordWrites {
     private final Lineage lineage;
     private final PreconditionCost preconditions;
     private final PutsWhileRestoring ownPuts;
-    private final OwedByCopies owed;
     private final Metrics metrics;
     private final RepeatedWrites repeats;
 
@@ -46,9 +45,7 @@ public final class RecordWrites {
             RepeatedWrites repeats,
             PreconditionCost preconditions,
             PutsWhileRestoring ownPuts,
-            OwedByCopies owed,
             Metrics metrics) {
-        this.owed = owed;
         this.ownPuts = ownPuts;
         this.replica = replica;
         this.repeats = repeats;
@@ -156,19 +153,14 @@ public final class RecordWrites {
             throw PartialAnswers.refusal(replica);
         }
         long spell = ownPuts.spell();
-        ClockMap before = replica.storage().store().applied();
         long start = System.nanoTime();
-        WriteOutcome outcome = isSalvaged(edits) && !owed.hasRoomFor(edits)
-                ? new WriteOutcome.DiskFull()
-                : replica.write(edits, identity);
+        WriteOutcome outcome = replica.write(edits, identity);
         preconditions.release(call.request());
         return switch (outcome) {
             case WriteOutcome.Saved(var tags) -> {
                 metrics.countSaved(tags.size(), System.nanoTime() - start);
                 if (!isSalvaged(edits)) {
                     ownPuts.add(spell, edits, tags);
-                } else if (!tags.isEmpty()) {
-                    owed.add(edits, before, tags.getLast());
                 }
                 yield tags;
             }
@@ -184,6 +176,9 @@ public final class RecordWrites {
                 throw Problem.unavailable("Nothing was saved, because this needs a part of the store that is damaged."
                         + " Try again, or try another replica. A write with merge=latest and no condition reads nothing,"
                         + " unless some wall clock has been far ahead.");
+            case WriteOutcome.Failed(UncheckedIOException failure)
+            when isSalvaged(edits) ->
+                throw Problem.unavailable("Nothing was saved, because the disk has failed: " + failure.getMessage());
             case WriteOutcome.Failed(var cause) -> throw new IllegalStateException("nothing was saved", cause);
         };
     }

@@ -4,10 +4,22 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
+import tideline.base.disk.DiskFullException;
+import tideline.clock.CausalContext;
+import tideline.clock.Tag;
+import tideline.record.Edit;
+import tideline.record.Field;
+import tideline.record.Key;
+import tideline.record.Merge;
+import tideline.record.Op;
+import tideline.record.Salvaged;
 import tideline.simulator.scripted.Script;
 import tideline.simulator.world.Machine;
+import tideline.sync.commit.CopyNotes;
+import tideline.sync.model.WriteOutcome;
 
 /** One write fails, to a file that can be made again. A replica that stopped for it would fail the simulation. */
 class FailedWriteTest extends Script {
@@ -42,6 +54,38 @@ class FailedWriteTest extends Script {
         assertEquals(0, snapshotsInstalled());
 
         train.disk().lackDescriptorsFor(null);
+        finish();
+    }
+
+    /** Or the note would fall due, and remove originals that have no copies. */
+    @RepeatedTest(SEEDS)
+    void noOtherWriteGetsTheTagOfACopyThatWasNotedAndNeverLogged() {
+        Machine depot = addDepotWithWitness();
+        fleet.converge();
+        List<Tag> noted = new ArrayList<>();
+        depot.replica().noteCopiesIn(new CopyNotes() {
+            @Override
+            public void note(List<Edit> edits, CausalContext held, Tag lastCopy) {
+                noted.add(lastCopy);
+                throw new DiskFullException("no room for the second file");
+            }
+
+            @Override
+            public boolean withdraw(long clock) {
+                return noted.getLast().clock() == clock;
+            }
+        });
+        var original = new Salvaged(new Tag(7, 1), 5, List.of(), List.of(), false);
+        var copy = new Edit(Op.PATCH, Merge.KEEP, new Key("notes", "1"), List.of(Field.of("a", "1")), original);
+        List<WriteOutcome> outcomes = new ArrayList<>();
+        depot.process().loop().run(() -> depot.replica().write(List.of(copy), outcomes::add));
+        fleet.runUntil(() -> !outcomes.isEmpty());
+        assertEquals(List.of(new WriteOutcome.DiskFull()), outcomes);
+
+        save(depot, 3);
+
+        assertEquals(
+                0, depot.process().store().applied().headTick(noted.getLast().clock()));
         finish();
     }
 }
