@@ -72,6 +72,15 @@ The log has those writes until a flush has succeeded, and a crash in between is 
 **A replica answers with replaced values if its newest segment is put back from an older copy, and `open-spans` is zeroed too.** True, in one of a tester's 105 trials of damage. What is left is a sound older log with no witness against it, which is [W16](bugs/W16-old-disk-answers-with-replaced-values.md).
 Zeros in `open-spans` alone cannot count as damage, since a power cut can leave them, and every such train would then refuse its reads for the rest of its tunnel.
 
+**A power cut just after `restore` leaves the files owned by root.** True: [C55](bugs/C55-power-cut-gives-a-restored-folder-back-to-root.md).
+
+**A crash can part imported copies from their note in `owed/`, a start passes over a note that it cannot read, and one imported line marks a whole log.** All true. The first two are mended, and the third is meant: [W33](bugs/W33-imported-salvage-is-applied-a-second-time.md).
+
+**A table's end is not restored if its mark cannot be made.** True, and [meant](bugs/W2-one-bad-block-empties-a-train-in-a-tunnel.md#what-is-left). Nothing is lost, and a later start restores it.
+
+**A train below a damaged depot's cutoff stays behind while the depots are parted, though it could reach the sound one.** True, for the 90 s that were waited, and it says `offline`. With the depots linked it had the writes in 8 s.
+Promise 5 allows that while a link is down, and nothing is lost. It was not changed: a train moves only to a depot that is `current`, and the damaged one may need this very train to refill it.
+
 ## Not settled yet
 
 From 0b2edc2:
@@ -98,7 +107,6 @@ Leads from the last testers, and from one experiment:
 Leads from the testers of `c562c56b` and after, each seen once or only read:
 
 - One export was older than the queries that followed it, just after a snapshot, though `/v1/clocks` had not changed. That map is what a replica holds, and it runs ahead of what reads show during a catch-up, as 24 tries of 24 confirmed. So the checker was probably wrong, but those tries met no snapshot.
-- A power cut just after `restore` kept the data, but left the files owned by root.
-- A table's end is not restored if its mark cannot be made, and L33 holds up the cut of the log that a dispute of tags waits for.
+- L33 holds up the cut of the log that a dispute of tags waits for.
 - Beside a frozen fellow, a catch-up took 24 to 26 s in eight runs, and 57 s once under heavy load.
 - A queue of 2.5 to 4.5 s on a depot's link may hide the news of an upload (W22).

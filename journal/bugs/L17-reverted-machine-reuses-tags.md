@@ -34,7 +34,7 @@ A running hash of each clock, kept at the depot, would show that k is under 20, 
 It does just that for `--reclaim-after`, so raising that flag is the fix, and no finite value covers every revert.
 
 **A hub that dials nobody,** and is reverted by more than its peers' logs hold, writes its own set again but does not fetch the earlier one, which takes a new store. It differs until the scrub raises its alarm.
-All that it has is a caller's word that it holds other writes and cannot show them, and a stolen train can send the same bytes. Believing that would let a thief take a hub's store from it at will, on its own claim to hold a copy.
+All that it has is a caller's word that it holds other writes and cannot show them, and a stolen train can send the same bytes. Believing that would let a thief take a hub's store from it at will, on its own claim to hold a copy. No mend was built for this case, for that reason.
 
 ## Test
 

@@ -48,7 +48,8 @@ The replica saves such a line with that stamp and that list, and reads no record
 It first removed these values, if the replica had logged them before the gap. A tester then had a crew delete records during a catch-up, while the depot's values were logged and not yet shown, and the import erased all 920 of those.
 The two histories leave the same readable writes in the same order, since only the destroyed write could say which it was. The value must go in one and stay in the other, so it stays, which loses nothing.
 
-An edit that is made after `salvage` has run has not seen the stranded values, and is concurrent with them. The copies count as the importing replica's own values. A file that is imported twice gives each value a twin, and brings back what was deleted in between.
+An edit that is made after `salvage` has run has not seen the stranded values, and is concurrent with them. The copies count as the importing replica's own values. That is as for any write which arrives late.
+A file that is imported twice gives each value a twin, and brings back what was deleted in between. The runbook says to import it once, and **no mend for that was tried.**
 
 ## Test
 

@@ -40,7 +40,7 @@ A later attack: A folder of 0b2edc2 waited through a partition, and then deliver
 
 A gap of which nothing is known is passed later than at 0b2edc2, which guessed. Such a train changes depot once for each that it lists. One that is gone for good must be taken off that list, as the status says. The rule trusts the wall clocks to tell which came first, the gap or a peer's restoring, and takes a peer of an older release to have kept its disk.
 
-**What is left.** A depot, or a train with neighbours, waits for an operator if none of its own writes behind the gap had been sent, and some writer never links to it. `older-log-strands-intact-writes` shows that. So does any replica one of whose witnesses has lost its disk since.
+**What is left.** A depot, or a train with neighbours, waits for an operator if none of its own writes behind the gap had been sent, and some writer never links to it. `older-log-strands-intact-writes` shows that. So does any replica one of whose witnesses has lost its disk since. The proof below holds for both, and one narrower mend was tried.
 While any writer is away no rule can be safe. Take two pasts that differ only in the bytes which the damage destroyed. In one, those held a write that the absent writer had given to this replica alone, and that a client read before it made the intact writes. In the other they held only what the fellow has too.
 The disk and every message that can arrive are the same in both, so any rule does the same in both, and to send the intact writes breaks promise 2 in the first. A witness that has lost its disk is such a writer for good, and so is a retired depot. Only a person can know which past it was, which is what `salvage` and `accept-loss` are for.
 If all are linked to *other* depots, the view of the fleet might seem to prove it. That was tried, and not kept: a writer counted as met if the view had it linked, `current` and with nothing unsent.

@@ -85,6 +85,6 @@ Say that it has a value *v*, and a peer's tombstone for all of a third writer's 
 The only stamp that is sure to be high enough is one from far ahead, and attempt 3 shows what that does. Keeping the highest stamp elsewhere would only be attempt 3 again, since it does not say which record had it.
 Nor can the write be made again once the old one is back. A peer that has both may have deleted the record and been cut off. The train cannot tell that from a quiet peer, and a second write has a tag that the delete does not name, so it would bring the record back.
 
-**Nothing names the former writes** of a disk that was wiped, copied or rolled back, nor those of others in a gap at the end of a log whose `open-spans` is lost too. Plain writes there replace only what has arrived, as the owner's rule has it.
+**Nothing names the former writes** of a disk that was wiped, copied or rolled back, nor those of others in a gap at the end of a log whose `open-spans` is lost too. Plain writes there replace only what has arrived, as the owner's rule has it, so no mend was tried.
 
-A `keep` write to a row that is itself damaged still gets 503 while the store is kept. It could be followed up too, but a store may be kept for days beside linked peers, which would show the old values for all that time, and a refused read may pass at any moment.
+A `keep` write to a row that is itself damaged still gets 503 while the store is kept. It could be followed up too, but a store may be kept for days beside linked peers, which would show the old values for all that time, and a refused read may pass at any moment. So that was not tried.
