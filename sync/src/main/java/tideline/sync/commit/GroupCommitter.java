@@ -123,9 +123,10 @@ public final class GroupCommitter {
         return !logging.isEmpty();
     }
 
-    /** Stops or resumes logging remote writes. Local writes go on. */
+    /** Stops or resumes logging remote writes, for a snapshot's install. Local writes go on. */
     public void holdDeliveries(boolean held) {
         deliveriesHeld = held;
+        logWriter.expectSnapshot(held);
     }
 
     /** Whether the last attempt to log something found no room, and no more has come free since. */

@@ -81,6 +81,7 @@ final class LogWriter {
     private final FollowUps followUps;
 
     private volatile CopyNotes copyNotes = CopyNotes.NONE;
+    private volatile boolean isInstalling;
     private long lastStampMillis;
     private long lastTick;
     private CausalContext logged;
@@ -91,6 +92,11 @@ final class LogWriter {
         this.running = env.runningClock();
         this.receipts = new ReceiptFile(env.storage().disk());
         this.logged = env.causalContext(env.newest());
+    }
+
+    /** From the loop. */
+    void expectSnapshot(boolean isExpected) {
+        isInstalling = isExpected;
     }
 
     void noteCopiesIn(CopyNotes notes) {
@@ -233,7 +239,7 @@ final class LogWriter {
         // The store makes room for local writes as it prepares them.
         env.store().prepare(List.of(), env.name(), new Tag(running.id(), 0), now.wallMillis());
         List<Block> blocks = Blocks.encode(batch.writes(), env.lineage());
-        env.log().append(blocks, env.steadyWallMillis());
+        appendAfterAllThatIsShown(blocks);
         disputed.noteLogged(batch);
         forgetAllBut(List.of());
         return new Commit(batch.writes(), blocks.stream().map(Block::ranges).toList(), List.of(), List.of());
@@ -255,7 +261,7 @@ final class LogWriter {
         if (!writes.isEmpty()) {
             open(pass.clock());
             blocks = Blocks.encode(writes, env.lineage());
-            env.log().append(blocks, env.steadyWallMillis());
+            appendAfterAllThatIsShown(blocks);
             forgetAllBut(List.of());
         }
         pass.noteLogged(writes);
@@ -283,7 +289,7 @@ final class LogWriter {
     private void append(List<Block> blocks, long localWrites) {
         running.useThrough(lastTick + localWrites);
         try {
-            env.log().append(blocks, env.steadyWallMillis());
+            appendAfterAllThatIsShown(blocks);
         } catch (DiskFullException e) {
             running.useThrough(lastTick);
             forgetAllBut(List.of());
@@ -294,6 +300,19 @@ final class LogWriter {
             receipts.keep();
             followUps.keep();
         }
+    }
+
+    /**
+     * The store shows a snapshot a moment before the log is raised to it. A write that has seen it must be logged after that,
+     * or the log would give it back without what it followed, should the store be lost.
+     */
+    private void appendAfterAllThatIsShown(List<Block> blocks) {
+        ClockMap unlogged = isInstalling ? env.store().applied().where(head -> !logged.covers(head)) : ClockMap.EMPTY;
+        if (!unlogged.isEmpty()) {
+            env.log().raise(unlogged);
+            logged.add(unlogged);
+        }
+        env.log().append(blocks, env.steadyWallMillis());
     }
 
     private void noteBlindEdits(BlindEdits blind, List<Block> local, Moment now) {

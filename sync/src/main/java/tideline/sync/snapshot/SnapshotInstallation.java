@@ -25,6 +25,7 @@ import tideline.sync.wire.Peer;
  *   <li>Stop every outbound stream.
  *   <li>Merge the snapshot into the store, at one instant.
  *   <li>Raise the log's two maps. A crash before this is mended at the next start, from the store's map.
+ *       A local write that comes first raises them itself.
  *   <li>Only then let it count as {@link VisibleMap}.
  * </ol>
  */

@@ -224,6 +224,22 @@ class StoreReplacementTest extends Script {
         fleet.runUntil(() -> wasReported(ReplicaEvent.StoreGivenUp.class));
     }
 
+    @RepeatedTest(SEEDS)
+    void aWriteMadeAsASnapshotWasInstalledDoesNotComeBackWithoutIt() {
+        Machine newcomer = fleet.addTrain("train-2", "depot-1");
+        fleet.runUntil(() ->
+                newcomer.isUp() && newcomer.shown().size() > newcomer.held().size());
+        fleet.network().isolate(newcomer);
+        save(newcomer, 1);
+        fleet.runFor(ofSeconds(1));
+
+        newcomer.loseStore();
+        newcomer.start();
+
+        fleet.endFaults();
+        finish();
+    }
+
     /** It is asked all along, since only that has a peer read its store. */
     private void assertNoPeersWordCountsFor(int seconds) {
         for (int second = 0; second < seconds; second++) {
