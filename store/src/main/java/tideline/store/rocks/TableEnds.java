@@ -103,7 +103,7 @@ public final class TableEnds {
         Set<Path> copies = Set.copyOf(FileTrees.children(folder));
         return !copies.isEmpty()
                 && copies.equals(tables().stream()
-                        .sorted(Comparator.comparing(String::length).thenComparing(Comparator.naturalOrder()))
+                        .sorted(Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder()))
                         .limit(copies.size())
                         .map(table -> folder.resolve(table + SUFFIX))
                         .collect(toSet()));

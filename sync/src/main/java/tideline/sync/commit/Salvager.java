@@ -222,7 +222,8 @@ public final class Salvager {
         busy = true;
         LogExtent extent = env.log().extent();
         CausalContext held = env.causalContext(extent.newest());
-        List<CausalContext> heldByPeers = nextToGiveWay.stream().map(holdersOf).flatMap(List::stream).toList();
+        List<CausalContext> heldByPeers =
+                nextToGiveWay.stream().map(holdersOf).flatMap(List::stream).toList();
         Predicate<ClockMap> isOnAnotherDisk = onAnotherDisk();
         boolean readsAgain = env.nowMillis() >= readAgainMillis;
         readAgainMillis = readsAgain ? env.nowMillis() + READ_AGAIN_MILLIS : readAgainMillis;

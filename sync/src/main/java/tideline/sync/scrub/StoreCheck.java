@@ -78,7 +78,8 @@ final class StoreCheck {
     }
 
     private boolean answer(String name) {
-        List<Peer> askers = linked.stream().filter(peer -> peer.name().equals(name)).toList();
+        List<Peer> askers =
+                linked.stream().filter(peer -> peer.name().equals(name)).toList();
         askers.forEach(linked::remove);
         askers.forEach(peer -> peer.send(new StoreChecked()));
         return !askers.isEmpty();

@@ -282,7 +282,8 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
      */
     public List<CausalContext> checkHolders(ClockMap writes) {
         List<Session> holders = refillers().stream()
-                .filter(session -> session.seemsToHaveSoundStore() && session.heldByPeer().covers(writes))
+                .filter(session ->
+                        session.seemsToHaveSoundStore() && session.heldByPeer().covers(writes))
                 .toList();
         holders.forEach(session -> session.storeCheck().askIfDue());
         return holders.stream()
