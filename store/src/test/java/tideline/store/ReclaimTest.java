@@ -28,6 +28,7 @@ import tideline.record.Edit;
 import tideline.record.Field;
 import tideline.record.Merge;
 import tideline.record.Op;
+import tideline.record.Write;
 import tideline.record.merge.RecordState;
 import tideline.store.api.RecordCursor;
 import tideline.store.api.SnapshotChunk;
@@ -64,6 +65,23 @@ class ReclaimTest {
         depot.crash();
         assertEquals(0, rowsOf(depot));
         assertEquals(depot.store.applied(), depot.store.reclaimed());
+    }
+
+    /** As that of a disputed delete's copy does. */
+    @Test
+    void aTombstoneThatCameBeforeItsValueIsKeptUntilThatHasCome() {
+        List<Write> value = depot.write(List.of(put("D1", "n", "1")), 0);
+        try (var other = new TestReplica("other", root.resolve("other"), TestReplica.ORDINARY)) {
+            other.receive(value, depot.lineage);
+            train.receive(other.write(List.of(delete("D1")), 0), other.lineage);
+        }
+        reclaimAll(train);
+
+        train.receive(value, depot.lineage);
+
+        assertEquals(List.of(), export(train.store));
+        reclaimAll(train);
+        assertEquals(0, rowsOf(train));
     }
 
     @Test

@@ -1,6 +1,7 @@
 package tideline.record.entry;
 
 import tideline.base.bytes.ByteWriter;
+import tideline.clock.CachedCausalContext;
 
 /**
  * Says that a clock's values are gone, up to and including a tick. A record needs at most one for each clock and
@@ -19,6 +20,14 @@ public record Tombstone(long clock, long tick, long removerClock, long removerTi
 
     /** Not counting its field. */
     public static final int LEAST_BYTES = 19;
+
+    /**
+     * A write normally follows all that it removes, but the copy of a disputed one may come first. Its tombstone must then
+     * wait for the value.
+     */
+    public boolean isReclaimedBy(CachedCausalContext reclaimed) {
+        return isKnownTo(reclaimed) && reclaimed.covers(clock, tick);
+    }
 
     public void writeTo(ByteWriter out) {
         out.oneByte(KIND).fixedLong(clock).varLong(tick).fixedLong(removerClock).varLong(removerTick);

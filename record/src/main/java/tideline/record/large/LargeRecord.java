@@ -111,7 +111,7 @@ public final class LargeRecord implements StoredRecord {
         long bytes = 0;
         EntryStream entries = entries();
         for (RecordEntry entry = entries.next(); entry != null; entry = entries.next()) {
-            if (entry instanceof Tombstone tombstone && tombstone.isKnownTo(removers)) {
+            if (entry instanceof Tombstone tombstone && tombstone.isReclaimedBy(removers)) {
                 bytes += Tombstone.LEAST_BYTES + tombstone.field().size();
             }
         }

@@ -86,7 +86,7 @@ public final class StreamedReduction implements Reduction {
 
     /** A value that could not be marked as garbage is still there, and so needs its tombstone. */
     private int appendUnlessReclaimed(Tombstone tombstone, ByteWriter out) {
-        if (reclaimed != null && !garbage.hasOverflowed() && tombstone.isKnownTo(reclaimed)) {
+        if (reclaimed != null && !garbage.hasOverflowed() && tombstone.isReclaimedBy(reclaimed)) {
             return 0;
         }
         tombstone.writeTo(out);

@@ -108,10 +108,12 @@ public final class Entries {
         }
     }
 
-    /** Whether one of some writes made a tombstone among the entries. */
+    /** Whether one of some writes made a tombstone among the entries, which {@link #reclaim} would drop. */
     public static boolean haveTombstoneBy(byte[] bytes, int offset, int length, CachedCausalContext removers) {
         for (EntryScanner entry = new EntryScanner(bytes, offset, length); entry.next(); ) {
-            if (entry.isTombstone() && entry.isKnownTo(removers)) {
+            if (entry.isTombstone()
+                    && entry.isKnownTo(removers)
+                    && entry.tombstone().isReclaimedBy(removers)) {
                 return true;
             }
         }
@@ -129,7 +131,7 @@ public final class Entries {
         TombstoneSet tombstones = new TombstoneSet(all);
         EntryReducer.reduce(versions, tombstones).forEach(version -> version.writeTo(out));
         tombstones.list().stream()
-                .filter(tombstone -> !tombstone.isKnownTo(removers))
+                .filter(tombstone -> !tombstone.isReclaimedBy(removers))
                 .forEach(tombstone -> tombstone.writeTo(out));
     }
 

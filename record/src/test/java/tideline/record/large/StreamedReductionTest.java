@@ -56,6 +56,20 @@ class StreamedReductionTest {
     }
 
     @Test
+    void norBeforeItsValueHasCome() {
+        byte[] removal =
+                patch(1, Field.tombstone("removed"), List.of(new Replaced(new Tag(2, 1), List.of("removed"), false)));
+        Lineage lineage = new Lineage();
+        lineage.add(new Clock(CLOCK, "train", List.of()));
+        var reclaimed = new CachedCausalContext(new CausalContext(lineage, ClockMap.of(List.of(new Tag(CLOCK, 1)))));
+
+        ByteWriter swept = new ByteWriter();
+        LargeRecord.of(new RecordState(removal)).reclaim(reclaimed).appendAll(swept);
+
+        assertEquals(removal.length, swept.size());
+    }
+
+    @Test
     void aRecordOnTheHeapGivesTheSamePiecesAsALargeOne() {
         ByteWriter entries = new ByteWriter();
         for (long tick = 1; tick <= 3; tick++) {
