@@ -105,6 +105,9 @@ Its developer then settled the flapping link, and two leads from the testers' re
 - A giver that fell behind every few seconds kept a wiped train `restoring` without end (`orEachResetLeavesTheAskersDepotBehind`). Hence the limit of four.
 - A run that had finished restoring at another depot, and had to restore again within ten minutes, was judged by its first asking (`aRunThatFinishedRestoringElsewhere…`). It is now forgotten whenever it is seen not to be restoring. One that is never seen so still is, like an asker whose link was down that long.
 
+The tester of the core found that the mend of [W46](W46-new-write-overtakes-its-writers-earlier-ones.md) had opened a hole. A damaged train uploads straight from `salvage/`, and its maps name none of that, so it counted as having delivered, and a wiped neighbour denied its own write.
+A train now counts as uploading while it does that, and one that is restoring also until its first verdict, for at most 10 s. `SendingFromSalvageTest.aTrainThatIsRestoringWaitsForThem` and the case after it failed on every seed before, and the script passes. The third is for a depot that is itself the receiver, and was not seen to fail.
+
 ## Cost
 
 A depot, or a train with neighbours, takes 2.5 s longer to restore. A new or restored replica waits for the slowest upload at any depot that it is linked to, however thin that link is, or if that depot's disk is full.

@@ -120,6 +120,7 @@ public final class Inbound implements CatchUpPermit.Holder {
     private @Nullable Queued queued;
     private long belowCutoffSinceMillis;
     private boolean isUrgent;
+    private boolean hasHadVerdict;
 
     public Inbound(
             Environment env,
@@ -174,7 +175,10 @@ public final class Inbound implements CatchUpPermit.Holder {
         noteProgress(message);
         switch (message) {
             case AncestryWanted wanted -> answer(wanted);
-            case VerdictReply given -> consider(given);
+            case VerdictReply given -> {
+                hasHadVerdict = true;
+                consider(given);
+            }
             case PlanChosen chosen -> on(chosen);
             case SalvageOffer offer -> on(offer);
             case Writes writes when phase instanceof Receiving(TailReceiver tail) -> tail.on(writes);
@@ -451,6 +455,16 @@ public final class Inbound implements CatchUpPermit.Holder {
             throw new MalformedException("a plan that nobody asked for");
         }
         phase = new Asked(asked.request(), true, chosen.plan());
+    }
+
+    /** Whether the source is sending writes from a log that it has set aside, which its maps do not name. */
+    public boolean isTakingSalvage() {
+        return phase instanceof Salvaging;
+    }
+
+    /** After that the source sends none on this link. */
+    public boolean hasHadVerdict() {
+        return hasHadVerdict;
     }
 
     private void on(SalvageOffer offer) {

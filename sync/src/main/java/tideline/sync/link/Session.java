@@ -382,6 +382,16 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
 
     public void updateDeadlines() {
         heard.update(isJudgedAsStreaming());
+        heard.noteUnnamedUpload(mayBeUploadingSalvage());
+    }
+
+    /** A train offers that in place of its first verdict, which for other reasons may not come for long. */
+    private boolean mayBeUploadingSalvage() {
+        boolean mayOffer = heard.announcement().restoring()
+                && !inbound.hasHadVerdict()
+                && (heard.heartbeat() == null || isStreaming())
+                && link.ageMillis() < Heartbeat.SILENCE_MILLIS;
+        return !isDepot() && (inbound.isTakingSalvage() || mayOffer);
     }
 
     public void tickReclaiming() {

@@ -56,6 +56,7 @@ public final class PeerAnnouncements {
     private long sharedSinceMillis = CatchUpDeadlines.NEVER;
 
     private boolean hasFreshLags;
+    private boolean hasUnnamedUpload;
     private long uploadRounds;
 
     /** The peer's position in the first heartbeat that left after this round began. */
@@ -145,6 +146,16 @@ public final class PeerAnnouncements {
         } else {
             peersLag.updateOnStandby(announcement.newest());
         }
+    }
+
+    /** Whether this train may be bringing writes that its maps do not name, and so has delivered nothing yet. */
+    public void noteUnnamedUpload(boolean hasOne) {
+        hasUnnamedUpload = hasOne;
+    }
+
+    /** Whether all that a train held as the link came up is readable here. */
+    boolean hasDeliveredAny() {
+        return deadlines.hasMetAny() && !hasUnnamedUpload;
     }
 
     public CatchUpDeadlines deadlines() {
@@ -293,6 +304,9 @@ public final class PeerAnnouncements {
      * nowhere else, and so does not count, unless it has neighbours.
      */
     public long deliveredMillis(boolean hasNeighbours, long heardMillis) {
+        if (hasUnnamedUpload) {
+            return Long.MIN_VALUE;
+        }
         boolean hidesNews =
                 hasNeighbours && heartbeat != null && queuedDueMillis(heardMillis) != CatchUpDeadlines.NEVER;
         return hidesNews ? deadlines.metMillis() : deadlines.deliveredMillis(hasNeighbours, env.nowMillis());
@@ -301,12 +315,12 @@ public final class PeerAnnouncements {
     /** See {@link tideline.sync.wire.Sighting#isUploading}. 0 while a train keeps up. */
     public long uploadRound(boolean hasNeighbours, long heardMillis) {
         long deliveredMillis = deliveredMillis(hasNeighbours, heardMillis);
-        if (deadlines.hasMetAny() && !(hasNeighbours && deliveredMillis <= env.nowMillis() - QUEUED_MILLIS)) {
+        if (hasDeliveredAny() && !(hasNeighbours && deliveredMillis <= env.nowMillis() - QUEUED_MILLIS)) {
             roundBeganMillis = Long.MIN_VALUE;
             return 0;
         }
         // The deadlines keep too few positions to follow a train that is far behind.
-        if (heartbeat != null && sentMillis >= roundBeganMillis) {
+        if (heartbeat != null && sentMillis >= roundBeganMillis && !hasUnnamedUpload) {
             roundEnd = Math.min(roundEnd, heartbeat.logEnd());
         }
         if (deliveredMillis >= roundBeganMillis || deadlines.isReadableThrough(roundEnd)) {

@@ -217,7 +217,7 @@ final class Restoration {
         Stream.concat(around.linked().stream(), around.neighbours().stream())
                 .filter(peer -> !peer.isDepot() && !peer.isSuperseded())
                 .forEach(train -> {
-                    if (!train.heard().deadlines().hasMetAny()) {
+                    if (!train.heard().hasDeliveredAny()) {
                         awaitedMillis.put(train.holder().name(), env.nowMillis());
                     } else {
                         awaitedMillis.remove(train.holder().name());

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -21,10 +22,13 @@ import tideline.record.Merge;
 import tideline.record.Op;
 import tideline.simulator.model.WriteSet;
 import tideline.simulator.scripted.Script;
+import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Machine;
+import tideline.simulator.world.NetworkRoute;
 import tideline.simulator.world.StoreRunFocus;
 import tideline.sync.host.Lane;
 import tideline.sync.model.ReplicaEvent;
+import tideline.sync.model.ReplicaState;
 import tideline.sync.wire.Message;
 
 /** A replica loses its store while it is cut off. It has logged defects before that, and logs a work order afterwards. */
@@ -191,7 +195,63 @@ class SendingFromSalvageTest extends Script {
         assertNotNull(read(depot, "defect"));
     }
 
+    /** The sender's maps name none of them, and the replica on the new disk may once have held them. */
+    @RepeatedTest(SEEDS)
+    void aTrainThatIsRestoringWaitsForThem() {
+        isWaitedForBy(other);
+    }
+
+    @RepeatedTest(SEEDS)
+    void evenThroughResetsAndAtAnotherDepot() {
+        fleet.addDepot("depot-2", "depot-1");
+        Machine distant = fleet.addTrain("train-3", "depot-2");
+        fleet.converge();
+        fleet.network().flap(train, depot, ofSeconds(6), Duration.ofMillis(100));
+
+        isWaitedForBy(distant);
+    }
+
+    @RepeatedTest(SEEDS)
+    void soDoesTheDepotThatTheyAreSentTo() {
+        Machine fellow = fleet.addDepot("depot-2", "depot-1");
+        fleet.converge();
+        writeAndLoseTheStore(train, 400);
+        fleet.network().setRoute(train, depot, NetworkRoute.slow(1));
+        depot.restore(DiskImage.blank());
+        depot.start();
+        fleet.runUntil(() -> depot.isUp() && depot.shown().containsAll(fellow.shown()));
+
+        leaveTunnel.run();
+
+        isRestoredWhole(depot);
+    }
+
+    private void isWaitedForBy(Machine wiped) {
+        writeAndLoseTheStore(train, 400);
+        fleet.network().setRoute(train, depot, NetworkRoute.slow(1));
+        leaveTunnel.run();
+        runUntilReceived(depot, 1, Message.SalvageOffer.class::isInstance);
+        fleet.runFor(ofSeconds(1));
+
+        wiped.restore(DiskImage.blank());
+        wiped.start();
+
+        isRestoredWhole(wiped);
+    }
+
+    private void isRestoredWhole(Machine wiped) {
+        assertTrue(fleet.timeline().runUntil(() -> wiped.isUp() && wiped.state() != ReplicaState.RESTORING, 300_000));
+        assertTrue(wiped.shown().containsAll(earlier), fleet::toString);
+        finish();
+    }
+
     private void writeAroundTheDamage(Machine writer, int requests) {
+        writeAndLoseTheStore(writer, requests);
+        save(writer, Op.PUT, Merge.KEEP, "order", Field.of("for", "1"));
+        assertNull(read(writer, "defect"));
+    }
+
+    private void writeAndLoseTheStore(Machine writer, int requests) {
         leaveTunnel = fleet.network().isolate(writer);
         fleet.runFor(ofSeconds(15));
         save(writer, Op.PUT, Merge.KEEP, "defect", Field.of("kind", "1"));
@@ -201,8 +261,6 @@ class SendingFromSalvageTest extends Script {
         earlier = fleet.clients().saved();
         writer.loseStore();
         writer.start();
-        save(writer, Op.PUT, Merge.KEEP, "order", Field.of("for", "1"));
-        assertNull(read(writer, "defect"));
     }
 
     private void requireOrderAt(Machine reader) {
