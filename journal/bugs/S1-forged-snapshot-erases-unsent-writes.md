@@ -85,8 +85,10 @@ If damage takes one of the unsent writes themselves, the new log starts after it
 A train that loses its store, and links before anybody is revoked, loses them all.
 After damage to both the log and the store, a copy is made before the writes beyond a gap are back, so it can outlive a removal among those.
 A thief can also erase records that the fleet already had, even at some replicas and not at others, hide a tunnel's writes in the records that it names, as a wrong wall clock can, and give two depots different writes under one tag.
+No mend of those was tried. Until it is revoked a thief may delete any record openly, and only writes that their writers sign would show the rest to be forged.
 
 By reading too, a train that is rolled back across a revocation, at a depot of an older release, can still undo a delete that has yet to reach that depot. So it can if its disk is full, since the copies then cannot wait.
+Not disputing at such a depot would mend that, and lose the writes whose tags a forged delta has taken. Neither that nor anything else was tried.
 
 ## Test
 

@@ -42,7 +42,7 @@ Two fixes were built, and each made that script pass. Neither was kept.
 The two depots hold the same evidence, each a definition from a member, so no rule can prefer an honest writer's name to a thief's. That takes definitions that their writers sign. Two ways round it were weighed, and neither was built:
 a neutral name for such a clock needs every replica to learn and keep which they are, and lets a thief change the tags of any honest clock; and a depot that writes that clock's writes again under its own would, for an honest clock, undo deletes that it has yet to see.
 Both cost more than the bug, in which every value is the same everywhere, and writing the thief's records again or deleting them ends it.
-A fingerprint has 64 bits too, and `Ancestors` names at most 20,000 writes, so a thief who works for it can hide a difference until a block or a snapshot runs into it. It can hide as much by giving two depots different writes under one tag.
+A fingerprint has 64 bits too, and `Ancestors` names at most 20,000 writes, so a thief who works for it can hide a difference until a block or a snapshot runs into it. It can hide as much by giving two depots different writes under one tag. No mend was tried for that.
 
 ## Test
 

@@ -28,6 +28,7 @@ A tester found no hole in this mend, but noticed one beside it. If another autho
 It then went on from all the lists in that file. `anotherAuthoritysListInFront…` failed before that.
 Another tester showed that this could undo a revocation (`old-authoritys-list-displaces-the-new-ones`). The old authority's list then had the new one's numbers too, so replicas kept only that, and forgot it when the old authority was removed.
 An authority now goes on only from the lists that it has signed, and `norIsThatListDisplaced…` failed before that. By reading, whoever has stolen the old authority's *key* can still sign such a list, so put the new list in every `tls` folder as the old authority is removed.
+A third then showed that a flipped bit in the authority's own list made it go on from none (`damaged-list-drops-earlier-revocations`). That is now an error which says what to put back, and `withNoListOfItsOwn…` failed before.
 
 ## Cost
 

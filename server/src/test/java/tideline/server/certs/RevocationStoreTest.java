@@ -158,6 +158,21 @@ class RevocationStoreTest {
         assertEquals(2, both.lists().size());
     }
 
+    /** A list with a flipped bit looks the same. Going on from none would drop every earlier revocation. */
+    @Test
+    void withNoListOfItsOwnItRevokesNobodyUntilOneIsPutBack() throws Exception {
+        authority.revoke(List.of("first"));
+        CertificateAuthority.create(dir.resolve("other"), "fleet");
+        Path list = authorityFolder.resolve(Pem.REVOKED);
+        Files.writeString(list, Files.readString(dir.resolve("other").resolve(Pem.REVOKED)));
+
+        assertThrows(IOException.class, () -> authority.revoke(List.of("depot")));
+
+        Files.writeString(list, Files.readString(authorityFolder.resolve("depot").resolve(Pem.REVOKED)));
+        authority.revoke(List.of("depot"));
+        assertEquals(2, Pem.readRevocations(list).getFirst().getRevokedCertificates().size());
+    }
+
     @Test
     void ofSeveralWhoMakeAnAuthorityInOneFolderOnlyOneSucceeds() throws Exception {
         Callable<CertificateAuthority> init = () -> CertificateAuthority.create(dir.resolve("new"), "fleet");
