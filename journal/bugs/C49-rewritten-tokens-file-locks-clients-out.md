@@ -27,7 +27,7 @@ The parts of the second mend were later taken out. `evenIfItWasMissingInBetween`
 
 The first mend looked at one reading and parsed a second, so 215 of 2,352 writes still got 401 while the file was rewritten every 2 ms.
 And a missing file read the same as an empty one, so after `rm` and a later `touch` the old tokens stayed in force for good. Both were mended.
-A tester then read that an empty file which is touched at every look would never withdraw its tokens. It is now believed at the twentieth look in any case, and `orIsTouchedAllTheTime` failed before that.
+Against those, tokens were withdrawn within 4 s when the file was emptied in eight ways, and under constant rewriting none of 2,843 writes got 401. But a file that was emptied again every 2 s withdrew nothing until that stopped. It is now believed at the twentieth look in any case, and `orIsTouchedAllTheTime` failed before that.
 
 ## Cost
 

@@ -42,6 +42,10 @@ Of such a record, only the fields that the writes name are now read, with a cell
 if it was stopped or crashed during that snapshot (`rolled-back-train-brings-back-a-deleted-record older-restart`, by the same helper), or lost its link for 30 s. No such copy is now made while the replica knows of a backlog that it lacks, which outlives a link and a restart.
 Disputing there only before a whole snapshot would have mended that too, but would lose the writes whose tags a forged delta has taken.
 
+**So it had on a coach,** a train that lists no depot (`rolled-back-coach-brings-back-what-it-had-long-delivered`, by the tester of the core promises). It never hears a depot, so every revocation there had ever been counted as new, and no depot confirms its writes, so a dispute took in its whole log.
+A rollback then brought back an order that had been delivered and deleted long before. It also opened that dispute again before each try at its snapshot, a thousand times in a minute, and never caught up.
+A coach now counts as in contact while it keeps up with a train that is `current`. Where nothing proves a difference it copies, of an earlier run, only what it never handed out, and of this run only what its neighbours had not said for a minute that a depot holds. And no replica disputes the same ticks twice in one run.
+
 **Three more mends were built, landed and undone** (3b8bc933 to 71a6543a), since they brought deleted records back with no thief.
 
 | attempt | what it mended | why it was undone |
@@ -98,6 +102,7 @@ So did `aDisputeIsSavedWhileItWaits`, `aDisputeThatACrashCutShort…`, `afterACl
 `RollbackAcrossARevocationTest` (a crash, a stop and a tunnel) and the three cases of `DisputedTagsTest.writesInALogThatWasSetAside…` and `andAForgedSnapshot…` failed before their mends, and those two scripts pass since. So did `aWriterThatCrossesThePartition…`, the two cases with a large record, and `HandedOutWritesTest.norDoesAGapInItsLog`. `evenIfItRestartsOnceMore…` failed on one seed of its three.
 `aPatchToARecordOfVeryManyFields…`, both cases of `writesThatANewLogHasTakenBack…` and `andSoDoesOneThatReachesThatSideOnlyOnALaterLink` failed before their mends, and the three scripts passed after. `WriteRemainsTest` holds a copy from a few fields against one from the whole record.
 `writesOutliveABadSectorAmongThem…` and `evenIfItsMemoIsLostToo` failed before their mends, and each has an honest twin in which nothing may be copied. `WriteRemainsTest` holds rebuilt writes against the merge rules.
+Both cases of `RolledBackCoachTest` failed on every seed before, and the coach's script passes. A forged snapshot still erases none of 20 writes that a coach makes in a tunnel, coupled or alone.
 `HandedOutWritesTest.norAGapThatComesOnceItsLastLinkHasEnded` has the honest case of an inherited account. The earlier testers' scripts of deleted records that came back were run again after these three mends, and none brought anything back.
 `forged-snapshot-erases-unsent-writes` passes, also with `--restart`. So do `no-room-for-the-copies`, also with no room at all, `claim-stops-short-of-the-last-tick` and `thiefs-delete-kills-later-writes`.
 
@@ -123,6 +128,9 @@ A batch is now gone through a record at a time. `DisputedWritesTest` failed befo
 A tester found that a delete of a `latest` value passed for held, in a peer's records and in the check of `salvage/`, since it leaves the value's tag and name. So it was lost under a forged tag. Values are now counted too.
 Both cases of `aDeleteOfALatestValueDoesNotPassForHeld` failed before that. The tester's script, `delete-of-a-latest-value-passes-for-held`, has a forged snapshot and no revocation, and so belongs to what is left.
 
+Against that mend, under forged writes that the depot's log no longer had, deletes of `latest` values and removals of fields all arrived, also out of `salvage/`, and two honest runs brought nothing back.
+But where a neighbour had taken the train's writes, both trains lacked the 11 forged records and all said `current`, in three runs of three. A neighbour is partition enough for what is left above. No honest write was lost.
+
 Against the comparison from a set-aside log, the author ran the two scripts that undid the earlier mends, and a damaged disk that was rolled back across a revocation, with and without reclaiming. Nothing came back.
 Against the check without a `memo`, 75 random honest fleets lost stores while every `memo` was ignored. In 5,800 rounds of checking no write seemed to be lacking.
 
@@ -133,4 +141,5 @@ Each revocation adds a clock to the lineage for each writer. Clients wait while 
 An image that is rolled back across a revocation, and by more than `--reclaim-after`, can bring back values that were replaced meanwhile.
 While a dispute waits for a backlog, none of that replica's writes counts as confirmed, and a clean stop leaves the copies for the next start. A set-aside log has one more file, `checked`, and restoring ends up to a second later, or after one read for each unsent write there.
 A writer whose tags were forged across a partition compares that span once with each depot that it meets. A dispute reads a record of very many fields twice.
+A coach that has restarted no longer defends, against a forged snapshot, the writes that a neighbour had taken, unless it stopped cleanly and the claim passes its last tick.
 If writes before a bad sector prove to differ, clients wait for one pass over the store, and a train then replaces its store to get the forged ones. After the loss of both store and `memo`, restoring waits for up to 200,000 reads.

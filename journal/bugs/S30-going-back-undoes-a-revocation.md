@@ -25,7 +25,8 @@ The suite has no program of 0.1.0, so this one stands in for it, with its learnt
 
 ## Attack
 
-None yet.
+With the real 0.1.0, the procedure kept a revoked train out while an honest one linked: plainly, after a key rotation, by way of a backup, for a second revocation, and after upgrading again.
+It failed where the list came from an authority that was restored from a backup older than the train's rotated key, since 0.1.0 refuses only the very number (`going-back-as-told-lets-a-rotated-key-in`). That is the cost of [S25](S25-restored-authority-leaves-a-rotated-key-valid.md), and the runbook now says not to go back then.
 
 ## Cost
 

@@ -499,7 +499,10 @@ public final class Replica {
             scrubber.advance(state(), links);
             // A replica that is restoring may have been told of a clock that hides a claim to its tags.
             boolean isInContact = links.isInContact() && !confirmations.areInDoubt() && !gaps.needsRestoring();
+            boolean isRelayed = stateTracker.isKeepingUpByRelay() && !confirmations.areInDoubt();
+            boolean isNews = confirmations.handedOut().noteRelayedContact(isRelayed, confirmations.heldByDepots());
             if (confirmations.handedOut().noteContact(isInContact, links.hasAny())
+                    || isNews
                     || (links.hasAny() && metadataSaver.maySayUnlinked())
                     || !confirmations.disputes().isEmpty()
                     || gaps.needsRestoring() != metadataSaver.stillSaysRestoring()

@@ -216,10 +216,12 @@ public final class CertificateAuthority {
         // Lists are put end to end while an authority is being replaced. With the other's numbers, this one's would
         // displace that list at every replica, and then take those revocations along when it is removed.
         Path file = dir.resolve(Pem.REVOKED);
-        List<X509CRL> own = Pem.readRevocations(file).stream().filter(signer::hasSigned).toList();
+        List<X509CRL> own =
+                Pem.readRevocations(file).stream().filter(signer::hasSigned).toList();
         if (own.isEmpty()) {
-            throw new IOException(file + " is damaged, or is another authority's; put back the newest copy, such as the one in"
-                    + " any replica's folder beside it");
+            throw new IOException(
+                    file + " is damaged, or is another authority's; put back the newest copy, such as the one in"
+                            + " any replica's folder beside it");
         }
         for (X509CRL list : own) {
             Set<? extends X509CRLEntry> entries = list.getRevokedCertificates();

@@ -168,9 +168,11 @@ class RevocationStoreTest {
 
         assertThrows(IOException.class, () -> authority.revoke(List.of("depot")));
 
-        Files.writeString(list, Files.readString(authorityFolder.resolve("depot").resolve(Pem.REVOKED)));
+        Files.writeString(
+                list, Files.readString(authorityFolder.resolve("depot").resolve(Pem.REVOKED)));
         authority.revoke(List.of("depot"));
-        assertEquals(2, Pem.readRevocations(list).getFirst().getRevokedCertificates().size());
+        assertEquals(
+                2, Pem.readRevocations(list).getFirst().getRevokedCertificates().size());
     }
 
     @Test

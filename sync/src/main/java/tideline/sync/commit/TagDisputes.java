@@ -46,6 +46,9 @@ public final class TagDisputes {
     /** For each clock that was found to differ, the last tick whose other write has been fetched. */
     private final Map<Long, Long> settledThrough = new HashMap<>();
 
+    /** Likewise, the tick after which this replica's own have their copies. A neighbour's word never confirms them. */
+    private final Map<Long, Long> copiedAfter = new HashMap<>();
+
     private long copyByMillis;
     private boolean isUrgent;
     private boolean lacksTheirs;
@@ -100,9 +103,13 @@ public final class TagDisputes {
      */
     public boolean onUnseen(TickSpan span, ClockMap peersMap, CausalContext held) {
         long clock = span.clock();
-        boolean isDisputed = handedOut.isPassedBy(held, clock) && !mayBeOldDisk(clock, held);
+        boolean isForged = handedOut.hasEnded(clock) && isOvertaken(clock, held);
+        long agreedTick = Math.max(span.afterTick(), isForged ? 0 : handedOut.lastDeliveredTick(clock));
+        boolean isDisputed = handedOut.isPassedBy(held, clock)
+                && !mayBeOldDisk(clock, held)
+                && agreedTick < Math.min(span.lastTick(), copiedAfter.getOrDefault(clock, Long.MAX_VALUE));
         if (isDisputed) {
-            add(new Dispute(clock, span.afterTick(), true, List.of(), peersMap, false));
+            add(new Dispute(clock, agreedTick, true, List.of(), peersMap, false));
         }
         return isDisputed;
     }
@@ -218,15 +225,21 @@ public final class TagDisputes {
 
     void close(Dispute dispute) {
         open.remove(dispute);
+        if (dispute.copiesOwn()) {
+            copiedAfter.merge(dispute.clock(), dispute.agreedTick(), Math::min);
+        }
         ofSalvage = dispute.equals(ofSalvage) ? null : ofSalvage;
         isUrgent &= !open.isEmpty();
     }
 
     /** A later state of this disk, or a copy of it, may have delivered its writes, but none that were never made. */
     private boolean mayBeOldDisk(long clock, CausalContext held) {
-        boolean isOvertaken = handedOut.hasSeenAllOf(clock)
+        return !isOvertaken(clock, held) && !handedOut.isAnyRevokedSinceContact();
+    }
+
+    private boolean isOvertaken(long clock, CausalContext held) {
+        return handedOut.hasSeenAllOf(clock)
                 && held.tickOf(clock) > env.logged().tickOf(clock);
-        return !isOvertaken && !handedOut.isAnyRevokedSinceContact();
     }
 
     private void copyAtOnce(long clock, long agreedTick) {

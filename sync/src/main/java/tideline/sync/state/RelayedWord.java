@@ -23,6 +23,7 @@ final class RelayedWord {
     private @Nullable LinkedPeer parent;
     private long sinceMillis;
     private int hops;
+    private boolean hasKeptUp;
     private boolean isGiven;
 
     RelayedWord(RandomGenerator random) {
@@ -43,11 +44,13 @@ final class RelayedWord {
             parent = through == 0 ? null : present;
             sinceMillis = nowMillis;
             hops = 0;
+            hasKeptUp = false;
             isGiven = false;
             return;
         }
         long metMillis = present.heard().deadlines().metMillis();
         hops = metMillis >= sinceMillis ? through : 0;
+        hasKeptUp = metMillis >= sinceMillis + through * PeerAnnouncements.HOP_MILLIS;
         isGiven = isAnswered
                 && metMillis >= Math.max(sinceMillis, answeredMillis) + through * PeerAnnouncements.HOP_MILLIS;
     }
@@ -61,6 +64,11 @@ final class RelayedWord {
     /** From this train up to one that is current, if each on the way is keeping up. Otherwise 0. */
     int hops() {
         return hops;
+    }
+
+    /** For long enough to hold what the depot held when it began to, whether or not it has asked. */
+    boolean hasKeptUp() {
+        return hasKeptUp;
     }
 
     boolean isGiven() {

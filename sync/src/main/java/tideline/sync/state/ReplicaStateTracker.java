@@ -130,6 +130,11 @@ public final class ReplicaStateTracker {
         return restoration.asking();
     }
 
+    /** Whether this train lists no depot, and is keeping up with one that is current. It never is so itself. */
+    public boolean isKeepingUpByRelay() {
+        return restoration.isKeepingUpByRelay() && !isRestoring();
+    }
+
     public @Nullable Long currentAsOfMillis() {
         return currentAsOfMillis;
     }

@@ -64,6 +64,10 @@ final class Restoration {
         relayed = new RelayedWord(env.host().random());
     }
 
+    boolean isKeepingUpByRelay() {
+        return relayed.hasKeptUp();
+    }
+
     /** See {@link PeerStatus#newFleetRadius}. */
     int radius() {
         return env.isDepot() ? radius : isAsGoodAsCurrent ? 1 : relayed.hops();
