@@ -26,6 +26,8 @@ Both matter only if the replica lacks some of that store's reclaimed map, and no
 2. The replica's own records are joined with the store's, [as with a whole snapshot](../../docs/reclaiming.md#how-it-works), and the implied tombstones are printed.
    A missing table or a bad block would look like a removal, and so lose data. So a removal is printed only if every block that could have the record was read, and the tables are known to be all there: by the `MANIFEST`, or if that is lost, by the copies in `ends/`. Otherwise a warning names the record.
 
+The same tester saw that a store which was set aside for a missing table was printed with no warning, though that table's deletes were lost with it. It now gets the warning for parts that cannot be read.
+
 ## Test
 
 `SalvageOfReclaimedTest.whatItHadRemovedStaysRemoved` fails without the second mend, and the two cases after it fail if a doubt is ignored. `ListedRowsTest` holds the first.

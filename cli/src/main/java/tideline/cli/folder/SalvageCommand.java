@@ -2,16 +2,19 @@ package tideline.cli.folder;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.Closeable;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStreamWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 import tideline.base.disk.FileDisk;
+import tideline.base.disk.FileTrees;
 import tideline.log.SalvagedLog;
 import tideline.server.DataFolder;
 import tideline.server.StartupException;
@@ -31,7 +34,8 @@ public final class SalvageCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, StartupException {
-        try (DataFolder folder = DataFolder.open(data, DataFolder.ownerOf(data))) {
+        try (DataFolder folder = DataFolder.open(data, DataFolder.ownerOf(data));
+                Closeable _ = this::giveFilesToTheService) {
             // Not System.out, which would hide a full disk.
             var out = new OutputStreamWriter(new FileOutputStream(FileDescriptor.out), UTF_8);
             System.err.printf("%,d writes%n", UnplacedWrites.print(folder, out));
@@ -42,6 +46,15 @@ public final class SalvageCommand implements Callable<Integer> {
             syncOutput();
             System.err.println(incomplete.getMessage());
             return 1;
+        }
+    }
+
+    /** Under root's umask, the replica might not be able to read its own marks. The data folder itself may be root's. */
+    private void giveFilesToTheService() throws IOException {
+        for (Path part : List.of(data.resolve("salvage"), data.resolve("store"))) {
+            if (System.getProperty("user.name").equals("root") && Files.isDirectory(part)) {
+                FileTrees.giveToOwnerOf(part.toRealPath());
+            }
         }
     }
 

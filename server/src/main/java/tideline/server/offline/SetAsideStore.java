@@ -108,7 +108,7 @@ final class SetAsideStore implements AutoCloseable {
     }
 
     void reportDoubts() {
-        if (tables.gaps() > 0) {
+        if (tables.gaps() > 0 || TableRemains.lacksListedTable(folder)) {
             LOG.warn(
                     "parts of {} cannot be read, and are left out. Values that they had replaced may be printed",
                     folder);

@@ -79,6 +79,15 @@ public final class TableRemains implements AutoCloseable {
                 && new TableEnds(folder).showNoTableMissing();
     }
 
+    /** Whether the store's list has sound records, and names a table that is not there. */
+    public static boolean lacksListedTable(Path folder) {
+        try (ListedRows rows = ListedRows.open(folder)) {
+            return rows == null
+                    ? ListedRows.hasSoundList(folder)
+                    : !Set.copyOf(tablesIn(folder)).containsAll(rows.tables(folder));
+        }
+    }
+
     /** If not, a row may have values that a sweep has since done away with, together with their tombstones. */
     public boolean isListed() {
         return listed != null;

@@ -1,8 +1,10 @@
 package tideline.store.rocks;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -52,6 +54,13 @@ class ListedRowsTest {
             assertNotNull(remains.find(KEY).visible(KEY));
             assertEquals(0, remains.findListed(KEY).sizeBytes());
         }
+    }
+
+    @Test
+    void aMissingTableIsNoticed() throws IOException {
+        assertFalse(TableRemains.lacksListedTable(folder));
+        Files.delete(TableRemains.tablesIn(folder).getLast());
+        assertTrue(TableRemains.lacksListedTable(folder));
     }
 
     @Test
