@@ -33,6 +33,10 @@ The same tester saw that a store which was set aside for a missing table was pri
 `SalvageOfReclaimedTest.whatItHadRemovedStaysRemoved` fails without the second mend, and the two cases after it fail if a doubt is ignored. `ListedRowsTest` holds the first.
 The tester's script for the second way passes, with the `MANIFEST` and without. That for the first passes with `listed`, and shows what is left without it.
 
+## Attack
+
+If the replica had been killed before `salvage`, the records that were only in its log were not visited, and 1,990 deleted ones stayed, with no warning. They now are. `evenFromRecordsThatOnlyTheDepotsLogHas` failed before that, and the tester's script passes.
+
 ## Cost
 
 Such a `salvage` reads the replica's whole store too, and looks up each record in the one that was set aside.

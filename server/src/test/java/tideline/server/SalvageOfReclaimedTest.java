@@ -8,9 +8,11 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tideline.base.disk.FileTrees;
 import tideline.server.offline.UnplacedWrites;
 import tideline.store.RocksStore;
 import tideline.store.StoreRemains;
@@ -55,6 +57,14 @@ class SalvageOfReclaimedTest {
         if (!hasItsList) {
             Files.delete(store.resolve("CURRENT"));
         }
+
+        assertEquals(before, afterTheRunbook());
+    }
+
+    /** As after a kill that came before its first flush. */
+    @Test
+    void evenFromRecordsThatOnlyTheDepotsLogHas() throws Exception {
+        FileTrees.delete(dir.resolve("depot/store"));
 
         assertEquals(before, afterTheRunbook());
     }

@@ -5,9 +5,11 @@ import java.io.Writer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -162,6 +164,7 @@ public final class UnplacedWrites {
                 stores.stream().map(store -> new Rows(store, store.rows())).toList());
         cursors.removeIf(each -> !each.cursor().next());
         boolean visitsPresent = stores.stream().anyMatch(SetAsideStore::mayImplyRemovals);
+        Set<Key> onlyInOwnLog = new HashSet<>(visitsPresent ? unflushed.keySet() : Set.of());
         while (!cursors.isEmpty() || (visitsPresent && hasPresent)) {
             RowCursor lowest = Stream.concat(
                             cursors.stream().map(Rows::cursor),
@@ -172,6 +175,7 @@ public final class UnplacedWrites {
                     .filter(each -> each.cursor().compareKeyTo(lowest) == 0)
                     .toList();
             Key key = lowest.key();
+            onlyInOwnLog.remove(key);
             boolean isDue =
                     visitsPresent || rows.stream().anyMatch(each -> each.store().hasNewsIn(each.cursor()));
             while (isDue && hasPresent && presentRows.compareKeyTo(lowest) < 0) {
@@ -191,6 +195,9 @@ public final class UnplacedWrites {
             hasPresent = isPresent ? presentRows.next() : hasPresent;
             cursors.removeIf(each -> rows.contains(each) && !each.cursor().next());
         }
+        onlyInOwnLog.stream()
+                .filter(isWanted)
+                .forEach(key -> ofLogs.records().putIfAbsent(key, new StrandedLogs.Writes()));
         for (var record : ofLogs.records().entrySet()) {
             print(record.getKey(), RecordState.EMPTY, record.getValue(), present.find(record.getKey()), since);
         }
