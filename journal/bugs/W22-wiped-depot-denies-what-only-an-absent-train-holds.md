@@ -2,7 +2,7 @@
 
 Status: partly mended
 
-Scripts: `wiped-depot-denies-what-only-an-absent-train-holds`, `wiped-depot-forgets-a-train-that-leaves-its-fellow`, `flapping-fellow-keeps-a-replaced-depot-restoring`
+Scripts: `wiped-depot-denies-what-only-an-absent-train-holds`, `wiped-depot-forgets-a-train-that-leaves-its-fellow`, `flapping-fellow-keeps-a-replaced-depot-restoring`, `wiped-train-denies-what-waits-in-a-neighbours-salvage`
 
 Found by: the author of the history check, and for a damaged log the tester of the core.
 
@@ -60,6 +60,10 @@ So does a train that links somewhere only after the asking, or that has no link 
 **A depot that keeps dropping out for over 5 s,** while trains keep arriving, holds a new or replaced depot up until it has stayed for as long as one wait takes. The third script shows it. That costs only time, and ends once the link is steady.
 Asking afresh only for a depot that had run before was tried, and gave a wrong answer (see below). Having the asker say that it is new was not tried, and would not help a replaced one.
 
+**Writes that wait in a damaged train's `salvage/`,** while it takes a snapshot, are in none of its maps, and so are not waited for unless it is sending them from there. The fourth script shows it. It takes damage at the only holder as well as the lost disk.
+Having such a train say so, and count as uploading until it has taken them back, was tried. The script passed, and so did 300 random fleets. But a train with destroyed writes is done with its salvage only once it has a depot's word, which is held back for the uploads of the others.
+So two such trains waited for each other, and kept even a new train `restoring` (`AwaitedUploadsTest.twoTrainsWithDestroyedWritesHoldNobodyUp` failed on every seed). It was not kept. Counting such a train only while its snapshot is arriving was not tried. It would leave a gap before the upload.
+
 **News that is held up without showing.** A link between depots counts as behind after 4.5 s, and an upload is admitted for 2.5 s. By reading, a queue between the two can hide an upload that began just before the asking, and so can a giver that falls behind a fifth time. No run has shown either, and no mend was tried.
 
 **A train on a new disk** also denies writes that only a depot out of reach holds, if its own depot has a sound fellow. That is the owner's rule for a depot's word. A train cannot know whether it is new,
@@ -104,6 +108,9 @@ Its developer then settled the flapping link, and two leads from the testers' re
   `butAnUploadIsWaitedForThroughResets…` and `orWhileTheLinkThatThenBrokeWasSilent` are for the opposite fault, and each fails with its part of `Reach` taken out.
 - A giver that fell behind every few seconds kept a wiped train `restoring` without end (`orEachResetLeavesTheAskersDepotBehind`). Hence the limit of four.
 - A run that had finished restoring at another depot, and had to restore again within ten minutes, was judged by its first asking (`aRunThatFinishedRestoringElsewhere…`). It is now forgotten whenever it is seen not to be restoring. One that is never seen so still is, like an asker whose link was down that long.
+
+A tester found that the mend for resets had opened a hole. A depot's whole network was silent for 7 s, and its first report afterwards had the holder as long gone, so that was dropped, and not admitted again: `current` and 404.
+An awaited train is now kept until its depot has been back for 2.5 s. `anUploadIsWaitedForThroughAShortOutage…` failed on every seed before, and the script's mode `silent` passes. In its mode `reset` the holder is away for over 5 s while its depot is in reach, and is the train that leaves.
 
 The tester of the core found that the mend of [W46](W46-new-write-overtakes-its-writers-earlier-ones.md) had opened a hole. A damaged train uploads straight from `salvage/`, and its maps name none of that, so it counted as having delivered, and a wiped neighbour denied its own write.
 A train now counts as uploading while it does that, and one that is restoring also until its first verdict, for at most 10 s. `SendingFromSalvageTest.aTrainThatIsRestoringWaitsForThem` and the case after it failed on every seed before, and the script passes. The third is for a depot that is itself the receiver, and was not seen to fail.

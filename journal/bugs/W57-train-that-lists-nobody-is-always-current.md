@@ -14,9 +14,9 @@ A replica that lists no peer was taken to be the whole fleet, unless it remember
 
 ## Mend
 
-A train is not alone if its membership names any depot, as that of every release does once it has joined. It is then `offline` without one.
+A train is not alone if its membership names any depot, as that of every release does once it has joined, or if it holds another writer's writes. It is then `offline` without one.
 
-This departs from the letter of the owner's table of states, in which only a replica with peers configured can be `offline`. It follows the later rule that a train is never more hopeful than its depot. A train that has never had a depot is `current`, as the table says.
+This departs from the letter of the owner's table of states, in which only a replica with peers configured can be `offline`. It follows the later rule that a train is never more hopeful than its depot. A train whose folder shows no sign of a fleet is `current`, as the table says.
 
 ## Test
 
@@ -24,7 +24,7 @@ This departs from the letter of the owner's table of states, in which only a rep
 
 ## Attack
 
-None yet.
+A tester did the same to a train that had only ever had neighbours, whose membership names no depot. Hence the second sign. `soIsOneThatHasHadOnlyNeighbours` failed on every seed before, and that script passes. Such a train that has yet to receive any write cannot be told from one that was always alone.
 
 ## Cost
 

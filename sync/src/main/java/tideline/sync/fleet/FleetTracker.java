@@ -42,8 +42,9 @@ public final class FleetTracker {
     /**
      * @param round see {@link Sighting#isUploading}
      * @param links from here to its depot, or 0 while the way there is being reset
+     * @param isGone whether its link ended some time ago, but its depot has only just come back into reach
      */
-    public record Upload(String train, long round, int links, Reach depot) {}
+    public record Upload(String train, long round, int links, Reach depot, boolean isGone) {}
 
     private final Environment env;
     private final ReportTable table;
@@ -187,9 +188,13 @@ public final class FleetTracker {
                 .filter(report -> report != own)
                 .filter(report -> table.isLive(report) || report.reach().mayBeOnlyReset(env.nowMillis()))
                 .flatMap(report -> report.uploading()
-                        .filter(train -> train.isLinked() || train.heardMillis() > sinceMillis)
                         .map(train -> new Upload(
-                                train.name(), train.build().instance(), table.linksTo(report), report.reach())))
+                                train.name(),
+                                train.build().instance(),
+                                table.linksTo(report),
+                                report.reach(),
+                                !train.isLinked() && train.heardMillis() <= sinceMillis)))
+                .filter(upload -> !upload.isGone() || !upload.depot().isSteady(env.nowMillis()))
                 .toList();
     }
 

@@ -42,6 +42,11 @@ public final class Reach {
         return toldMillis < Math.max(millis, returnedMillis) + Heartbeat.REDIAL_MILLIS;
     }
 
+    /** Until then a train that it reports as gone may only have shared its outage. */
+    boolean isSteady(long nowMillis) {
+        return reachedMillis <= nowMillis - Heartbeat.REDIAL_MILLIS;
+    }
+
     boolean mayBeOnlyReset(long nowMillis) {
         return steadyMillis > nowMillis - LONGEST_RESET_MILLIS;
     }

@@ -248,8 +248,8 @@ public final class ReplicaStateTracker {
 
     /** Returns when the latest of a depot's announcements that has been met was made. */
     private long update(Surroundings around, boolean savedAsRestoring) {
-        boolean hasHadDepot = !env.isDepot() && !fleet.membership().depots().isEmpty();
-        boolean alone = !around.hasPeers() && !env.settings().hasNeighbours() && !depots.hasFellows() && !hasHadDepot;
+        boolean alone =
+                !around.hasPeers() && !env.settings().hasNeighbours() && !depots.hasFellows() && !isTrainOfAFleet();
         long offlineMillis = alone ? CatchUpDeadlines.NEVER : Long.MIN_VALUE;
         long behindMillis = around.hasUnfinishedHandshakes() ? Long.MIN_VALUE : CatchUpDeadlines.NEVER;
         long metMillis = Long.MIN_VALUE;
@@ -280,6 +280,13 @@ public final class ReplicaStateTracker {
                 || (isRestoring() && (savedAsRestoring || salvager.isCheckingOwnWrites()));
         deadlines = new Deadlines(restoring, offlineMillis, gaps.open().isEmpty() ? behindMillis : Long.MIN_VALUE);
         return metMillis;
+    }
+
+    /** One that has had only neighbours has joined no depot, but holds others' writes. */
+    private boolean isTrainOfAFleet() {
+        return !env.isDepot()
+                && (!fleet.membership().depots().isEmpty()
+                        || !env.lineage().writers().stream().allMatch(env.name()::equals));
     }
 
     /** Until a depot's first heartbeat, nobody knows what it is missing itself. A train is no better off than its depot. */

@@ -158,7 +158,8 @@ final class DistantUploads {
     private void follow(Wait wait, List<Upload> uploads) {
         Set<String> unfinished = new HashSet<>();
         for (Upload upload : uploads) {
-            boolean isAdmitted = upload.depot().hasYetToReportAfter(wait.askedMillis)
+            boolean isAdmitted = !upload.isGone()
+                    && upload.depot().hasYetToReportAfter(wait.askedMillis)
                     && !upload.train().equals(wait.name);
             // A new link counts its rounds afresh.
             if ((isAdmitted || wait.rounds.containsKey(upload.train()))

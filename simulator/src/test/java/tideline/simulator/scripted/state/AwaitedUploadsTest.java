@@ -599,6 +599,48 @@ class AwaitedUploadsTest extends StateScript {
         fleet.runFor(ofSeconds(2));
     }
 
+    /** The holder's link recovers a moment later, so its depot first reports that it has been gone for seconds. */
+    @RepeatedTest(SEEDS)
+    void anUploadIsWaitedForThroughAShortOutageOfItsDepot() {
+        leaveATrainWithTheOnlyCopies();
+        become(CURRENT, fleet.addDepot("depot-4", "depot-3"));
+        Machine wiped = fleet.addTrain("train-2", "depot-3");
+        become(CURRENT, wiped);
+        saveMoreThanResetsCouldHide();
+        beginUpload();
+        wipe(wiped);
+        stay(RESTORING, ofSeconds(12), wiped);
+
+        fleet.timeline().after(7_000, fleet.network().separate(fellow, third));
+        fleet.timeline().after(8_000, fleet.network().separate(fellow, train));
+
+        isRestoredWhole(wiped);
+    }
+
+    /** Each takes its writes back only once it has the depot's word, so neither may be waited for until then. */
+    @RepeatedTest(SEEDS)
+    void twoTrainsWithDestroyedWritesHoldNobodyUp() {
+        fleet.limitLogs(new LogLimits(Duration.ofHours(6).toMillis(), 1 << 30, 1 << 20));
+        Machine depot = fleet.addDepot("depot-1");
+        List<Machine> damaged = List.of(fleet.addTrain("train-1", "depot-1"), fleet.addTrain("train-2", "depot-1"));
+        fleet.converge();
+        for (Machine each : damaged) {
+            fleet.network().separate(each, depot);
+            saveBacklog(each);
+            long middle = each.process().log().extent().sizeBytes() / 2;
+            each.cutPower();
+            each.damageLog(disk ->
+                    disk.open("000000000001.log").write(middle, "rot".repeat(20).getBytes(UTF_8)));
+            each.loseStore();
+        }
+        fleet.network().heal();
+
+        damaged.forEach(Machine::start);
+        fleet.runFor(ofSeconds(2));
+
+        become(CURRENT, fleet.addTrain("train-3", "depot-1"));
+    }
+
     private void saveMoreThanResetsCouldHide() {
         for (int i = 0; i < 4; i++) {
             saveBacklog(train);

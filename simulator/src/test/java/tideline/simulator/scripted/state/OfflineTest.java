@@ -55,6 +55,24 @@ class OfflineTest extends StateScript {
         become(CURRENT, train);
     }
 
+    /** No depot has let it in, so its membership names none. */
+    @RepeatedTest(SEEDS)
+    void soIsOneThatHasHadOnlyNeighbours() {
+        fleet.name("railway");
+        Machine depot = fleet.addDepot("depot-1");
+        become(CURRENT, depot);
+        save(depot, 5);
+        fleet.neighbours(List.of("engine", "coach"));
+        fleet.addTrain("engine", "depot-1");
+        Machine coach = fleet.addTrain("coach");
+        become(OFFLINE, coach);
+        ReplicaSettings was = coach.settings();
+
+        coach.restartWith(new ReplicaSettings(was.name(), was.role(), was.address(), List.of(), was.fleet()));
+
+        stay(OFFLINE, ofSeconds(20), coach);
+    }
+
     @RepeatedTest(SEEDS)
     void butOneThatHasAlwaysBeenAloneIsCurrent() {
         Machine train = fleet.addTrain("train-1");
