@@ -56,6 +56,7 @@ It was not kept. That depot cannot tell which askers ever held those writes, and
 So does a train that links somewhere only after the asking, or that has no link of its own to any depot, nor has any train that holds those writes. Some train is always arriving, so a replica that began again for each might never be done.
 
 **Beside a replica of link version 5 or earlier,** on the way from a train that lists no depot, no answer can come and none is awaited. That replica cannot pass an asking on, and the only other way is for such a train to stay `restoring` until all of them are upgraded.
+The unreleased builds of version 5 had a weaker signal, which is gone. So in a mix with one of those a wiped coach denied its own write, where either build alone waits.
 
 **A depot that keeps dropping out for over 5 s,** while trains keep arriving, holds a new or replaced depot up until it has stayed for as long as one wait takes. The third script shows it. That costs only time, and ends once the link is steady.
 Asking afresh only for a depot that had run before was tried, and gave a wrong answer (see below). Having the asker say that it is new was not tried, and would not help a replaced one.

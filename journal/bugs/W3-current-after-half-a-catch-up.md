@@ -4,7 +4,7 @@ Status: partly mended
 
 Found by: the search for bugs at the start of the round. The full Btrfs by an attacker of its mend, and a memo that fails with an IO error by its author, in review.
 
-Scripts: `full-btrfs-with-no-marks-forgets-a-backlog`
+Scripts: `full-btrfs-with-no-marks-forgets-a-backlog`, `going-back-and-forth-forgets-a-backlog`
 
 The scripts for the parts that are mended are not kept in the project: `current-after-half-a-catch-up`, `full-btrfs-forgets-a-backlog`.
 
@@ -41,6 +41,9 @@ A mark lapses with the certificate that the memo has for that depot, unless the 
 **A disk that can be told nothing.** It has hung or turned read-only, or it copies on write and has been full since before this release first ran, so that there is no file to delete. No fix is possible.
 Take a run in which the replica hears of a backlog and restarts, and one in which it restarts without having linked. Its disk is the same, and so is all that it hears from the next depot, which knows of no backlog in either.
 The second must become `current`, or every restart would have to wait for every depot, against the rule that one dead depot leaves the others `current`. So the first does too.
+
+**Going back to an earlier release** drops the account with the rest of `memo`'s end, so the replica forgets its backlogs, also once it is upgraded again. A tester showed that. It used to take one write under that release, and since the mend of [W28](W28-crash-and-revocation-bring-back-a-deleted-record.md) a start is enough.
+Nothing can make that release itself remember. Keeping the claims in a file of their own would let them outlast it, and was not tried. The runbook says to go back only while the replica waits for nothing.
 
 Two lines of [limits.md](../../docs/limits.md) read like more of the same. Neither is a backlog by the owner's rule, which is what a depot *held* as it linked, or what fell overdue while it was heard.
 
