@@ -239,6 +239,18 @@ class ReclaimingTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
+    void aTrainReclaimsNothingWhileASnapshotIsStaged() {
+        beginSlowSnapshot(this::putThenDelete);
+        fleet.network().setRoute(depot, train, NetworkRoute.slow(1));
+        runUntilReceived(train, 1, Message.ReclaimedMap.class::isInstance);
+        fleet.runFor(ofSeconds(2));
+
+        assertEquals(0, snapshotsInstalled());
+        assertTrue(keepsTombstone(train) && !keepsTombstone(depot));
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
     void aSpoolThatComesBackAfterItsValuesWereDeletedAndReclaimedIsRefused() {
         // Long enough that the snapshot is trimmed, and so is not watched as a join would be.
         fleet.reclaimAfter(BEYOND_RETENTION.multipliedBy(2).toMillis());
@@ -256,9 +268,14 @@ class ReclaimingTest extends Script {
     }
 
     private void beginSlowSnapshot() {
+        beginSlowSnapshot(() -> {});
+    }
+
+    private void beginSlowSnapshot(Runnable beforeTheTunnel) {
         depot = addDepotWithWitness();
         train = fleet.addTrain("train-1", "depot-1");
         fleet.converge();
+        beforeTheTunnel.run();
         Runnable exit = fleet.network().isolate(train);
         for (int record = 0; record < RECORDS; record++) {
             save(depot, Op.PUT, KEEP, "r" + record, Field.of("v", "1"));
