@@ -4,7 +4,7 @@ Status: partly mended
 
 Found by: the tester of the operator's tools.
 
-Scripts: `salvage-prints-records-that-were-deleted`
+Scripts: `salvage-prints-records-that-were-deleted`, `salvaged-store-forgets-its-reclaimed-deletes`
 
 ## How it showed
 
@@ -24,23 +24,25 @@ Both matter only if the replica lacks some of that store's reclaimed map, and no
 
 1. If the store's `MANIFEST` is sound, and names just the tables that are there, each row is read through RocksDB, which knows their order (`ListedRows`). Where that meets a bad block, the merge is used as before.
 2. The replica's own records are joined with the store's, [as with a whole snapshot](../../docs/reclaiming.md#how-it-works), and the implied tombstones are printed.
-   A missing table or a bad block would look like a removal, and so lose data. So a removal is printed only if every block that could have the record was read, and the tables are known to be all there: by the `MANIFEST`, or if that is lost, by the copies in `ends/`. Otherwise a warning names the record.
+   A missing table or a bad block would look like a removal, and so lose data. So a removal is printed only if every block that could have the record was read, and the `MANIFEST` shows that the tables are all there. Otherwise a warning names the record.
 
 The same tester saw that a store which was set aside for a missing table was printed with no warning, though that table's deletes were lost with it. It now gets the warning for parts that cannot be read.
 
 ## Test
 
 `SalvageOfReclaimedTest.whatItHadRemovedStaysRemoved` fails without the second mend, and the two cases after it fail if a doubt is ignored. `ListedRowsTest` holds the first.
-The tester's script for the second way passes, with the `MANIFEST` and without. That for the first passes with `listed`, and shows what is left without it.
+Both of the tester's scripts pass with `listed`, and show what is left without it.
 
 ## Attack
 
 If the replica had been killed before `salvage`, the records that were only in its log were not visited, and 1,990 deleted ones stayed, with no warning. They now are. `evenFromRecordsThatOnlyTheDepotsLogHas` failed before that, and the tester's script passes.
 
+**One part lost data, and was undone.** Where the `MANIFEST` was lost, the copies in `ends/` were at first taken to show that no table was missing. But a running replica drops the copy of a table that has vanished. The same tester removed a table and then the `MANIFEST`, and `salvage` printed deletes for 2,000 live records.
+`butWhatMayLieInAMissingTable…` now has that case, and failed before.
+
 ## Cost
 
 Such a `salvage` reads the replica's whole store too, and looks up each record in the one that was set aside.
-If the `MANIFEST` is lost, and a table too before its end was ever copied, that may go unseen, and the values that only it had are printed as removed.
 
 ## What is left
 
@@ -48,4 +50,4 @@ If the `MANIFEST` is lost, and a table too before its end was ever copied, that 
 If the value is the older, the record was deleted. If it is the newer, somebody made the record again, and the delete has only been carried along. A table that was ingested, and never compacted, has no sequence number but the one in the `MANIFEST`, so the files look alike, and leaving the value out would lose a saved write.
 RocksDB's Java interface does not even show a table's deletes. A second copy of the `MANIFEST`, kept by the running replica, would close this. It was not built, since it would change every flush in the last hours of the last session.
 
-The second way remains for the records that the warnings name.
+The second way remains for the records that the warnings name, which with no `MANIFEST` are all of them. Nothing else tells a record that was removed from one whose table is gone, as the attack showed.

@@ -51,13 +51,8 @@ class SalvageOfReclaimedTest {
         new TableEnds(store).review();
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void whatItHadRemovedStaysRemoved(boolean hasItsList) throws Exception {
-        if (!hasItsList) {
-            Files.delete(store.resolve("CURRENT"));
-        }
-
+    @Test
+    void whatItHadRemovedStaysRemoved() throws Exception {
         assertEquals(before, afterTheRunbook());
     }
 
@@ -73,6 +68,8 @@ class SalvageOfReclaimedTest {
     @ValueSource(booleans = {true, false})
     void butWhatMayLieInAMissingTableIsNotTakenForRemoved(boolean hasItsList) throws Exception {
         Files.delete(RecoveryFromDamageTest.largestTable(store));
+        // As a running replica does, which leaves no trace of that table.
+        new TableEnds(store).review();
         if (!hasItsList) {
             Files.delete(store.resolve("CURRENT"));
         }

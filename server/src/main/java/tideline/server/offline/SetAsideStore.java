@@ -25,7 +25,8 @@ import tideline.store.row.RowCursor;
 
 /**
  * What a store in {@code salvage/} says of the writes that the replica lacks. Of those whose tombstones it had reclaimed, it
- * says so only by what it no longer has. That counts where it is sure, since a table that is missing looks just the same.
+ * says so only by what it no longer has. That counts only where its own list of tables vouches for it, since a table that is
+ * missing looks just the same.
  */
 final class SetAsideStore implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SetAsideStore.class);
@@ -90,7 +91,7 @@ final class SetAsideStore implements AutoCloseable {
                         .noneMatch(version -> reclaimed.covers(version.clock(), version.tick()))) {
             return RecordState.EMPTY;
         }
-        StoredRecord whole = tables.findWhole(key);
+        StoredRecord whole = tables.findListed(key);
         var found = new ByteWriter();
         ImpliedTombstones.find(merged, whole == null ? tables.find(key) : whole, reclaimed, found::raw);
         if (whole == null && found.size() > 0 && ++doubtfulRecords <= MOST_NAMED) {

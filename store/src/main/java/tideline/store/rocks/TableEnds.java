@@ -5,7 +5,6 @@ import static java.util.stream.Collectors.toSet;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -96,17 +95,6 @@ public final class TableEnds {
                             && rowBytesOf(table, options).isPresent())
                     .toList();
         }
-    }
-
-    /** Whether each copy still has its table, and only the newest tables have no copy. One that had gone would then show. */
-    synchronized boolean showNoTableMissing() {
-        Set<Path> copies = Set.copyOf(FileTrees.children(folder));
-        return !copies.isEmpty()
-                && copies.equals(tables().stream()
-                        .sorted(Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder()))
-                        .limit(copies.size())
-                        .map(table -> folder.resolve(table + SUFFIX))
-                        .collect(toSet()));
     }
 
     private void copySome(List<String> tables) {

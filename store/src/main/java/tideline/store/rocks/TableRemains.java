@@ -36,7 +36,6 @@ public final class TableRemains implements AutoCloseable {
     private final IdentityHashMap<SstFileReader, Span> spans = new IdentityHashMap<>();
     private int gaps;
     private @Nullable ListedRows listed;
-    private boolean hasEveryTable;
 
     /** The first and the last row of a table. Null where it cannot be read. */
     private record Span(byte @Nullable [] first, byte @Nullable [] last) {
@@ -68,15 +67,11 @@ public final class TableRemains implements AutoCloseable {
      * would hide the newest.
      */
     public void consultListIn(Path folder) {
-        List<Path> files = tablesIn(folder);
         listed = ListedRows.open(folder);
-        if (listed != null && !listed.tables(folder).equals(Set.copyOf(files))) {
+        if (listed != null && !listed.tables(folder).equals(Set.copyOf(tablesIn(folder)))) {
             listed.close();
             listed = null;
         }
-        hasEveryTable = files.size() == tables.size()
-                && !ListedRows.hasSoundList(folder)
-                && new TableEnds(folder).showNoTableMissing();
     }
 
     /** Whether the store's list has sound records, and names a table that is not there. */
@@ -98,16 +93,6 @@ public final class TableRemains implements AutoCloseable {
         byte[] key = RowKeys.of(record);
         int gapsBefore = gaps;
         StoredRecord found = listed != null && listed.row(key) instanceof StoredRow row ? recordOf(key, row) : null;
-        return gaps == gapsBefore ? found : null;
-    }
-
-    /** At least what the store had of it. Null if some of that may be in a bad block, or in a table that is missing. */
-    public @Nullable StoredRecord findWhole(Key record) {
-        if (listed != null || !hasEveryTable) {
-            return findListed(record);
-        }
-        int gapsBefore = gaps;
-        StoredRecord found = find(record);
         return gaps == gapsBefore ? found : null;
     }
 

@@ -70,7 +70,6 @@ class ListedRowsTest {
             remains.consultListIn(folder);
 
             assertNull(remains.findListed(KEY));
-            assertNull(remains.findWhole(KEY));
         }
     }
 }
