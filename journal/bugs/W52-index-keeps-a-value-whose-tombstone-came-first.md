@@ -24,6 +24,11 @@ That holds whether the tombstone or the value came by a step, a build or a snaps
 
 `QueryEngineTest.aTombstoneThatCameBeforeItsValueStillRemovesIt` and the four after it failed without the mend. Both scripts pass.
 
+## Attack
+
+Two testers sent early tombstones through kills, restarts, a rebuild, large records and a snapshot, and the indexes stayed right. An honest delta, replay and snapshot each marked none of about 29,000 records.
+The same order also misled the store's sweep, which is W59. Not tried: an early tombstone from a neighbour while a snapshot is staged, and going back a release with such a checkpoint.
+
 ## Cost
 
 A checkpoint may have one more map at its end. An index that is wrong already stays so until it is built again: the first form of the mend rebuilt every index at the upgrade, which `NewerFormatsTest` forbids.

@@ -22,6 +22,11 @@ Jackson writes such numbers, and patterns, as strings. L9 and L22 had mended onl
 
 Both tests of `JsonTest` failed without the mend. The script passes.
 
+## Attack
+
+A tester tried 27 values and 8 selectors, and every NaN, infinity and nested pattern was refused. But `resolve` now threw if another field of the record read as NaN, and `Json.of` did not give its buffers back.
+Both are mended (`TidelineTest.aRecordWithAFieldThatReadsAsNanCanStillBeResolved`).
+
 ## Cost
 
 Java code that saved NaN, and read it back as a double, now gets an `IllegalArgumentException`.

@@ -112,6 +112,18 @@ class TidelineTest {
     }
 
     @Test
+    void aRecordWithAFieldThatReadsAsNanCanStillBeResolved() {
+        record Reading(int severity, double wear) {}
+        String record = "{\"id\":\"R1\",\"body\":{\"severity\":2,\"wear\":\"NaN\"},\"tag\":\"a:1:2\"}";
+        replica.answers(200, record);
+        replica.answers(200, record);
+        replica.answers(200, "{\"tags\":[\"a:1:3\"]}");
+        Records<Reading> readings = replica.client.records("readings", Reading.class);
+
+        assertEquals(new Tag("a:1:3"), readings.resolve(readings.get("R1").orElseThrow(), "severity", 5));
+    }
+
+    @Test
     void resolvingReplacesNoValueThatWonSinceTheRecordWasListed() {
         replica.answers(200, "{\"records\":[" + disputed(2, "a:1:2") + "]}");
         replica.answers(200, disputed(2, "a:1:2"));
