@@ -114,7 +114,7 @@ class TidelineTest {
     @Test
     void aRecordWithAFieldThatReadsAsNanCanStillBeResolved() {
         record Reading(int severity, double wear) {}
-        String record = "{\"id\":\"R1\",\"body\":{\"severity\":2,\"wear\":\"NaN\"},\"tag\":\"a:1:2\"}";
+        String record = "{\"id\":\"R1\",\"body\":{\"severity\":2,\"wear\":\"NaN\"},\"tag\":\"a:1:2\",\"conflicts\":{}}";
         replica.answers(200, record);
         replica.answers(200, record);
         replica.answers(200, "{\"tags\":[\"a:1:3\"]}");
