@@ -80,6 +80,11 @@ public final class Json {
         return of(value, MAPPER);
     }
 
+    /** To compare what was read, in which the text "NaN" may have become a double. It is not for sending. */
+    static Json ofRead(Object value) {
+        return new Json(unchecked(() -> MAPPER.writeValueAsString(value)));
+    }
+
     static Json ofSelector(Object selector) {
         return of(selector, SELECTORS);
     }
@@ -89,7 +94,9 @@ public final class Json {
                 ? json
                 : unchecked(() -> {
                     var text = new StringWriter();
-                    mapper.writeValue(new FiniteNumbers(mapper.createGenerator(text)), value);
+                    try (var json = new FiniteNumbers(mapper.createGenerator(text))) {
+                        mapper.writeValue(json, value);
+                    }
                     return new Json(text.toString());
                 });
     }

@@ -136,8 +136,8 @@ public final class Records<T> {
             return winner.equals(now.winners().get(field));
         }
         return Objects.equals(
-                Json.of(seen.body()).members().get(field),
-                Json.of(now.body().as(type)).members().get(field));
+                Json.ofRead(seen.body()).members().get(field),
+                Json.ofRead(now.body().as(type)).members().get(field));
     }
 
     private static boolean hasNull(Stored<Json> record, String field) {
