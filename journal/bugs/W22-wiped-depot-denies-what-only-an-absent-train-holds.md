@@ -112,6 +112,7 @@ Its developer then settled the flapping link, and two leads from the testers' re
 
 A tester found that the mend for resets had opened a hole. A depot's whole network was silent for 7 s, and its first report afterwards had the holder as long gone, so that was dropped, and not admitted again: `current` and 404.
 An awaited train is now kept until its depot has been back for 2.5 s. `anUploadIsWaitedForThroughAShortOutage…` failed on every seed before, and the script's mode `silent` passes. In its mode `reset` the holder is away for over 5 s while its depot is in reach, and is the train that leaves.
+That tester found this to hold, also for a wiped depot at four timings. But a wiped train that asked *during* a reset was held for no time, though its depot knew of the upload. Such an upload now counts as one link away (`alsoByATrainThatAsks…` failed before on two seeds of three, and the script passes). Nobody has attacked that.
 
 The tester of the core found that the mend of [W46](W46-new-write-overtakes-its-writers-earlier-ones.md) had opened a hole. A damaged train uploads straight from `salvage/`, and its maps name none of that, so it counted as having delivered, and a wiped neighbour denied its own write.
 A train now counts as uploading while it does that, and one that is restoring also until its first verdict, for at most 10 s. `SendingFromSalvageTest.aTrainThatIsRestoringWaitsForThem` and the case after it failed on every seed before, and the script passes. The third is for a depot that is itself the receiver, and was not seen to fail.

@@ -41,7 +41,7 @@ public final class FleetTracker {
 
     /**
      * @param round see {@link Sighting#isUploading}
-     * @param links from here to its depot, or 0 while the way there is being reset
+     * @param links from here to its depot, or 1 while the way there is being reset
      * @param isGone whether its link ended some time ago, but its depot has only just come back into reach
      */
     public record Upload(String train, long round, int links, Reach depot, boolean isGone) {}
@@ -191,7 +191,7 @@ public final class FleetTracker {
                         .map(train -> new Upload(
                                 train.name(),
                                 train.build().instance(),
-                                table.linksTo(report),
+                                Math.max(1, table.linksTo(report)),
                                 report.reach(),
                                 !train.isLinked() && train.heardMillis() <= sinceMillis)))
                 .filter(upload -> !upload.isGone() || !upload.depot().isSteady(env.nowMillis()))

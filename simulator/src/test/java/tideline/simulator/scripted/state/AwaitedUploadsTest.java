@@ -617,6 +617,24 @@ class AwaitedUploadsTest extends StateScript {
         isRestoredWhole(wiped);
     }
 
+    @RepeatedTest(SEEDS)
+    void alsoByATrainThatAsksWhileThatDepotsLinkIsBeingReset() {
+        leaveATrainWithTheOnlyCopies();
+        become(CURRENT, fleet.addDepot("depot-4", "depot-3"));
+        Machine wiped = fleet.addTrain("train-2", "depot-3");
+        become(CURRENT, wiped);
+        saveMoreThanResetsCouldHide();
+        beginUpload();
+        fleet.runFor(ofSeconds(5));
+        Runnable steady = fleet.network().flap(fellow, third, ofMillis(1), ofSeconds(3));
+        fleet.runFor(ofMillis(300));
+        steady.run();
+
+        wipe(wiped);
+
+        isRestoredWhole(wiped);
+    }
+
     /** Each takes its writes back only once it has the depot's word, so neither may be waited for until then. */
     @RepeatedTest(SEEDS)
     void twoTrainsWithDestroyedWritesHoldNobodyUp() {
