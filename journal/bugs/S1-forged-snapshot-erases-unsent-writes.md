@@ -44,7 +44,11 @@ Disputing there only before a whole snapshot would have mended that too, but wou
 
 **So it had on a coach,** a train that lists no depot (`rolled-back-coach-brings-back-what-it-had-long-delivered`, by the tester of the core promises). It never hears a depot, so every revocation there had ever been counted as new, and no depot confirms its writes, so a dispute took in its whole log.
 A rollback then brought back an order that had been delivered and deleted long before. It also opened that dispute again before each try at its snapshot, a thousand times in a minute, and never caught up.
-A coach now counts as in contact while it keeps up with a train that is `current`. Where nothing proves a difference it copies, of an earlier run, only what it never handed out, and of this run only what its neighbours had not said for a minute that a depot holds. And no replica disputes the same ticks twice in one run.
+A coach now counts as in contact while it keeps up with a train that is `current`. Where nothing proves a difference, it copies none of the writes that its neighbours have said for half a minute that a depot holds (`DeliveredWrites`). And no replica disputes the same ticks twice in one run.
+At first it kept that only in memory, and after a restart took all that it had handed out to have arrived. A tester showed that a forged snapshot then erased what its engine had yet to deliver (`restarted-coach-loses-writes-to-a-forged-snapshot`), so it is now saved.
+
+**A patch that only removes fields** claims that its record exists. A copy cannot remove that claim without the earlier values of its clock, so it stayed on the writer alone, which showed `{}` for good once the record was deleted (`disputed-patch-outlives-a-delete-on-its-writer`, by the same tester, also after a revert with no thief).
+A train that is left with such a claim now replaces its store, once its copies are confirmed. By reading, the claim still stays on a depot that is the writer, on a neighbour that had the original, and on the peers if the patch was among *their* writes. Deleting the record there ends it. No mend of those was tried: it takes a tombstone for a claim alone, which earlier releases cannot read.
 
 **Three more mends were built, landed and undone** (3b8bc933 to 71a6543a), since they brought deleted records back with no thief.
 
@@ -102,7 +106,7 @@ So did `aDisputeIsSavedWhileItWaits`, `aDisputeThatACrashCutShort…`, `afterACl
 `RollbackAcrossARevocationTest` (a crash, a stop and a tunnel) and the three cases of `DisputedTagsTest.writesInALogThatWasSetAside…` and `andAForgedSnapshot…` failed before their mends, and those two scripts pass since. So did `aWriterThatCrossesThePartition…`, the two cases with a large record, and `HandedOutWritesTest.norDoesAGapInItsLog`. `evenIfItRestartsOnceMore…` failed on one seed of its three.
 `aPatchToARecordOfVeryManyFields…`, both cases of `writesThatANewLogHasTakenBack…` and `andSoDoesOneThatReachesThatSideOnlyOnALaterLink` failed before their mends, and the three scripts passed after. `WriteRemainsTest` holds a copy from a few fields against one from the whole record.
 `writesOutliveABadSectorAmongThem…` and `evenIfItsMemoIsLostToo` failed before their mends, and each has an honest twin in which nothing may be copied. `WriteRemainsTest` holds rebuilt writes against the merge rules.
-Both cases of `RolledBackCoachTest` failed on every seed before, and the coach's script passes. A forged snapshot still erases none of 20 writes that a coach makes in a tunnel, coupled or alone.
+The first two cases of `RolledBackCoachTest` failed on every seed before, as did `whatACoachHasHanded…` and `aPatchThatOnlyRemovesAField…`, and their three scripts pass. A forged snapshot still erases none of 20 writes that a coach makes in a tunnel, coupled or alone.
 `HandedOutWritesTest.norAGapThatComesOnceItsLastLinkHasEnded` has the honest case of an inherited account. The earlier testers' scripts of deleted records that came back were run again after these three mends, and none brought anything back.
 `forged-snapshot-erases-unsent-writes` passes, also with `--restart`. So do `no-room-for-the-copies`, also with no room at all, `claim-stops-short-of-the-last-tick` and `thiefs-delete-kills-later-writes`.
 
@@ -141,5 +145,5 @@ Each revocation adds a clock to the lineage for each writer. Clients wait while 
 An image that is rolled back across a revocation, and by more than `--reclaim-after`, can bring back values that were replaced meanwhile.
 While a dispute waits for a backlog, none of that replica's writes counts as confirmed, and a clean stop leaves the copies for the next start. A set-aside log has one more file, `checked`, and restoring ends up to a second later, or after one read for each unsent write there.
 A writer whose tags were forged across a partition compares that span once with each depot that it meets. A dispute reads a record of very many fields twice.
-A coach that has restarted no longer defends, against a forged snapshot, the writes that a neighbour had taken, unless it stopped cleanly and the claim passes its last tick.
+A coach has one more file, `log/delivered`. If that is missing, as after an upgrade or damage to the log, it does not defend the writes that it had handed out before.
 If writes before a bad sector prove to differ, clients wait for one pass over the store, and a train then replaces its store to get the forged ones. After the loss of both store and `memo`, restoring waits for up to 200,000 reads.

@@ -279,6 +279,36 @@ class DisputedTagsTest {
         awaitBothHold(1 + 5);
     }
 
+    /** It lists no depot, so nothing but its own note says that the engine had yet to deliver them. */
+    @Test
+    void whatACoachHasHandedToItsEngineOutlivesAForgedSnapshotAndItsRestarts() throws Exception {
+        try (var route = new Tunnel(depot.listenAddress());
+                var engine = startBeside("train-2", route, NOBODY)) {
+            engine.get(note("before") + "?wait_for=current&timeout=60s").expect(200);
+            route.enter();
+            train.close();
+            train = startCoach(Security.LOOPBACK_ONLY, engine.listenAddress());
+            eventually("it has its note", () -> Files.exists(dir.resolve("train-1/log/delivered")));
+            lastSent = Lineage.parse(train.put(note("handed") + "?wait_for=peer&timeout=60s", "{}").tag());
+            try (var thief = new Forger(depot, ClockMap.EMPTY)) {
+                var clock = train.storage().lineage().require(lastSent.clock());
+                thief.installSnapshotOf(ClockMap.of(List.of(new Tag(lastSent.clock(), 1L << 43))), clock);
+            }
+            train.close();
+            train = startCoach(Security.LOOPBACK_ONLY, engine.listenAddress());
+            train.put(note("later") + "?wait_for=peer&timeout=60s", "{}").expect(200);
+            train.close();
+        }
+        depot.close();
+        revokeThief();
+        Config usual = secured("train-2", Role.TRAIN, restartDepot(ProtocolVersions.NEWEST));
+        try (var engine = startWithNeighbour(usual, NOBODY)) {
+            train = startCoach(secured("train-1", Role.TRAIN).security(), engine.listenAddress());
+
+            eventually("the depot has it", () -> depot.get(note("handed")).status() == 200);
+        }
+    }
+
     /** Such a delete takes only the value, and leaves its tag, stamp and name. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -782,7 +812,14 @@ class DisputedTagsTest {
     }
 
     private TestServer startBeside(String name, Tunnel toDepot, String neighbour) throws Exception {
-        Config usual = TestServer.config(dir, name, Role.TRAIN, Security.LOOPBACK_ONLY, toDepot.address());
+        return startWithNeighbour(TestServer.config(dir, name, Role.TRAIN, Security.LOOPBACK_ONLY, toDepot.address()), neighbour);
+    }
+
+    private TestServer startCoach(Security security, String engine) throws Exception {
+        return startWithNeighbour(TestServer.config(dir, "train-1", Role.TRAIN, security), engine);
+    }
+
+    private static TestServer startWithNeighbour(Config usual, String neighbour) throws Exception {
         return new TestServer(new Config(
                 usual.replica().withNeighbours(List.of(neighbour)),
                 usual.data(),
@@ -947,7 +984,7 @@ class DisputedTagsTest {
     /** Only the depots are told. */
     private void revokeThief() throws Exception {
         var authority = CertificateAuthority.create(dir.resolve("authority"), "fleet");
-        for (String name : List.of("train-1", "stolen", "depot-1", "depot-2")) {
+        for (String name : List.of("train-1", "train-2", "stolen", "depot-1", "depot-2")) {
             authority.issue(name, List.of(), Duration.ofDays(1));
             if (name.equals("stolen")) {
                 authority.revoke(List.of(name));

@@ -498,11 +498,10 @@ public final class Replica {
             links.pumpStreams();
             scrubber.advance(state(), links);
             // A replica that is restoring may have been told of a clock that hides a claim to its tags.
-            boolean isInContact = links.isInContact() && !confirmations.areInDoubt() && !gaps.needsRestoring();
-            boolean isRelayed = stateTracker.isKeepingUpByRelay() && !confirmations.areInDoubt();
-            boolean isNews = confirmations.handedOut().noteRelayedContact(isRelayed, confirmations.heldByDepots());
+            boolean isHeard = links.isInContact() || stateTracker.isKeepingUpByRelay();
+            boolean isInContact = isHeard && !confirmations.areInDoubt() && !gaps.needsRestoring();
+            confirmations.delivered().review(isInContact, confirmations.heldByDepots());
             if (confirmations.handedOut().noteContact(isInContact, links.hasAny())
-                    || isNews
                     || (links.hasAny() && metadataSaver.maySayUnlinked())
                     || !confirmations.disputes().isEmpty()
                     || gaps.needsRestoring() != metadataSaver.stillSaysRestoring()

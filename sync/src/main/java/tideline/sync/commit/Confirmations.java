@@ -34,6 +34,7 @@ public final class Confirmations {
     private final HandedOutWrites handedOut;
     private final ExposedWrites exposed;
     private final StrandedWrites stranded;
+    private final DeliveredWrites delivered;
     private final TagDisputes disputes;
 
     /** Writes whose tags a peer holds, and which it has yet to show to be the same. */
@@ -82,7 +83,8 @@ public final class Confirmations {
                         env, handedOut, written, env.host().revocations().digest())
                 : new ExposedWrites(env, handedOut, this.confirmed, account.revocations());
         stranded = new StrandedWrites(env);
-        disputes = new TagDisputes(env, handedOut, exposed);
+        delivered = new DeliveredWrites(env, handedOut.map());
+        disputes = new TagDisputes(env, handedOut, exposed, delivered);
         if (lastContact != null) {
             disputes.reopen(lastContact.unfinished(), gaps.backlogs());
         }
@@ -95,6 +97,10 @@ public final class Confirmations {
 
     public HandedOutWrites handedOut() {
         return handedOut;
+    }
+
+    public DeliveredWrites delivered() {
+        return delivered;
     }
 
     public TagDisputes disputes() {

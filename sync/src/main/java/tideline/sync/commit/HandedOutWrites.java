@@ -22,9 +22,6 @@ public final class HandedOutWrites {
     /** Longer than any load holds up a save. A disk that has hung must not keep the only copies from leaving. */
     private static final long LONGEST_HOLD_MILLIS = 30_000;
 
-    /** By then a forged snapshot at the depot has come down to every train that is keeping up, or has stopped one doing so. */
-    private static final long FORGERY_SHOWS_MILLIS = 60_000;
-
     private static final long NOT_HELD = Long.MAX_VALUE;
 
     private final Environment env;
@@ -35,13 +32,6 @@ public final class HandedOutWrites {
     private final Set<Long> ended = new HashSet<>();
 
     private ClockMap map;
-
-    /** On a train that lists no depot, what neighbours said that depots hold, if no forgery came to light soon after. */
-    private ClockMap delivered = ClockMap.EMPTY;
-
-    private ClockMap saidToBeDelivered = ClockMap.EMPTY;
-    private long saidMillis;
-
     private long revocationsAtContact;
     private boolean isInContact;
     private boolean hasLinks;
@@ -71,6 +61,10 @@ public final class HandedOutWrites {
                 : null;
     }
 
+    ClockMap map() {
+        return map;
+    }
+
     /** They must be this replica's own. */
     public void add(ClockMap own) {
         if (!own.notPlainlyIn(map).isEmpty()) {
@@ -92,27 +86,6 @@ public final class HandedOutWrites {
         hasLinks = isLinked;
         isInContact = isHeard;
         revocationsAtContact = isHeard ? revocations() : revocationsAtContact;
-        return isNews;
-    }
-
-    /**
-     * For a train that lists no depot, which has no other contact and never a confirmation. Returns whether that is news
-     * which should be saved.
-     *
-     * @param isRelayed whether it is keeping up with a train that is current, and nothing that peers say is in doubt
-     */
-    public boolean noteRelayedContact(boolean isRelayed, ClockMap heldByDepots) {
-        if (!isRelayed) {
-            saidToBeDelivered = ClockMap.EMPTY;
-            return false;
-        }
-        if (env.nowMillis() - saidMillis >= FORGERY_SHOWS_MILLIS) {
-            delivered = delivered.union(saidToBeDelivered);
-            saidToBeDelivered = heldByDepots.writtenBy(env.name(), env.lineage());
-            saidMillis = env.nowMillis();
-        }
-        boolean isNews = isAnyRevokedSinceContact();
-        revocationsAtContact = revocations();
         return isNews;
     }
 
@@ -168,22 +141,6 @@ public final class HandedOutWrites {
     boolean isPassedBy(CausalContext held, long clock) {
         return unaccounted.tickOf(clock) == 0
                 && held.tickOf(clock) > env.causalContext(map).tickOf(clock);
-    }
-
-    /**
-     * The last tick that a train which lists no depot must take to have reached a depot, if this disk may be old. All its log
-     * is unconfirmed, and hours of that have been open to deletes. Of an earlier run it knows only what it handed out.
-     */
-    long lastDeliveredTick(long clock) {
-        return env.settings().hasNeighbours() && env.settings().peers().isEmpty()
-                ? env.causalContext(env.runningClock().isOfThisRun(clock) ? delivered : map)
-                        .tickOf(clock)
-                : 0;
-    }
-
-    /** Whether its process stopped cleanly, so that no state of this disk ever had a later tick. */
-    boolean hasEnded(long clock) {
-        return ended.contains(clock);
     }
 
     public boolean isAnyRevokedSinceContact() {

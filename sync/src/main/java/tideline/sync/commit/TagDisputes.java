@@ -38,6 +38,7 @@ public final class TagDisputes {
     private final Environment env;
     private final HandedOutWrites handedOut;
     private final ExposedWrites exposed;
+    private final DeliveredWrites delivered;
     private final List<Dispute> open = new ArrayList<>();
 
     /** One of those, which is not saved, since the next start finds it again. */
@@ -53,7 +54,8 @@ public final class TagDisputes {
     private boolean isUrgent;
     private boolean lacksTheirs;
 
-    TagDisputes(Environment env, HandedOutWrites handedOut, ExposedWrites exposed) {
+    TagDisputes(Environment env, HandedOutWrites handedOut, ExposedWrites exposed, DeliveredWrites delivered) {
+        this.delivered = delivered;
         this.exposed = exposed;
         this.env = env;
         this.handedOut = handedOut;
@@ -103,8 +105,7 @@ public final class TagDisputes {
      */
     public boolean onUnseen(TickSpan span, ClockMap peersMap, CausalContext held) {
         long clock = span.clock();
-        boolean isForged = handedOut.hasEnded(clock) && isOvertaken(clock, held);
-        long agreedTick = Math.max(span.afterTick(), isForged ? 0 : handedOut.lastDeliveredTick(clock));
+        long agreedTick = Math.max(span.afterTick(), delivered.lastTickOf(clock));
         boolean isDisputed = handedOut.isPassedBy(held, clock)
                 && !mayBeOldDisk(clock, held)
                 && agreedTick < Math.min(span.lastTick(), copiedAfter.getOrDefault(clock, Long.MAX_VALUE));

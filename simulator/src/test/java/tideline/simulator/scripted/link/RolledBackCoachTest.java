@@ -57,6 +57,20 @@ class RolledBackCoachTest extends Script {
         rollBackAfterADelete(image);
     }
 
+    @RepeatedTest(SEEDS)
+    void norOneSinceAnImageThatWasTakenOutOfTouch() {
+        deliverAnOrder();
+        fleet.runFor(ofSeconds(75));
+        Runnable exit = fleet.network().isolate(fleet.at("train-1"));
+        fleet.runFor(ofSeconds(15));
+        DiskImage image = coach.backUp();
+        write("later");
+        exit.run();
+        fleet.revokeWithNewDigest("scrapped");
+
+        rollBackAfterADelete(image);
+    }
+
     private void deliverAnOrder() {
         fleet.runFor(ofSeconds(3));
         write("order");
