@@ -104,6 +104,7 @@ An index now reads each block by a system call (W40), which none of these runs m
 | A new file `log/memo-room`, of about 72 bytes for each writer, and empty files: two for each depot and 26 more. Earlier releases ignore them. | W3 |
 | Heartbeats give new meanings to lags with no hop or one left, to a train's lags, and to the radius between neighbours, and reports to the run that a sighting names. `log/memo` has one more byte, and an empty `log/memo-seal` beside it. | W22, W24, C31, W28 |
 | New files, which earlier releases ignore: `checked` in a set-aside log, `log/delivered`, `log/incoming-caller` and `log/incoming-parked`. | S1, S24, L12 |
+| New files, which earlier releases ignore: `checked` in a set-aside log, `log/incoming-caller` and `log/incoming-parked`, of which there may be four. | S1, S24, L12 |
 | A name's certificates share the upper half of their serial numbers. Earlier releases refuse only the very numbers in a list. | S25 |
 | An authority's folder has a file `.lock~`. | S28 |
 | Without TLS, each frame between two replicas of this release has four or six bytes of checksum. | W38 |

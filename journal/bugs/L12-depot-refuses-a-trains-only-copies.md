@@ -2,7 +2,7 @@
 
 Status: partly mended
 
-Scripts: `only-copies-wait-behind-a-fellows-snapshot second`
+Scripts: `only-copies-wait-behind-a-fellows-snapshot after`
 
 Found by: the owner's list of bugs, and then the helpers who attacked its mends.
 
@@ -29,10 +29,18 @@ An earlier attempt let the train simply take the permit. It was not kept, since 
 At first a train got no turn if the fellow's snapshot arrived at over 1 MB a second, and the train had at least half as many writes to send: a depot that is back after half a day should not take that half day from a train's radio, in place of its fellow's fast link.
 Such a train is now tried. After 10 s its turn goes on only if it would be done before the fellow would have been. If not, the fellow's snapshot is the quicker way to the train's copies too, and no other such train is tried until it is installed.
 
-**What is left.** Only one transfer is staged at a time, so a second train waits for the first one's turn and the pause after it (`only-copies-wait-behind-a-fellows-snapshot second`). Letting it take the permit at once is the attempt that failed above.
-Nor is there a turn before the fellow's first bytes, in its last 15 s, or after a trial has failed. Such a train is invited elsewhere, and nothing is lost unless it is.
-Each of these waits ends with the fellow's snapshot, which gets half of the time. One that cannot end is not waited for ([C50](C50-damaged-fellow-keeps-out-the-train-that-could-refill-it.md)).
-Meeting the 30 s for any number of trains would take a staged transfer for each, and so as many times the disk. That has not been built.
+**A second train** no longer waits for a long turn. The first train's transfer is parked too, in `log/incoming-parked-1`, and the second is tried against it as above. The first then goes on from where it was, and gets that time back. Four trains may come in so between two of the fellow's spells.
+That attempt showed a fault in the turn itself. A source that scans its store as it sends cannot say how much is left, so such a snapshot counted as long only if a frame happened to be slow, and on real processes the first turn came after 40 s. One that has trickled for 10 s now counts.
+
+**What is left.** A train can still wait for over 30 s:
+
+| when | what was tried |
+|---|---|
+| It comes in the fellow's spell after a turn (`only-copies-wait-behind-a-fellows-snapshot after`). | Letting a train take the permit whenever it comes is the attempt that failed above. With a parked transfer for each, trains that keep coming would take all the fellow's time, which is why the spell is there. That was not built. |
+| It is the fifth in one turn, or is slower than the one ahead, or a trial has failed. | Nothing. Only one transfer arrives at a time, and each that is parked takes disk. |
+| The fellow has yet to send its first bytes, or is in its last 15 s. | Nothing. |
+
+Such a train is invited elsewhere, and nothing is lost unless it is. Each of these waits ends with the fellow's snapshot, which gets half of the time. One that cannot end is not waited for ([C50](C50-damaged-fellow-keeps-out-the-train-that-could-refill-it.md)).
 
 ## Test
 
@@ -40,6 +48,7 @@ Meeting the 30 s for any number of trains would take a staged transfer for each,
 `evenWhileALinkedFellowSendsALongBacklog` and `aTrainThatIsAheadOfADepotWithALongBacklog…` failed on all their seeds before the second mend, and `only-copies-wait-behind-a-slow-fellow` passes.
 `orASnapshotWhichThenGoesOnFromWhereItWas`, `thatSnapshotEndsThoughTheTrainKeepsLeaving…` and `andOutlivesARestartInTheTrainsTurn` fail without the turn. So does `orALongSnapshotOverAFastLink…`. The script of the helper who attacked the second mend passes in its first form, which is now its mode `slow`. In a variant with real processes the copies were taken after 26 s, the fellow's snapshot went on, and all converged.
 `orAsMuchOverAFasterOne` and `butOverASlowerOneItIsTriedOnlyOnceAndBriefly` failed before the trial, and the script's mode for a fast link passed after it.
+`aSecondTrainDoesNotWaitForALongTurn` failed before the second parking place, and two more cases cover a slower second train and a restart. The script's mode `second` passes, with the copies installed after 32 s. Only that script shows the snapshot of unknown length.
 
 ## Attack
 
@@ -59,4 +68,4 @@ Another tester tried two revocations and a kill of the depot in one turn, and re
 ## Cost
 
 A train that brings skipped writes across a partition of over 25 s, or that can reach only a depot which is behind its log for that long, costs every replica on that side a snapshot. Trains at a depot that is cut off with new writes catch up write by write.
-A trial that fails costs a fast snapshot 10 to 30 s. A turn can double the time that a fellow's slow snapshot takes, needs room for both, and has the parked one read again. If the train's snapshot is a whole one, the parked one may be stale and begin again. Earlier releases ignore `log/incoming-parked`, and leave it on the disk.
+A trial that fails costs a fast snapshot 10 to 30 s. A turn can double the time that a fellow's slow snapshot takes, needs room for up to five transfers, and has the parked one read again. If the train's snapshot is a whole one, the parked one may be stale and begin again. Earlier releases ignore `log/incoming-parked`, and leave it on the disk.

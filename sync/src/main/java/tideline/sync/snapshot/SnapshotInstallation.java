@@ -163,7 +163,7 @@ public final class SnapshotInstallation {
             Openings.settleDoubts(env);
         }
         if (committer.isDiskFull()) {
-            unpark();
+            unparkUntil(0);
         }
         if (isUnderWay() || staged.isEmpty()) {
             return;
@@ -180,7 +180,7 @@ public final class SnapshotInstallation {
     }
 
     public boolean hasNothingStaged() {
-        return staged.isEmpty() && staged.isSettled() && !staged.hasParked();
+        return staged.isEmpty() && staged.isSettled() && staged.parked() == 0;
     }
 
     /** Sets the transfer aside for a more urgent one. False if it is too late for that, or too early. */
@@ -193,13 +193,13 @@ public final class SnapshotInstallation {
         return mayPark;
     }
 
-    /** False while the other is being installed. */
-    public boolean unpark() {
-        if (staged.hasParked() && !isUnderWay()) {
+    /** Takes them up again, the latest first, until only so many are parked. False while another is being installed. */
+    public boolean unparkUntil(int parked) {
+        while (staged.parked() > parked && !isUnderWay()) {
             staged.unpark();
             caller.unpark();
         }
-        return !staged.hasParked();
+        return staged.parked() <= parked;
     }
 
     public boolean wantsRoom() {

@@ -1,5 +1,7 @@
 package tideline.sync.snapshot;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.ByteWriter;
@@ -17,10 +19,9 @@ final class TransferCaller {
     private record Noted(String name, long revocations) {}
 
     private final Environment env;
+    private final List<@Nullable Noted> ofParked = new ArrayList<>();
     private @Nullable Noted noted;
     private @Nullable Noted saved;
-    private @Nullable Noted ofParked;
-    private boolean isParked;
     private boolean isSaving;
 
     TransferCaller(Environment env) {
@@ -52,19 +53,17 @@ final class TransferCaller {
         saveIfDue();
     }
 
-    /** Meanwhile it is the parked transfer's note that is saved, since a restart keeps only that one. */
+    /** Meanwhile it is the first parked transfer's note that is saved, since a restart keeps only that one. */
     void park() {
-        ofParked = noted;
-        isParked = true;
+        ofParked.add(noted);
     }
 
     void unpark() {
-        noted = ofParked;
-        isParked = false;
+        noted = ofParked.removeLast();
     }
 
     void saveIfDue() {
-        Noted saving = isParked ? ofParked : noted;
+        Noted saving = ofParked.isEmpty() ? noted : ofParked.getFirst();
         if (!isSaving && !Objects.equals(saving, saved)) {
             isSaving = true;
             env.runRetryable(Lane.UPKEEP, "saving who has added to a transfer", () -> save(saving), done -> {

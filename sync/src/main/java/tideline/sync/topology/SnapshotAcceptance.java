@@ -134,6 +134,10 @@ final class SnapshotAcceptance {
                         .filter(SnapshotAcceptance::isFellowsSnapshot)
                         .findFirst()
                         .ifPresent(fellow -> turn.consider(session, fellow));
+                sessions.stream()
+                        .filter(other -> turn.isOf(other) && other.inbound().holdsPermit())
+                        .findFirst()
+                        .ifPresent(holder -> turn.considerInterrupting(session, holder));
             }
         }
         invited.retainAll(sessions);
@@ -145,7 +149,8 @@ final class SnapshotAcceptance {
             return 0;
         }
         List<Session> fellows = sessions.stream().filter(Session::isDepot).toList();
-        if (fellows.stream()
+        boolean awaitsATurn = turn.isOn() && !turn.isOf(train);
+        if (!awaitsATurn && fellows.stream()
                 .noneMatch(fellow ->
                         (fellow.inbound().isTakingDelta() || fellow.inbound().holdsPermit()) && owesBacklog(fellow))) {
             return 0;

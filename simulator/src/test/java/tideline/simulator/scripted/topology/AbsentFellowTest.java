@@ -223,6 +223,73 @@ class AbsentFellowTest extends Script {
         finish();
     }
 
+    @RepeatedTest(SEEDS)
+    void aSecondTrainDoesNotWaitForALongTurn() {
+        Machine second = bringASecondTrainInALongTurn(1);
+
+        fleet.runFor(ofSeconds(32));
+
+        assertTrue(fleet.at("depot-2").held().containsAll(second.held()), fleet::toString);
+        assertFalse(fleet.at("depot-2").held().containsAll(fleet.at("depot-3").held()));
+        finish();
+        assertEquals(List.of(), parkedAt(fleet.at("depot-2")));
+    }
+
+    @RepeatedTest(SEEDS)
+    void ifItIsSlowerStillTheFirstGoesOnFromWhereItWas() {
+        Machine second = bringASecondTrainInALongTurn(200);
+        Machine depot = fleet.at("depot-2");
+        fleet.network().setRoute(depot, second, new NetworkRoute(1_000, 1, 256));
+        fleet.runUntil(() -> parkedAt(depot).size() == 2);
+        long parkedBytes = depot.disk().readAll("incoming-parked-1").length;
+
+        fleet.runUntil(() -> parkedAt(depot).size() < 2);
+        fleet.runFor(ofSeconds(3));
+
+        assertEquals(1, parkedAt(depot).size());
+        assertTrue(depot.disk().readAll(STAGED).length >= parkedBytes);
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void aRestartKeepsOnlyTheFellowsOfTwoThatAreParked() {
+        Machine second = bringASecondTrainInALongTurn(200);
+        Machine depot = fleet.at("depot-2");
+        fleet.network().setRoute(depot, second, NetworkRoute.slow(1));
+        fleet.runUntil(() -> parkedAt(depot).size() == 2);
+        long parkedBytes = depot.disk().readAll("incoming-parked").length;
+
+        fleet.network().isolate(depot);
+        depot.kill();
+        depot.start();
+        fleet.runFor(ofSeconds(5));
+
+        assertEquals(List.of(), parkedAt(depot));
+        assertEquals(parkedBytes, depot.disk().readAll(STAGED).length);
+        finish();
+    }
+
+    private static List<String> parkedAt(Machine depot) {
+        return depot.disk().list().stream()
+                .filter(name -> name.startsWith("incoming-parked"))
+                .toList();
+    }
+
+    private Machine bringASecondTrainInALongTurn(int ownBatches) {
+        fleet.tune(new SyncTuning(10, 2_000, 500, 0, 8, 2, 45_000, 0));
+        Runnable[] arrive = new Runnable[1];
+        strandOnlyCopies(List.of("train-1", "train-2"), () -> {
+            arrive[0] = fleet.network().isolate(fleet.at("train-2"));
+            startSlowSnapshot();
+            IntStream.range(0, 200).forEach(_ -> save(fleet.at("train-1"), 10));
+            IntStream.range(0, ownBatches).forEach(_ -> save(fleet.at("train-2"), 10));
+            fleet.network().setRoute(fleet.at("depot-2"), fleet.at("train-1"), NetworkRoute.slow(1));
+        });
+        fleet.runUntil(() -> !parkedAt(fleet.at("depot-2")).isEmpty());
+        arrive[0].run();
+        return fleet.at("train-2");
+    }
+
     /** A snapshot from it would cost every replica one. */
     @RepeatedTest(SEEDS)
     void aTrainThatIsAheadOfADepotWithALongBacklogTakesItsWritesToAnother() {
@@ -364,24 +431,30 @@ class AbsentFellowTest extends Script {
     }
 
     private Machine strandOnlyCopies(Runnable beforeArriving) {
+        return strandOnlyCopies(List.of("train-1"), beforeArriving);
+    }
+
+    /** Returns the first of these trains. */
+    private Machine strandOnlyCopies(List<String> names, Runnable beforeArriving) {
         Machine lost = fleet.addDepot("depot-1", "depot-2");
         Machine witness = fleet.addTrain("witness", "depot-1");
         fleet.limitLogs(new LogLimits(Duration.ofHours(6).toMillis(), 1 << 30, 2_000));
         Machine next = fleet.addDepot("depot-2", "depot-1", "depot-3");
         fleet.addDepot("depot-3", "depot-2");
-        Machine train = fleet.addTrain("train-1", "depot-1", "depot-2");
+        List<Machine> trains = names.stream().map(name -> fleet.addTrain(name, "depot-1", "depot-2")).toList();
+        Machine train = trains.getFirst();
         fleet.converge();
         fleet.network().separate(lost, next);
-        Runnable arrive = fleet.network().separate(train, next);
+        List<Runnable> arrivals = trains.stream().map(each -> fleet.network().separate(each, next)).toList();
         keepWriting(lost);
-        keepInTunnel(BEYOND_RETENTION, train);
+        keepInTunnel(BEYOND_RETENTION, trains.toArray(Machine[]::new));
         keepWriting();
-        fleet.runUntil(() -> snapshotsInstalled() == 1);
-        runUntilCaughtUp(train);
+        fleet.runUntil(() -> snapshotsInstalled() == trains.size());
+        trains.forEach(this::runUntilCaughtUp);
         fleet.scrap(lost);
         fleet.scrap(witness);
         beforeArriving.run();
-        arrive.run();
+        arrivals.forEach(Runnable::run);
         fleet.runUntil(() -> "depot-2".equals(train.status().source()));
         return train;
     }

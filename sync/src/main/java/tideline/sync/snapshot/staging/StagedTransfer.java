@@ -26,7 +26,7 @@ public final class StagedTransfer {
     private final IdleTime idleTime;
     private TransferPosition position;
     private boolean rewinding;
-    private boolean hasParked;
+    private int parked;
     private int timesStale;
     private long begunMillis = Long.MIN_VALUE;
 
@@ -43,7 +43,8 @@ public final class StagedTransfer {
         position = new TransferPosition(env.lineage());
         idleTime = new IdleTime(env);
         List<String> files = env.storage().disk().list();
-        if (files.contains(TransferSpool.PARKED)) {
+        if (files.stream().anyMatch(file -> file.startsWith(TransferSpool.PARKED))) {
+            parked = 1;
             unpark();
         } else if (files.contains(TransferSpool.FILE)) {
             keepFirst(Long.MAX_VALUE);
@@ -221,20 +222,20 @@ public final class StagedTransfer {
 
     /** Keeps it on the disk, and makes way for another. */
     public void park() {
-        hasParked = true;
+        int place = parked++;
         position = new TransferPosition(env.lineage());
         rewinding = false;
-        pipeline.swap(TransferSpool::park, 0, _ -> {});
+        pipeline.swap(spool -> spool.park(place), 0, _ -> {});
     }
 
-    /** Throws away whatever has been staged since, and takes up the parked one as a restart would. */
+    /** Throws away whatever has been staged since, and takes up the last that was parked as a restart would. */
     public void unpark() {
-        hasParked = false;
-        pipeline.swap(TransferSpool::unpark, Long.MAX_VALUE, beginRewind());
+        int place = --parked;
+        pipeline.swap(spool -> spool.unpark(place), Long.MAX_VALUE, beginRewind());
     }
 
-    public boolean hasParked() {
-        return hasParked;
+    public int parked() {
+        return parked;
     }
 
     /** Another may be begun at once. */

@@ -65,14 +65,21 @@ final class TransferSpool {
     }
 
     /** Sets it aside, and leaves none. */
-    void park() {
-        move(FILE, PARKED);
+    void park(int place) {
+        move(FILE, parkedAt(place));
     }
 
-    /** Puts the one that was set aside in its place, if there is any. */
-    void unpark() {
+    /** Puts that one back, if there is any. The first is a fellow's, and no train's outlasts it. */
+    void unpark(int place) {
         delete();
-        move(PARKED, FILE);
+        if (place == 0) {
+            disk.list().stream().filter(name -> name.startsWith(PARKED + "-")).forEach(disk::delete);
+        }
+        move(parkedAt(place), FILE);
+    }
+
+    private static String parkedAt(int place) {
+        return place == 0 ? PARKED : PARKED + "-" + place;
     }
 
     /** With no room even for that, it is given up. */
