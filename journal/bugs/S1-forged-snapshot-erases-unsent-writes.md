@@ -2,7 +2,7 @@
 
 Status: partly mended
 
-Scripts: `forged-snapshot-erases-unsent-writes --early`, `forged-tags-meet-confirmed-writes train-writes`, `forged-tags-meet-confirmed-writes depot-writes-short`, `forged-tags-meet-a-destroyed-log-and-store writes`, `forged-snapshot-erases-writes-after-log-damage unsent`, `forged-snapshot-erases-writes-of-a-lost-store`, `rolled-back-train-brings-back-a-deleted-record`
+Scripts: `forged-snapshot-erases-unsent-writes --early`, `forged-tags-meet-confirmed-writes train-writes`, `forged-tags-meet-confirmed-writes depot-writes-short`, `forged-tags-meet-a-destroyed-log-and-store writes`, `forged-snapshot-erases-writes-after-log-damage unsent`, `forged-snapshot-erases-writes-of-a-lost-store`, `rolled-back-train-brings-back-a-deleted-record`, `disputed-patch-outlives-a-delete-on-its-depot`
 
 Found by: the owner's list of bugs, and then the helpers who attacked its mends.
 
@@ -48,7 +48,7 @@ A coach now counts as in contact while it keeps up with a train that is `current
 At first it kept that only in memory, and after a restart took all that it had handed out to have arrived. A tester showed that a forged snapshot then erased what its engine had yet to deliver (`restarted-coach-loses-writes-to-a-forged-snapshot`), so it is now saved.
 
 **A patch that only removes fields** claims that its record exists. A copy cannot remove that claim without the earlier values of its clock, so it stayed on the writer alone, which showed `{}` for good once the record was deleted (`disputed-patch-outlives-a-delete-on-its-writer`, by the same tester, also after a revert with no thief).
-A train that is left with such a claim now replaces its store, once its copies are confirmed. By reading, the claim still stays on a depot that is the writer, on a neighbour that had the original, and on the peers if the patch was among *their* writes. Deleting the record there ends it. No mend of those was tried: it takes a tombstone for a claim alone, which earlier releases cannot read.
+A train that is left with such a claim now replaces its store, once its copies are confirmed. The claim still stays on a depot that is the writer (`disputed-patch-outlives-a-delete-on-its-depot`), and by reading on a neighbour that had the original, and on the peers if the patch was among *their* writes. Deleting the record there ends it. No mend of those was tried: it takes a tombstone for a claim alone, which earlier releases cannot read.
 
 **Three more mends were built, landed and undone** (3b8bc933 to 71a6543a), since they brought deleted records back with no thief.
 

@@ -289,7 +289,8 @@ class DisputedTagsTest {
             train.close();
             train = startCoach(Security.LOOPBACK_ONLY, engine.listenAddress());
             eventually("it has its note", () -> Files.exists(dir.resolve("train-1/log/delivered")));
-            lastSent = Lineage.parse(train.put(note("handed") + "?wait_for=peer&timeout=60s", "{}").tag());
+            lastSent = Lineage.parse(train.put(note("handed") + "?wait_for=peer&timeout=60s", "{}")
+                    .tag());
             try (var thief = new Forger(depot, ClockMap.EMPTY)) {
                 var clock = train.storage().lineage().require(lastSent.clock());
                 thief.installSnapshotOf(ClockMap.of(List.of(new Tag(lastSent.clock(), 1L << 43))), clock);
@@ -812,7 +813,8 @@ class DisputedTagsTest {
     }
 
     private TestServer startBeside(String name, Tunnel toDepot, String neighbour) throws Exception {
-        return startWithNeighbour(TestServer.config(dir, name, Role.TRAIN, Security.LOOPBACK_ONLY, toDepot.address()), neighbour);
+        return startWithNeighbour(
+                TestServer.config(dir, name, Role.TRAIN, Security.LOOPBACK_ONLY, toDepot.address()), neighbour);
     }
 
     private TestServer startCoach(Security security, String engine) throws Exception {

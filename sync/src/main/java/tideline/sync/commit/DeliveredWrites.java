@@ -1,5 +1,6 @@
 package tideline.sync.commit;
 
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.ByteWriter;
 import tideline.base.disk.ChecksummedFile;
@@ -49,7 +50,7 @@ public final class DeliveredWrites {
             said = heldByDepots.writtenBy(env.name(), env.lineage());
             saidMillis = env.nowMillis();
         }
-        if (!delivered.equals(saved) && env.nowMillis() >= saveMillis) {
+        if (!Objects.equals(delivered, saved) && env.nowMillis() >= saveMillis) {
             ClockMap saving = delivered;
             saveMillis = env.nowMillis() + FORGERY_SHOWS_MILLIS;
             env.runRetryable(Lane.UPKEEP, "saving which writes have arrived", () -> save(saving), done -> {

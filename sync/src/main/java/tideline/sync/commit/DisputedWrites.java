@@ -70,7 +70,12 @@ public final class DisputedWrites {
     }
 
     private static List<Write> copiesOf(
-            List<Write> originals, long agreedTick, Tag after, View view, boolean areLacked, Consumer<WriteRemains> onEach) {
+            List<Write> originals,
+            long agreedTick,
+            Tag after,
+            View view,
+            boolean areLacked,
+            Consumer<WriteRemains> onEach) {
         List<Write> copies = new ArrayList<>();
         var records = new RecordOutlines(view, originals);
         Function<Write, Optional<Write>> copyOf = write -> Optional.ofNullable(recordOf(write, records))
@@ -102,7 +107,13 @@ public final class DisputedWrites {
         List<Write> originals = left.isEmpty() ? List.of() : nextOriginals();
         if (!originals.isEmpty()) {
             try (View view = env.store().view()) {
-                List<Write> copies = copiesOf(originals, agreedTick, lastOf(ownClock), view, areLacked, remains -> leavesAClaim |= areLacked && remains.keepsItsClaim(agreedTick));
+                List<Write> copies = copiesOf(
+                        originals,
+                        agreedTick,
+                        lastOf(ownClock),
+                        view,
+                        areLacked,
+                        remains -> leavesAClaim |= areLacked && remains.keepsItsClaim(agreedTick));
                 return new Batch(ownClock, copies, originals.getLast().tag().tick());
             }
         }

@@ -150,9 +150,11 @@ final class SnapshotAcceptance {
         }
         List<Session> fellows = sessions.stream().filter(Session::isDepot).toList();
         boolean awaitsATurn = turn.isOn() && !turn.isOf(train);
-        if (!awaitsATurn && fellows.stream()
-                .noneMatch(fellow ->
-                        (fellow.inbound().isTakingDelta() || fellow.inbound().holdsPermit()) && owesBacklog(fellow))) {
+        if (!awaitsATurn
+                && fellows.stream()
+                        .noneMatch(fellow -> (fellow.inbound().isTakingDelta()
+                                        || fellow.inbound().holdsPermit())
+                                && owesBacklog(fellow))) {
             return 0;
         }
         // Clocks that are unknown here may hide that a fellow has it all. A snapshot is then taken without need.

@@ -157,8 +157,7 @@ final class TrainsTurn {
         List<Long> etaSeconds = links.stream()
                 .flatMap(each -> Stream.ofNullable(each.inbound().etaSeconds()))
                 .toList();
-        turn.isOnTrial =
-                etaSeconds.stream().noneMatch(seconds -> seconds <= (turn.endMillis - env.nowMillis()) / 1000);
+        turn.isOnTrial = etaSeconds.stream().noneMatch(seconds -> seconds <= (turn.endMillis - env.nowMillis()) / 1000);
         boolean fails = turn.isOnTrial && (!etaSeconds.isEmpty() || lastedMillis >= IDLE_MILLIS);
         hasTrialFailed |= fails && turns.size() == 1;
         return fails;

@@ -441,11 +441,15 @@ class AbsentFellowTest extends Script {
         fleet.limitLogs(new LogLimits(Duration.ofHours(6).toMillis(), 1 << 30, 2_000));
         Machine next = fleet.addDepot("depot-2", "depot-1", "depot-3");
         fleet.addDepot("depot-3", "depot-2");
-        List<Machine> trains = names.stream().map(name -> fleet.addTrain(name, "depot-1", "depot-2")).toList();
+        List<Machine> trains = names.stream()
+                .map(name -> fleet.addTrain(name, "depot-1", "depot-2"))
+                .toList();
         Machine train = trains.getFirst();
         fleet.converge();
         fleet.network().separate(lost, next);
-        List<Runnable> arrivals = trains.stream().map(each -> fleet.network().separate(each, next)).toList();
+        List<Runnable> arrivals = trains.stream()
+                .map(each -> fleet.network().separate(each, next))
+                .toList();
         keepWriting(lost);
         keepInTunnel(BEYOND_RETENTION, trains.toArray(Machine[]::new));
         keepWriting();
