@@ -138,6 +138,9 @@ But where a neighbour had taken the train's writes, both trains lacked the 11 fo
 Against the comparison from a set-aside log, the author ran the two scripts that undid the earlier mends, and a damaged disk that was rolled back across a revocation, with and without reclaiming. Nothing came back.
 Against the check without a `memo`, 75 random honest fleets lost stores while every `memo` was ignored. In 5,800 rounds of checking no write seemed to be lacking.
 
+A tester found that a copied delete never arrived if the copies went by snapshot, as they do after a bad sector (`copied-delete-is-trimmed-from-a-snapshot`). Of two equal tombstones the store kept that of the lower clock, which is the original's, and the snapshot left it out as held.
+It now keeps that of the higher. Either removes the same values, so earlier releases still agree on every record, though a snapshot from one of them can have the old fault. `DisputedTagsTest.soDoesADeleteOfARecordThatHadBeenSent` failed before that, and the script passes.
+
 ## Cost
 
 After a link that ended with writes unacknowledged, confirmations wait for one more round trip, and the depot decodes a block of its log. Three messages in version 5, and more fields at the end of `memo`, which is saved once more when a replica is cut off, when it links, and at a clean stop.

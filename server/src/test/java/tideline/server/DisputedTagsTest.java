@@ -242,6 +242,21 @@ class DisputedTagsTest {
         assertEquals(0, depot.get(note("large")).json().path("conflicts").size());
     }
 
+    /** The copies go by snapshot, which leaves out whatever it has under the disputed tags. */
+    @Test
+    void soDoesADeleteOfARecordThatHadBeenSent() throws Exception {
+        forge(1);
+        train.call("DELETE", note("before"), "").expect(200);
+        saveAroundALargeWrite();
+        damageTheLargeWrite();
+        train = TestServer.train(dir, "train-1", tunnel.address());
+
+        tunnel.leave();
+
+        awaitBothHold(1 + 1 + 9);
+        assertEquals(404, depot.get(note("before")).status());
+    }
+
     @Test
     void butNoneIsCopiedIfTheDepotHadThemFromALaterStateOfThatDisk() throws Exception {
         saveAroundALargeWrite();

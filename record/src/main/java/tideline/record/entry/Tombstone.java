@@ -10,7 +10,8 @@ import tideline.clock.CachedCausalContext;
  *
  * <pre>kind (1) | clock (8) | tick | remover's clock (8) | remover's tick | field</pre>
  *
- * Sorts by clock and field, with the one that reaches furthest first.
+ * Sorts by clock and field, with the one that reaches furthest first. Of two that reach as far, that of the higher clock
+ * is first, and is kept. So a copy's outlasts its original's, whose tag may name another write at a snapshot's receiver.
  *
  * @param field none for every field, and the claim that the record exists
  */
@@ -44,7 +45,7 @@ public record Tombstone(long clock, long tick, long removerClock, long removerTi
             return byField != 0 ? byField : Long.compare(other.tick, tick);
         }
         return removerClock != other.removerClock
-                ? Long.compare(removerClock, other.removerClock)
+                ? Long.compare(other.removerClock, removerClock)
                 : Long.compare(removerTick, other.removerTick);
     }
 }
