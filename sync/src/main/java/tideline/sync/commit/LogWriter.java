@@ -117,15 +117,22 @@ final class LogWriter {
         if (clock != running.id()) {
             leaveClock(clock);
         }
+        Commit commit;
         try {
-            return log(requests, deliveries, blind, now);
-        } finally {
-            // Its next value in a field would replace the copy's, seen or not. And a note must not take other writes
-            // for copies.
-            if (lastTick > 0 || copyNotes.withdraw(clock)) {
+            commit = log(requests, deliveries, blind, now);
+        } catch (DiskFullException | RequestFault nothingLogged) {
+            // Any other failure ends the process, and may have left the copies in the log.
+            if (copyNotes.withdraw(clock)) {
+                // What is left of the note must not take other writes for its copies.
                 leaveClock(~now.newClock());
             }
+            throw nothingLogged;
         }
+        if (lastTick > 0) {
+            // Its next value in a field would replace the copy's, seen or not.
+            leaveClock(~now.newClock());
+        }
+        return commit;
     }
 
     private Commit log(List<ClientRequest> requests, List<RemoteBatch> deliveries, BlindEdits blind, Moment now)

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.RepeatedTest;
 import tideline.base.disk.DiskFullException;
 import tideline.clock.CausalContext;
@@ -23,6 +24,8 @@ import tideline.sync.model.WriteOutcome;
 
 /** One write fails, to a file that can be made again. A replica that stopped for it would fail the simulation. */
 class FailedWriteTest extends Script {
+    private boolean wasWithdrawn;
+
     @RepeatedTest(SEEDS)
     void noneStopsAReplica() {
         for (String file : List.of(".packed", "reclaim", "snapshot-", "incoming-snapshot", "open-spans")) {
@@ -63,22 +66,10 @@ class FailedWriteTest extends Script {
         Machine depot = addDepotWithWitness();
         fleet.converge();
         List<Tag> noted = new ArrayList<>();
-        depot.replica().noteCopiesIn(new CopyNotes() {
-            @Override
-            public void note(List<Edit> edits, CausalContext held, Tag lastCopy) {
-                noted.add(lastCopy);
-                throw new DiskFullException("no room for the second file");
-            }
-
-            @Override
-            public boolean withdraw(long clock) {
-                return noted.getLast().clock() == clock;
-            }
+        List<WriteOutcome> outcomes = importOneLine(depot, lastCopy -> {
+            noted.add(lastCopy);
+            throw new DiskFullException("no room for the second file");
         });
-        var original = new Salvaged(new Tag(7, 1), 5, List.of(), List.of(), false);
-        var copy = new Edit(Op.PATCH, Merge.KEEP, new Key("notes", "1"), List.of(Field.of("a", "1")), original);
-        List<WriteOutcome> outcomes = new ArrayList<>();
-        depot.process().loop().run(() -> depot.replica().write(List.of(copy), outcomes::add));
         fleet.runUntil(() -> !outcomes.isEmpty());
         assertEquals(List.of(new WriteOutcome.DiskFull()), outcomes);
 
@@ -87,5 +78,36 @@ class FailedWriteTest extends Script {
         assertEquals(
                 0, depot.process().store().applied().headTick(noted.getLast().clock()));
         finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void theNoteStaysIfAFailedFsyncMayHaveLeftItsCopiesInTheLog() {
+        Machine depot = addDepotWithWitness();
+        fleet.converge();
+
+        importOneLine(depot, _ -> depot.failNextSync());
+        fleet.runUntil(() -> !depot.isUp());
+
+        assertFalse(wasWithdrawn);
+    }
+
+    private List<WriteOutcome> importOneLine(Machine machine, Consumer<Tag> onNote) {
+        machine.replica().noteCopiesIn(new CopyNotes() {
+            @Override
+            public void note(List<Edit> edits, CausalContext held, Tag lastCopy) {
+                onNote.accept(lastCopy);
+            }
+
+            @Override
+            public boolean withdraw(long clock) {
+                wasWithdrawn = true;
+                return true;
+            }
+        });
+        var original = new Salvaged(new Tag(7, 1), 5, List.of(), List.of(), false);
+        var copy = new Edit(Op.PATCH, Merge.KEEP, new Key("notes", "1"), List.of(Field.of("a", "1")), original);
+        List<WriteOutcome> outcomes = new ArrayList<>();
+        machine.process().loop().run(() -> machine.replica().write(List.of(copy), outcomes::add));
+        return outcomes;
     }
 }
