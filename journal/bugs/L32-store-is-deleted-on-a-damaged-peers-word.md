@@ -17,7 +17,7 @@ Making room went by the peer's map alone. So did the deleting of set-aside segme
 ## Mend
 
 **A copy is deleted for room only once a peer that holds its writes has read its whole store, after being asked to.** The replica sends `CheckStore` to each such peer (`LinkManager.checkHolders`).
-The peer applies what it has logged, reads every record as fast as it can (`StoreCheck`), and answers `StoreChecked`. If it meets damage it says `StoreUnsound` instead, and the copy stays. An answer counts for a minute, and only while its peer is being heard.
+The peer applies what it has logged, reads every record and then every table as fast as it can (`StoreCheck`), and answers `StoreChecked`. If it meets damage it says `StoreUnsound` instead, and the copy stays. An answer counts for a minute, and only while its peer is being heard.
 One reading serves all who had asked before it began. It goes on if the link drops, and its answer is kept for ten minutes, or a train between tunnels would never get one.
 
 Two earlier mends guessed at the same thing, and have been taken out:
@@ -38,9 +38,12 @@ The three scripts pass, and so does `coach-with-a-half-full-disk-is-never-refill
 
 An attacker found the hole in the first mend. That attacker also found that a train which lists no depot gave its store up on its parent's word, but never deleted it on that word. One list of peers now serves for both, and neighbours tell each other of damage.
 
+An attack on the third mend found **lost data**, `store-is-deleted-on-a-reading-from-the-block-cache`: RocksDB's own cache answered for a block that had gone bad on the disk, and the peer then restarted. Each table's checksums are now checked too, past that cache (`Store.fileChecks`).
+`StoreDamageTest.aCheckOfTheFilesFinds…` shows the damage that a read misses, and the script passes. Nobody else has rechecked that.
+
 ## Cost
 
-Two new messages, of version 6. Room is made later by the time that a peer takes to read its store, which is not throttled, and the first part of the snapshot may be fetched twice. A depot that needs the room asks every linked replica that holds its writes.
+Two new messages, of version 6. Room is made later by the time that a peer takes to read its store twice, which is not throttled, and the first part of the snapshot may be fetched twice. A depot that needs the room asks every linked replica that holds its writes.
 **A peer of an earlier release never answers,** so beside only such peers a replica with no room for two stores stays `restoring` until one is upgraded, or [an operator makes room](../../docs/runbook.md#when-something-is-wrong).
 
 The reading does not go past the operating system's cache, and a block can go bad after it. Either is then the failure of a disk that was known to hold the only copy, as after any handing over.

@@ -337,6 +337,11 @@ public final class RocksStore implements Store {
         database.onDamage(listener);
     }
 
+    @Override
+    public List<Runnable> fileChecks() {
+        return database.tableChecks(() -> memtables.readDisk(rows -> rows.tables()));
+    }
+
     /** Whether large batches of remote writes have come in the last moments. */
     public boolean isTakingBacklog() {
         return memtables.isTakingBacklog();

@@ -120,6 +120,20 @@ class StoreDamageTest {
     }
 
     @Test
+    void aCheckOfTheFilesFindsDamageThatTheCacheHides() throws IOException {
+        try (RocksStore store = RocksStore.open(folder, lineage);
+                View view = store.view()) {
+            Merged cached = view.get(TestReplica.key("r0"));
+            store.fileChecks().forEach(Runnable::run);
+
+            flip(files(".sst").getFirst(), Byte.SIZE * 100);
+
+            assertEquals(cached, view.get(TestReplica.key("r0")));
+            assertThrows(StoreDamagedException.class, () -> store.fileChecks().forEach(Runnable::run));
+        }
+    }
+
+    @Test
     void aBadBlockRefusesHardlyAnyKeyThatOnlySortsWithinIt() throws IOException {
         flip(files(".sst").getFirst(), Byte.SIZE * 100);
         try (Store store = RocksStore.open(folder, lineage);

@@ -147,6 +147,14 @@ public interface Store extends AutoCloseable {
         return null;
     }
 
+    /**
+     * Each reads one of the store's files through, past any cache of the store's own, and throws {@link
+     * StoreDamagedException} if it is damaged. From any thread; they block.
+     */
+    default List<Runnable> fileChecks() {
+        return List.of();
+    }
+
     @Override
     void close();
 }

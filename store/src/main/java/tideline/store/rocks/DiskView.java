@@ -144,4 +144,11 @@ public final class DiskView {
             throw reports.note(RocksFailures.of(e));
         }
     }
+
+    /** The names of the database's tables now, which need not be those that this view reads. */
+    public List<String> tables() {
+        return db.getLiveFilesMetaData().stream()
+                .map(file -> file.fileName().replace("/", ""))
+                .toList();
+    }
 }

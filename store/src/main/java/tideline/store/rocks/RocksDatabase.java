@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.IngestExternalFileOptions;
@@ -99,6 +100,13 @@ public final class RocksDatabase implements AutoCloseable {
     /** The listener is told of all damage that is met in the tables, on whichever thread meets it. It must not throw. */
     public void onDamage(Consumer<StoreDamagedException> listener) {
         reports.listen(listener);
+    }
+
+    /** See {@link tideline.store.api.Store#fileChecks}. */
+    public List<Runnable> tableChecks(Supplier<List<String>> liveTables) {
+        return liveTables.get().stream()
+                .<Runnable>map(table -> () -> check(table, liveTables))
+                .toList();
     }
 
     public StagedFiles stage() {
@@ -215,6 +223,18 @@ public final class RocksDatabase implements AutoCloseable {
     public void close() {
         retireReadOnly();
         refCounted.release();
+    }
+
+    private void check(String table, Supplier<List<String>> liveTables) {
+        Path file = folder.resolve(table);
+        RuntimeException failure = SuspectTables.damageIn(file);
+        if (failure == null && Files.notExists(file)) {
+            failure = new StoreDamagedException("the store has lost " + table).in(table);
+        }
+        // If it has been compacted meanwhile, its rows are in newer tables.
+        if (failure != null && liveTables.get().contains(table)) {
+            throw reports.note(failure);
+        }
     }
 
     private DiskView viewOf(RocksDB db, RefCounted share) {

@@ -1,5 +1,6 @@
 package tideline.sync.scrub;
 
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -96,8 +97,31 @@ final class StoreCheck {
                     if (step.isPresent() && step.get().last() instanceof Key last) {
                         readOn(last);
                     } else if (step.isPresent()) {
-                        byName.replaceAll((_, was) -> was instanceof Reading ? new Done(env.nowMillis()) : was);
+                        checkFiles();
                     }
                 });
+    }
+
+    /** Some of the records may have come from the store's cache, which a restart would empty. */
+    private void checkFiles() {
+        isReading = true;
+        env.offloadOptional(Lane.BULK, "scrubbing", env.store()::fileChecks, checks -> {
+            isReading = false;
+            checks.ifPresent(all -> runNext(all.iterator()));
+        });
+    }
+
+    private void runNext(Iterator<Runnable> checks) {
+        isReading = checks.hasNext();
+        if (isReading) {
+            env.runRetryable(Lane.BULK, "scrubbing", checks.next(), passed -> {
+                isReading = false;
+                if (passed) {
+                    runNext(checks);
+                }
+            });
+        } else {
+            byName.replaceAll((_, was) -> was instanceof Reading ? new Done(env.nowMillis()) : was);
+        }
     }
 }
