@@ -53,6 +53,8 @@ Another tester put a copy of a *running* 0.1.0 train back over its folder, with 
 Asking whether any file had changed after the memo's birth would not do, since `cp` leaves the later files where they are. Asking whether there has been a *start* since does. `soIsACopyFromItsLastRun…` failed before, and the script's mode `over` passed, as did the three earlier scripts. Its mode for `rsync` was not run.
 The script now shows what is left: the train makes no write of its own, so its memo is never replaced.
 
+A tester then made 22 restarts on ext4, after `chown`, `chmod`, `touch`, renames, hard links or an earlier move. No honest restart was taken for a copy, and all 8 copies were noticed. A wall clock that is set back, other file systems, and a live copy written over the folder were not tried.
+
 ## Cost
 
 A new file, and one small synced write a minute. A folder that is moved to another file system is `restoring` until it has caught up, and on a lone depot with no train that takes `accept-loss`. So is one whose wall clock was set back past the birth of a file of the log, if that file is given to another owner before the next start.

@@ -56,7 +56,7 @@ It was not kept. That depot cannot tell which askers ever held those writes, and
 So does a train that links somewhere only after the asking, or that has no link of its own to any depot, nor has any train that holds those writes. Some train is always arriving, so a replica that began again for each might never be done.
 
 **Beside a replica of link version 5 or earlier,** on the way from a train that lists no depot, no answer can come and none is awaited. That replica cannot pass an asking on, and the only other way is for such a train to stay `restoring` until all of them are upgraded.
-The unreleased builds of version 5 had a weaker signal, which is gone. So in a mix with one of those a wiped coach denied its own write, where either build alone waits.
+The unreleased builds of version 5 had a weaker signal, which is gone. So in a mix with one of those, be it the coach, its engine or the depot, a wiped coach denied its own write, where either build alone waits.
 
 **A depot that keeps dropping out for over 5 s,** while trains keep arriving, holds a new or replaced depot up until it has stayed for as long as one wait takes. The third script shows it. That costs only time, and ends once the link is steady.
 Asking afresh only for a depot that had run before was tried, and gave a wrong answer (see below). Having the asker say that it is new was not tried, and would not help a replaced one.
@@ -116,6 +116,9 @@ That tester found this to hold, also for a wiped depot at four timings. But a wi
 
 The tester of the core found that the mend of [W46](W46-new-write-overtakes-its-writers-earlier-ones.md) had opened a hole. A damaged train uploads straight from `salvage/`, and its maps name none of that, so it counted as having delivered, and a wiped neighbour denied its own write.
 A train now counts as uploading while it does that, and one that is restoring also until its first verdict, for at most 10 s. `SendingFromSalvageTest.aTrainThatIsRestoringWaitsForThem` and the case after it failed on every seed before, and the script passes. The third is for a depot that is itself the receiver, and was not seen to fail.
+
+The same tester's other runs held, once each. A wiped train waited through a pause, a black hole and a reset of the far depot. A wiped coach gave only 503: behind a second coach, with a thin link to its engine, with its depot or engine killed, with its engine changing depot, and with the holder's link reset every 5 s.
+An upload from salvage was awaited at a far depot and through resets. The limit of four postponements was only read. With only two depots, whose link was reset for 1 s in every 8, a coach was still `restoring` after 60 s, as it was before these mends. No mend of that was tried.
 
 ## Cost
 

@@ -78,6 +78,8 @@ A fourth found that the retired depot's own fellows still waited for it, and sai
 
 A fifth noticed that a wiped depot of 0.1.0 with one fellow in reach passed for new. In the simulator it then said `current` without its own write, which an absent depot held. That was mended: `AwaitedDepotsTest.orIfTheLostDiskRanTheOldestVersion` and the case after it failed on every seed before.
 
+A tester attacked that with the real 0.1.0. The wiped depot gave only 503 until the absent holder was back: plainly, with the fellow killed twice before, with an empty run of 0.1.0 in between, and after a second wipe. Each ran once.
+
 ## Cost
 
 A depot on a new or restored disk stays `restoring` until every other depot is back, retired or revoked. So does a new one that was restarted after its first link. Its trains stay `catching-up` meanwhile. The status names the missing depots, and `accept-loss` also ends the wait.

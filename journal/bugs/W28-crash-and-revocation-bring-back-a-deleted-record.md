@@ -58,6 +58,8 @@ A later tester found nothing with a clean stop, a second crash or an upgrade. Up
 Another saw by reading that the account might outlast a return to 0.1.0, and it did. A train went back with unsent orders, uploaded them, and was killed before it had saved the acknowledgement. It came back upgraded after a revocation, and 20 of 20 deleted orders returned, with no disk fault.
 With the contact at no address that script passed twice, against the real 0.1.0. The suite has no earlier release to run, so `ReplicaMetadataTest` holds only the bytes which that relies on.
 
+A tester reran that script, and saw 0.1.0 start and read with the new `memo` on a full disk. The one side effect that it found is under Cost.
+
 ## Cost
 
 An earlier release now forgets the account of gaps as it starts, and not at its first write ([W3](W3-current-after-half-a-catch-up.md)).

@@ -26,6 +26,8 @@ This departs from the letter of the owner's table of states, in which only a rep
 
 A tester did the same to a train that had only ever had neighbours, whose membership names no depot. Hence the second sign. `soIsOneThatHasHadOnlyNeighbours` failed on every seed before, and that script passes. Such a train that has yet to receive any write cannot be told from one that was always alone.
 
+Folders of 0.1.0 and 0b2edc2 were `offline`. One that was wiped, copied or had no `memo` was `restoring`.
+
 ## Cost
 
 `wait_for=current` times out on such a train, also on a copy of its folder that is opened only for reading.

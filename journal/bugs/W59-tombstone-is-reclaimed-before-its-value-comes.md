@@ -25,7 +25,7 @@ It is done in the sweep, and not by holding the reverted replica back, since its
 
 ## Attack
 
-None yet.
+Nobody has attacked it.
 
 ## Cost
 
