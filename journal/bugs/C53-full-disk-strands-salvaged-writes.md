@@ -23,6 +23,10 @@ A peer of an earlier release, or one that lacks what they followed, cannot take 
 
 `SendingFromSalvageTest.theyNeedNoRoomOnTheDisk` fails without the mend. The script, `full-disk-strands-salvaged-writes`, passes.
 
+## Attack
+
+A tester killed the train when the depot had half of 87,000 writes, and all arrived. The train itself stayed `restoring` until its disk was made larger. That was before `sent` named the writes. A disk with no free inodes was not tried: by reading, nothing is then sent from `salvage/`.
+
 ## Cost
 
 As for W46.

@@ -22,6 +22,10 @@ Run as root, it gives all that is in `salvage/` and `store/` to those folders' o
 
 `SalvageCommandIT` fails without the mend. The tester's script passes.
 
+## Attack
+
+Nobody but the author has tried it.
+
 ## Cost
 
 None.

@@ -23,6 +23,10 @@ If a read was refused in a log that has writes which the replica lacks, the comm
 
 `RecoveryFromDamageTest.aPrintThatTheDiskHasCutShortSaysSo` fails without the mend. The tester's script passes, with a sector and with the whole file.
 
+## Attack
+
+With a sector that was refused for good, three runs exited with 1, and after `--force` only that sector's writes were missing. When the sector came back, before the import or after it, nothing was missing, doubled or brought back.
+
 ## Cost
 
 If the sector is never given again, the operator needs `accept-loss --force`, or a copy made by a tool such as `ddrescue`. The message says so.

@@ -23,6 +23,10 @@ A store that is set aside gets an empty file for each log that has been given up
 
 `RecoveryFromDamageTest.butALaterStoreIsPrintedWhole…` fails without the mend, and the case before it holds the opposite. The tester's script passes.
 
+## Attack
+
+Three rounds of salvage with logs, and three with stores, lost nothing, brought no deleted record back, and printed no line of an earlier round.
+
 ## Cost
 
 Those files, which earlier releases ignore.

@@ -47,6 +47,9 @@ A tester found three faults in the first form, in which `sent` was an empty file
 
 The file now names the writes, in each log. `DisputedTagsTest.evenThoseThatMayHaveBeenSentFromSalvage` and `SendingFromSalvageTest.orItsLogHadBeenSetAsideOnceBefore` hold that, and the tester's two scripts pass in all their modes.
 
+Against the first form, these held: a store that was lost twice in a tunnel, 1 MB over a link of 0.5 Mbit/s with stays of 3 s, and 21 random rounds of damage, cuts and kills, of which only four were seen to use the new stream.
+Another tester found that a restoring replica did not wait for an upload from `salvage/`. That was mended with W22, and rechecked. Nobody but the author has attacked the present form of `sent`, with 120 simulated fleets of lost stores and power cuts. Refused sectors, an import meanwhile, and real older releases were not tried.
+
 ## Cost
 
 Two messages in version 6 of the links, and the file `sent`, which is synced for each message. New writes wait for the earlier ones, as they would with no damage, and for one more request on each link.

@@ -40,6 +40,8 @@ If the replica had been killed before `salvage`, the records that were only in i
 **One part lost data, and was undone.** Where the `MANIFEST` was lost, the copies in `ends/` were at first taken to show that no table was missing. But a running replica drops the copy of a table that has vanished. The same tester removed a table and then the `MANIFEST`, and `salvage` printed deletes for 2,000 live records.
 `butWhatMayLieInAMissingTable…` now has that case, and failed before.
 
+Before that undoing, nine random histories with bad blocks, missing tables, two stores and a kill lost no live value. One with a missing table left 437 stale records, with the warning. Tables that were empty, halved or refused gave no false removal. A store of which only some tables were set aside was not tried.
+
 ## Cost
 
 Such a `salvage` reads the replica's whole store too, and looks up each record in the one that was set aside.

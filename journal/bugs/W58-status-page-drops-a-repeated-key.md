@@ -22,6 +22,10 @@ The page checks that the text is JSON, and sends it as it was typed. It then sho
 
 `PageIT.aSelectorThatHasAKeyTwice…` fails without the mend.
 
+## Attack
+
+Nobody but the author has tried it.
+
 ## Cost
 
 None.
