@@ -29,6 +29,8 @@ The first mend looked at one reading and parsed a second, so 215 of 2,352 writes
 And a missing file read the same as an empty one, so after `rm` and a later `touch` the old tokens stayed in force for good. Both were mended.
 Against those, tokens were withdrawn within 4 s when the file was emptied in eight ways, and under constant rewriting none of 2,843 writes got 401. But a file that was emptied again every 2 s withdrew nothing until that stopped. It is now believed at the twentieth look in any case, and `orIsTouchedAllTheTime` failed before that.
 
+Against the limit of twenty looks: all of 7,552 writes got 200 while the file was rewritten every 2 ms, and an empty one that kept being touched withdrew its tokens after 19.9 s.
+
 ## Cost
 
 Emptying the file withdraws its tokens after 4 s, and not after one, or after 20 s if it keeps being touched. A file that is written in several pieces can still be read between two of them, so replace a long one by renaming.

@@ -141,6 +141,10 @@ Against the check without a `memo`, 75 random honest fleets lost stores while ev
 A tester found that a copied delete never arrived if the copies went by snapshot, as they do after a bad sector (`copied-delete-is-trimmed-from-a-snapshot`). Of two equal tombstones the store kept that of the lower clock, which is the original's, and the snapshot left it out as held.
 It now keeps that of the higher. Either removes the same values, so earlier releases still agree on every record, though a snapshot from one of them can have the old fault. `DisputedTagsTest.soDoesADeleteOfARecordThatHadBeenSent` failed before that, and the script passes.
 
+A tester then made about 700 random writes of every kind in each run, and compared values and conflicts on three replicas. Forged writes with a bad sector held, also with a short claim, two clocks, a crash or a bad `memo`, and so did a lost store and `memo`, with and without a thief.
+A bad `memo` can reopen a dispute that was settled, as it could before, but nothing came back in four runs. A rollback across a revocation brought back the same 12 records as before these mends.
+The patch that only removes fields, the copied delete that a snapshot trimmed and the restarted coach were that tester's finds. Their mends came last, and were checked against its scripts.
+
 ## Cost
 
 After a link that ended with writes unacknowledged, confirmations wait for one more round trip, and the depot decodes a block of its log. Three messages in version 5, and more fields at the end of `memo`, which is saved once more when a replica is cut off, when it links, and at a clean stop.

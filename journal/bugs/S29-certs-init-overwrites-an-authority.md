@@ -30,6 +30,8 @@ Another tester showed that this could undo a revocation (`old-authoritys-list-di
 An authority now goes on only from the lists that it has signed, and `norIsThatListDisplaced…` failed before that. By reading, whoever has stolen the old authority's *key* can still sign such a list, so put the new list in every `tls` folder as the old authority is removed.
 A third then showed that a flipped bit in the authority's own list made it go on from none (`damaged-list-drops-earlier-revocations`). That is now an error which says what to put back, and `withNoListOfItsOwn…` failed before.
 
+That tester rechecked the error, and only read the replacing of an authority.
+
 ## Cost
 
 After an `init` that failed half way, the folder must be emptied before the next.

@@ -59,6 +59,8 @@ A later attack: The vote held with a depot that was an hour or ten years ahead, 
 The history check (seed 9121, D46) had a depot restart a day ahead, and hear only one train for 2 s. That train followed it, though it had agreed with the depot's last run. It no longer does (`aTrainThatHasAgreedWithAClock…`, which failed on every seed before).
 A tester confirmed that, and showed that the train still follows if it has restarted too, or if the new run starts right and then steps ahead. The first is the case of the proof. The second is mended (`norOneThatRestartsRightAndThenStepsAhead`, which failed on every seed before). `FleetTimeTest` has the train that stood still, which two witnesses alone would have left slow.
 
+Against the two witnesses: a depot that stepped ahead was not followed, where the earlier build was. With both clocks an hour slow and the depot's put right, the older reading won on both builds.
+
 ## Cost
 
 Until the wall clock has caught up with such a stamp, every `latest` write reads its record, and gets 503 if that is damaged. Every `keep` write reads it twice. That was not measured.
