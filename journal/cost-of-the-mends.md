@@ -67,16 +67,12 @@ An index now reads each block by a system call (W40), which none of these runs m
 | Until all is back from a damaged store or log, a commit with a `keep` write takes two more fsyncs. Each record that had old values then gets one more write, and restoring lasts until those are logged. | W34 |
 | Each table's filter and index are written and kept twice. | W2 |
 | A replica that could only mark a backlog, on a full disk, waits after a restart until that depot is heard of, even if it has the writes. If it had met two new depots meanwhile, it waits for `accept-loss`. | W3 |
-| After a refused read of the store has passed, each link that was up is made again. | L30 |
-| A replica that could only mark a backlog, on a full disk, waits after a restart until that depot is heard of, even if it has the writes. | W3 |
 | After a refused read of the store has passed, its table is read through, and each link that was up is made again. | L30 |
 | The log is not cut while the store is known to be damaged, so a replica that nothing can refill fills its disk in the end. | L33 |
 | A store or log that was set aside gives up its room only once a peer has read its own store through, which one of an earlier release never does. New messages `CheckStore` and `StoreChecked`, and neighbours now send `StoreUnsound` too. | L32 |
 | The last level of the store has filters, which take ten bits of memory and of disk for each record. | W2 |
 | A feed sends a needless `reset` if its replica's last own write was on no peer when the subscriber left, and has since been cut from the log. | W37 |
-| Under TLS and HTTP/1.0, an export is read twice, and is silent for the first pass. | W19 |
 | In the Java client, `after` and `whenCurrent` throw on a view that already waits. | W49 |
-| Salvaged writes that were printed and given up come back only by `import`. | W33 |
 | Under TLS and HTTP/1.0, an export is read twice, and is silent for the first pass: 1.7 s for 192 MB. A proxy that waits 60 s ends one of some 7 GB. | W19 |
 | Salvaged writes that were printed and given up come back only by `import`. That needs an admin token, and gets 409 at a replica which lacks a value that they replace. | W33, L29 |
 | An empty `wait_for` gets 400. | W50 |
@@ -103,8 +99,7 @@ An index now reads each block by a system call (W40), which none of these runs m
 | Version 6 of the links has `UploadsAwaited`, `UploadsDelivered` and `EarlierRun`. `log/memo` has one more contact, of two bytes. | W22, W24, W28 |
 | A new file `log/memo-room`, of about 72 bytes for each writer, and empty files: two for each depot and 26 more. Earlier releases ignore them. | W3 |
 | Heartbeats give new meanings to lags with no hop or one left, to a train's lags, and to the radius between neighbours, and reports to the run that a sighting names. `log/memo` has one more byte, and an empty `log/memo-seal` beside it. | W22, W24, C31, W28 |
-| New files, which earlier releases ignore: `checked` in a set-aside log, `log/delivered`, `log/incoming-caller` and `log/incoming-parked`. | S1, S24, L12 |
-| New files, which earlier releases ignore: `checked` in a set-aside log, `log/incoming-caller` and `log/incoming-parked`, of which there may be four. | S1, S24, L12 |
+| New files, which earlier releases ignore: `checked` in a set-aside log, `log/delivered`, `log/incoming-caller` and `log/incoming-parked`, of which there may be four. | S1, S24, L12 |
 | A name's certificates share the upper half of their serial numbers. Earlier releases refuse only the very numbers in a list. | S25 |
 | An authority's folder has a file `.lock~`. | S28 |
 | Without TLS, each frame between two replicas of this release has four or six bytes of checksum. | W38 |

@@ -110,3 +110,16 @@ Leads from the testers of `c562c56b` and after, each seen once or only read:
 - L33 holds up the cut of the log that a dispute of tags waits for.
 - Beside a frozen fellow, a catch-up took 24 to 26 s in eight runs, and 57 s once under heavy load.
 - A queue of 2.5 to 4.5 s on a depot's link may hide the news of an upload (W22).
+
+Leads from the testers of `1422fa5b` and after. Each was only read, unless it says otherwise:
+
+- `KnownGaps.forgiven` is never cleared, so after `accept-loss` a second damage may not wait for some of its lost writes.
+- A restart within the process logs `handed over`, and then goes on serving. A depot's `unsent_writes` may stay 0 after the only peer that confirmed them is retired.
+- The copies of disputed writes come before their causes (W52, W59), which may break causal order at a neighbour or a second depot.
+- The Java client's `digest()`, and a queued `backup()`, give up after 60 s of silence. An empty cursor of a feed means "now". The generated Python models may drop a misspelt condition.
+- With no `memo`, the set-aside log may be read once for each of the replica's old clocks, on every link.
+- A wall clock that is set back, and then a `chown`, may make a sound folder pass for a copy (W16).
+- A member can keep one of a peer's threads reading its store (`CheckStore`). A peer that cannot apply its log never answers that.
+- Seen: beside a depot with no free bytes, a crowded train deleted its set-aside tables on that depot's word, and was not refilled within 75 s.
+- Seen, with no harm shown: `restore` drops one of its two locks early, and a bad `memo` with a bad sector opens a settled dispute again.
+- Random fleet 455469682090, with clones of depots, ended with every replica `restoring` at 1422fa5b. It is clean at 6a2f0d4e, which may only be the chance of another build.

@@ -29,3 +29,16 @@ The scripts that the files of mended bugs name were run by hand and are not in t
 
 In the second round nine more testers attacked mends, and **each of them found something.** Several finds were bugs that a mend had made. Three new mends of S1 were undone for that, since they brought back deleted records with no thief.
 So the testers have not run dry, least of all around `salvage`, damaged stores, and what a replica that has lost its disk waits for.
+
+## The last round of testers
+
+Three testers each spent about an hour on `1422fa5b` and the commits after it. Nine more attacked mends, for 20 to 30 minutes each.
+
+| part | found | what held |
+|---|---|---|
+| the core, and the record against each promise | W57, a case of S1 with no thief, and a wrong answer that the mend of W46 had made | 36 random fleets with 830,000 writes, against a checker of its own. [The histories](checks/2027-01-06-fifth.md), with power cuts on XFS too. |
+| clients and connectors | W52, W53, W54, W59 | 2,459 indexed queries and 3.6 million events of feeds against a model, under faults. 3,526 conditional batches, each sent twice. |
+| the operator's tools | L35, L36, W55, C56, and a hole in W33, all in `salvage` or `import` | Six fleets with TLS that upgraded, went back, restored, retired and revoked under load. Backups of 26 kinds of damaged table. |
+
+The attackers again found faults that a mend had made: lost writes in the first mends of W46, W55 and S1's coach, a dropped revocation in S29's, and a false 404 in W22's. Each of those was mended again or undone, and its script passes.
+**The testers had not run dry when the round ended.** Most of what they now find takes two faults, or a thief, or `salvage`. Their last leads are among [the suspicions](suspicions.md#not-settled-yet).
