@@ -70,6 +70,7 @@ An index now reads each block by a system call (W40), which none of these runs m
 | After a refused read of the store has passed, its table is read through, and each link that was up is made again. | L30 |
 | The log is not cut while the store is known to be damaged, so a replica that nothing can refill fills its disk in the end. | L33 |
 | A store or log that was set aside gives up its room only once a peer has read its own store through, which one of an earlier release never does. New messages `CheckStore` and `StoreChecked`, and neighbours now send `StoreUnsound` too. | L32 |
+| A write that is made just as a snapshot is installed waits for a new segment of the log, and gets 507 if that has no room. | W56 |
 | The last level of the store has filters, which take ten bits of memory and of disk for each record. | W2 |
 | A feed sends a needless `reset` if its replica's last own write was on no peer when the subscriber left, and has since been cut from the log. | W37 |
 | In the Java client, `after` and `whenCurrent` throw on a view that already waits. | W49 |

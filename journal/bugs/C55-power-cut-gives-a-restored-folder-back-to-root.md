@@ -24,7 +24,8 @@ Each file and folder is synced once it has its owner (`FileTrees.giveToOwnerOf`)
 
 ## Attack
 
-None yet. A restore that is cut short still leaves files of root's, and has to be run again in an empty folder.
+A restore into another user's folder with a `lost+found` gave every file over. No power was cut. The attacker saw that one of the command's two locks now ends a moment early, probably as its file is synced. No harm was shown, and that was not changed.
+A restore that is cut short still leaves files of root's, and has to be run again in an empty folder.
 
 ## Cost
 

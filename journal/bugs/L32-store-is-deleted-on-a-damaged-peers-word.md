@@ -41,6 +41,9 @@ An attacker found the hole in the first mend. That attacker also found that a tr
 An attack on the third mend found **lost data**, `store-is-deleted-on-a-reading-from-the-block-cache`: RocksDB's own cache answered for a block that had gone bad on the disk, and the peer then restarted. Each table's checksums are now checked too, past that cache (`Store.fileChecks`).
 `StoreDamageTest.aCheckOfTheFilesFinds…` shows the damage that a read misses, and the script passes. Nobody else has rechecked that.
 
+In that attack, with stores of 60 MB, a copy was kept beside a bad part of an 11 MB record. A train and a coach were refilled over links that dropped every 5 s, and so was a depot by one train, within 40 s.
+Beside a depot with no free byte a train was not refilled in 75 s, on either build, and it now deletes its old tables there, where it used to keep them. The deleting of segments was not attacked.
+
 ## Cost
 
 Two new messages, of version 6. Room is made later by the time that a peer takes to read its store twice, which is not throttled, and the first part of the snapshot may be fetched twice. A depot that needs the room asks every linked replica that holds its writes.

@@ -47,7 +47,7 @@ Two leads of that tester's were true, and are mended:
   A note counts only once its last copy is held, and the clock of a batch that fails is never used again, or it would remove originals that have no copies. That did away with the notes that waited in memory.
   `SalvagedLinesTest.noCopyIsSavedBefore…` replaces a case that demanded the old order. `FailedWriteTest.noOtherWriteGetsTheTag…` failed with the clock kept.
   The tester of the operator's tools found another fault of the old order, `original-that-arrives-during-an-import-stays`: an original that arrived during the commit got a copy and no note. Both now go by one map, and the script passes.
-  An attacker's kills did no harm. But after a failed fsync of the log the note was withdrawn, though its copies were there at the next start (`failed-fsync-in-an-import-deletes-its-note`). It now stays, `FailedWriteTest.theNoteStaysIf…` failed before that, and the script passes.
+  An attacker's kills between a note and its batch did no harm, nor did errors at each step of writing the note, which may leave a draft in `owed/`. But after a failed fsync of the log the note was withdrawn, though its copies were there at the next start (`failed-fsync-in-an-import-deletes-its-note`). It now stays, `FailedWriteTest.theNoteStaysIf…` failed before that, and the script passes.
 - **A note that a start could not read** was passed over for that whole run. It is now tried in each round (`OwedByCopiesTest.aNoteThatAStartCouldNotRead…`, which failed without that).
 
 A third is true, and meant: one imported line marks its whole log as printed, if that was given up with `--force`. In a trial, `salvage` then printed none of the other 199 lines, said how to get them, and printed all once `given-up` was deleted.

@@ -25,8 +25,8 @@ During an install, a commit that finds the store ahead of the log first raises t
 
 ## Attack
 
-None yet.
+Eight installs under five writers, with kills, lost stores and a raise that met a full or failing disk, left all 571,269 confirmed writes on all three replicas. The attacker could not show the bug itself on the old build.
 
 ## Cost
 
-Such a write waits for one more segment to be begun, and gets 507 if the disk has no room for that.
+Such a write waits for one more segment to be begun, and gets 507 after 10 s if the disk has no room for that.
