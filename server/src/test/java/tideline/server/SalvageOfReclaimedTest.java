@@ -11,6 +11,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tideline.base.disk.FileTrees;
 import tideline.server.offline.UnplacedWrites;
@@ -65,11 +66,13 @@ class SalvageOfReclaimedTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void butWhatMayLieInAMissingTableIsNotTakenForRemoved(boolean hasItsList) throws Exception {
+    @CsvSource({"true,true", "true,false", "false,true", "false,false"})
+    void butWhatMayLieInAMissingTableIsNotTakenForRemoved(boolean hasItsList, boolean hasRunSince) throws Exception {
         Files.delete(RecoveryFromDamageTest.largestTable(store));
-        // As a running replica does, which leaves no trace of that table.
-        new TableEnds(store).review();
+        if (hasRunSince) {
+            // As a running replica does, which leaves no trace of that table.
+            new TableEnds(store).review();
+        }
         if (!hasItsList) {
             Files.delete(store.resolve("CURRENT"));
         }

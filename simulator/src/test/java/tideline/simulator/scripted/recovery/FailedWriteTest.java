@@ -93,15 +93,18 @@ class FailedWriteTest extends Script {
 
     private List<WriteOutcome> importOneLine(Machine machine, Consumer<Tag> onNote) {
         machine.replica().noteCopiesIn(new CopyNotes() {
+            private long notedClock;
+
             @Override
             public void note(List<Edit> edits, CausalContext held, Tag lastCopy) {
+                notedClock = lastCopy.clock();
                 onNote.accept(lastCopy);
             }
 
             @Override
             public boolean withdraw(long clock) {
                 wasWithdrawn = true;
-                return true;
+                return clock == notedClock;
             }
         });
         var original = new Salvaged(new Tag(7, 1), 5, List.of(), List.of(), false);

@@ -137,7 +137,7 @@ class StoreReplacementTest extends Script {
 
     @RepeatedTest(SEEDS)
     void noCopyIsDeletedOnTheWordOfAPeerWhoseStoreIsDamaged() {
-        fleet.runUntil(() -> train.replica().isHeldByPeer(ClockMap.EMPTY));
+        assertTrue(fleet.timeline().runUntil(() -> train.replica().isHeldByPeer(ClockMap.EMPTY), 5_000));
 
         Runnable meet = fleet.network().isolate(train);
         fleet.runFor(ofSeconds(15));

@@ -101,6 +101,17 @@ class RelayedWordTest extends StateScript {
     @RepeatedTest(SEEDS)
     void aCoachWaitsForAnUploadAtItsEnginesDepot() {
         coupleUp();
+        beginUploadOfANewTrainAt(depot);
+
+        wipe(last);
+
+        isRestoredWhole(last);
+        become(CURRENT, engine);
+    }
+
+    @RepeatedTest(SEEDS)
+    void evenIfTheHolderListsNoNeighbour() {
+        coupleUp();
         beginUploadAt(depot);
 
         wipe(last);
@@ -199,6 +210,10 @@ class RelayedWordTest extends StateScript {
 
     private void beginUploadAt(Machine receiver) {
         fleet.neighbours(List.of());
+        beginUploadOfANewTrainAt(receiver);
+    }
+
+    private void beginUploadOfANewTrainAt(Machine receiver) {
         Machine holder = fleet.addTrain("holder", receiver.toString());
         become(CURRENT, holder);
         fleet.network().setRoute(holder, receiver, NetworkRoute.slow(1));

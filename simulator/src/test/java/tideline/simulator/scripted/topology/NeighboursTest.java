@@ -281,7 +281,7 @@ class NeighboursTest extends Yard {
             takeDepotsOffItsList(coach);
             keepWriting(depot);
             fleet.runFor(BEYOND_RETENTION);
-            fleet.runUntil(() -> coach.replica().isHeldByPeer(ClockMap.EMPTY));
+            assertTrue(fleet.timeline().runUntil(() -> coach.replica().isHeldByPeer(ClockMap.EMPTY), 5_000));
 
             if (isDamaged) {
                 // Or the parent would give up its own for the depot's.
