@@ -1,5 +1,59 @@
 # Changed tests, judged
 
+## 6 January: from 1422fa5b to e420e685
+
+Someone who wrote none of them read every change from 1422fa5b to e420e685 to a test, helper, planted bug or known-issue script, commit by commit, so also those to tests that were new in that time.
+No audit scenario or simulator oracle was changed, and no seed. A verdict rests on reading, unless it says that something was run. Nobody else has judged this reviewer's own changes, which put back or bound what was there.
+
+### Found weaker, and made strict again
+
+Each was run afterwards, and passes. None was hiding a bug.
+
+- **`RelayedWordTest.aCoachWaitsForAnUploadAtItsEnginesDepot`** moved into a helper that also took the holder's neighbours away, which is another case. It has its first set-up again, and the new one is `evenIfTheHolderListsNoNeighbour`.
+- **`StoreReplacementTest.noCopyIsDeletedOnTheWord…` and `NeighboursTest.butNotForAParent…`** began by demanding that a peer's word counts at once. Since L32's mend the peer must first read its store, and the old forms, run, fail at that line. But the new ones waited for up to ten minutes. They now have 5 s.
+  Run with a damaged peer's word believed, both fail on every seed.
+- **`SalvageOfReclaimedTest.butWhatMayLieInAMissingTable…`** took the case in which `ends/` has no trace of the table *in place of* the one in which it has. It now has both.
+- **`FailedWriteTest.noOtherWriteGetsTheTag…`** got a shared stand-in that withdrew a note for any clock. It again does so only for the clock that was noted.
+
+### Narrower, or looser
+
+- **`SalvageOfReclaimedTest.whatItHadRemovedStaysRemoved`** lost its case with no `MANIFEST`, when the part of W55's mend that met it was undone for losing data. The demand is a real one, and that case, run, fails.
+  So W55 is open, and `salvaged-store-forgets-its-reclaimed-deletes` makes the demand. Run, it fails. `ListedRowsTest` lost one assertion with the method that it called.
+- **The planted bug `reclaim-while-staged`** is the same patch, but its check is now `ReclaimingTest`, and not 1,000 random fleets, which missed it. Planted at 1422fa5b, 1,000 fresh seeds missed it too, so the gap is older than these changes.
+  Planted and run, the new case fails on every seed. It sees a tombstone go too soon, and no wrong answer. **The random runs cannot be relied on to find such a bug.**
+- **`going-back-and-forth-forgets-a-backlog`** is new, and `audit/known/run` plays only its mode `idle`. Run, that and `write` both fail. Its first form said that `idle` passes at 1422fa5b: W28's mend made that worse, as W3's file says.
+
+### Scripts in `audit/known`
+
+The old forms were run on fa3ba31b, and the last row and the two modes that need `rsync` on f36145fa.
+
+| script | what changed | verdict |
+|---|---|---|
+| `engine-does-not-ask-for-its-wiped-coach` | Deleted. | Sound. Run, all five modes pass. `RelayedWordTest.orAtAnotherDepot…` and the two after it are its three faults. |
+| `full-disk-strands-salvaged-writes` | Deleted. | Sound. Run, it and its control pass. `SendingFromSalvageTest.theyNeedNoRoomOnTheDisk` replaces it. |
+| `new-write-overtakes-its-writers-earlier-ones` | Deleted. | Sound. Run, it and its control pass. `SendingFromSalvageTest` replaces it, and W46 stays open with another script. |
+| `store-is-deleted-before-a-long-scan-ends` | Deleted. | Sound. Run, it and its control pass. `StoreReplacementTest.notEvenOnceTheDiskIsFull` replaces it, and fails when run with the check of the peer taken out. |
+| `flapping-fellow-keeps-a-replaced-depot-restoring` | Breaks of 6 s, and not 1 s. | Sound: it shows what is left. Run, the old form and its control pass, and the new one fails. `AwaitedUploadsTest.norAFellowWhoseLinkKeepsBeingReset` holds the old. |
+| `live-copy-put-back-over-an-older-folder…` | The train makes no write of its own, and only `cp` is used. | Sound: it shows what is left. Run, all three old modes pass, and the new form fails while its control passes. `CopyDetectorTest.soIsACopyFromItsLastRun…` holds the old. |
+| `forged-tags-meet-confirmed-writes` | A new mode. | The old modes are unchanged. |
+| `new-write-overtakes-at-a-depot…` | New, and then named its peers as the harness wants them. | The same demand. |
+| `only-copies-wait-behind-a-fellows-snapshot` | A new mode, `after`, is the one that is played. | Sound. Run, the unchanged `second` passes and `after` fails. `AbsentFellowTest.aSecondTrainDoesNotWait…` holds the old. |
+
+### The others
+
+| test | what changed | verdict |
+|---|---|---|
+| `SalvagedLinesTest.whatIsOwedIsSavedOnce…`, now `noCopyIsSavedBefore…` | A batch whose note cannot be written gets 503 and is not saved, where it got 200 and the next got 507. | The old form demanded W33's hole, and fails when run. The new one passes, and no longer retries. A full disk at that step is held only below HTTP, by `FailedWriteTest`. |
+| `StoreReplacementTest.norOnThatOfOneWhichHasYetToRead…`, and the end of `noCopyIsDeleted…` | Ask each second, and not once, over the same time. | Stricter, and needed: one asking would always get no. Run with the check taken out, they fail on every seed. |
+| `AwaitedUploadsTest` | A body moved into a helper, which restarts the depot at the newest version. | As strict. The whole class as it was at 1422fa5b was run, and passes. So does that of `RelayedWordTest`. |
+| `ProtocolVersionsTest`, `MessageSpecimens`, `CodecFuzzTest` | Follow version 6 of the links. | As strict, with more messages. |
+| `RandomRun` | Nothing, but its old replicas now draw from versions 2 to 5. | As strict. A mixed fleet's seed may now play another run. |
+| `FalseDepot` | Decodes its victim's maps and heartbeats. | As strict: no assertion changed. |
+| `AbsentFellowTest`, `ReclaimingTest`, `SendingFromSalvageTest`, `WriteRemainsTest`, `DisputedTagsTest` | Helpers take a parameter, or are split. One more certificate is issued. | The old cases take the same steps. |
+| `TidelineTest.aRecordWithAFieldThatReadsAsNan…` | New, and then its canned record got `conflicts`. | The same assertions. |
+| `examples/generated/calls.py` | Its client makes no resends. | Required by W54. The same calls and checks. |
+| The lab's `Browser` (ef9375c9, of 5 January, and never named here) | Calls `Prerequisite.require` in place of its own two lines. | The same: with no Chromium it skips, or fails if `CI` is set, as it did before. |
+
 ## 6 January: from 2839a9c7 to b63212d3
 
 Someone who wrote none of them read every change from 2839a9c7 to b63212d3 to a test, oracle or known-issue script, going by the diff. That includes the last reviewer's own two changes.
