@@ -37,6 +37,7 @@ An index now reads each block by a system call (W40), which none of these runs m
 | A depot that restarts while it is owed another's backlog ends any retirement of that one which it had not heard of. | W44 |
 | A follower whose upload is late sends its depot a map each second, and that depot says `catching-up` meanwhile. | W22 |
 | A train that has had a depot is never `current` without one, even if it lists no peer. So `wait_for=current` times out on a copy of its folder that is opened for reading. | W57 |
+| A train that lists no depot, and crashes while its neighbour is linked, no longer defends its undelivered writes against a forged snapshot. | S1 |
 | A tombstone whose value never comes is never reclaimed. | W59 |
 | While a depot restores, the trains of those that stream with it say `catching-up`. | W42 |
 | A lone depot of 0.1.0 that once had a fellow, or other settings, says `offline` after its upgrade until one command is run. | W43 |

@@ -2,7 +2,7 @@
 
 Status: partly mended
 
-Scripts: `forged-snapshot-erases-unsent-writes --early`, `forged-tags-meet-confirmed-writes train-writes`, `forged-tags-meet-confirmed-writes depot-writes-short`, `forged-tags-meet-a-destroyed-log-and-store writes`, `forged-snapshot-erases-writes-after-log-damage unsent`, `forged-snapshot-erases-writes-of-a-lost-store`, `rolled-back-train-brings-back-a-deleted-record`, `disputed-patch-outlives-a-delete-on-its-depot`
+Scripts: `forged-snapshot-erases-unsent-writes --early`, `forged-tags-meet-confirmed-writes train-writes`, `forged-tags-meet-confirmed-writes depot-writes-short`, `forged-tags-meet-a-destroyed-log-and-store writes`, `forged-snapshot-erases-writes-after-log-damage unsent`, `forged-snapshot-erases-writes-of-a-lost-store`, `rolled-back-train-brings-back-a-deleted-record`, `disputed-patch-outlives-a-delete-on-its-depot`, `crashed-coach-loses-writes-to-a-forged-snapshot crash`
 
 Found by: the owner's list of bugs, and then the helpers who attacked its mends.
 
@@ -46,6 +46,8 @@ Disputing there only before a whole snapshot would have mended that too, but wou
 A rollback then brought back an order that had been delivered and deleted long before. It also opened that dispute again before each try at its snapshot, a thousand times in a minute, and never caught up.
 A coach now counts as in contact while it keeps up with a train that is `current`. Where nothing proves a difference, it copies none of the writes that its neighbours have said for half a minute that a depot holds (`DeliveredWrites`). And no replica disputes the same ticks twice in one run.
 At first it kept that only in memory, and after a restart took all that it had handed out to have arrived. A tester showed that a forged snapshot then erased what its engine had yet to deliver (`restarted-coach-loses-writes-to-a-forged-snapshot`), so it is now saved.
+**That mend has a price.** A coach that crashes while in contact now leaves no account, like any other train, so a forged snapshot erases what its engine had yet to deliver (`crashed-coach-loses-writes-to-a-forged-snapshot`). Before, it kept those.
+Having it save its account even in contact was tried. An honest coach that was rolled back across a revocation then wrote its last writes again, and `RolledBackCoachTest.norDoesOneSinceTheImage` failed on every seed. The mend is kept, since the old bug needed no thief.
 
 **A patch that only removes fields** claims that its record exists. A copy cannot remove that claim without the earlier values of its clock, so it stayed on the writer alone, which showed `{}` for good once the record was deleted (`disputed-patch-outlives-a-delete-on-its-writer`, by the same tester, also after a revert with no thief).
 A train that is left with such a claim now replaces its store, once its copies are confirmed. The claim still stays on a depot that is the writer (`disputed-patch-outlives-a-delete-on-its-depot`), and by reading on a neighbour that had the original, and on the peers if the patch was among *their* writes. Deleting the record there ends it. No mend of those was tried: it takes a tombstone for a claim alone, which earlier releases cannot read.
