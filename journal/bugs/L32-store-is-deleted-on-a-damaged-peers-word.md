@@ -41,7 +41,11 @@ An attacker found the hole in the first mend. That attacker also found that a tr
 An attack on the third mend found **lost data**, `store-is-deleted-on-a-reading-from-the-block-cache`: RocksDB's own cache answered for a block that had gone bad on the disk, and the peer then restarted. Each table's checksums are now checked too, past that cache (`Store.fileChecks`).
 `StoreDamageTest.aCheckOfTheFilesFinds…` shows the damage that a read misses, and the script passes. Nobody else has rechecked that.
 
-In that attack, with stores of 60 MB, a copy was kept beside a bad part of an 11 MB record. A train and a coach were refilled over links that dropped every 5 s, and so was a depot by one train, within 40 s.
+That check caused a regression, which a tester found (`bad-footer-at-a-depot-stops-a-refill`). It opens each table afresh, so a bad footer, which a running depot has in memory and in `ends/`, counted as lasting damage. The depot never answered, and a crowded train stayed `restoring` until the depot was restarted.
+The check now puts the end back as a start does (`TableEnds.restore`), and then reads the table through again. With no sound copy, or with bad rows too, it still reports damage.
+`StoreDamageTest.aCheckOfTheFilesPutsBackTheEndOfATable` and `orIfRowsAreDamagedToo` failed without this. Both scripts pass. Nobody else has attacked it.
+
+In the attack on the third mend, with stores of 60 MB, a copy was kept beside a bad part of an 11 MB record. A train and a coach were refilled over links that dropped every 5 s, and so was a depot by one train, within 40 s.
 Beside a depot with no free byte a train was not refilled in 75 s, on either build, and it now deletes its old tables there, where it used to keep them. The deleting of segments was not attacked.
 
 ## Cost

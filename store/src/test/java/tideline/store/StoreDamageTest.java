@@ -1,5 +1,6 @@
 package tideline.store;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -38,6 +39,7 @@ import tideline.store.api.SnapshotReader;
 import tideline.store.api.Store;
 import tideline.store.api.StoreDamagedException;
 import tideline.store.api.View;
+import tideline.store.rocks.TableEnds;
 import tideline.store.rocks.TableRemains;
 
 class StoreDamageTest {
@@ -130,6 +132,50 @@ class StoreDamageTest {
 
             assertEquals(cached, view.get(TestReplica.key("r0")));
             assertThrows(StoreDamagedException.class, () -> store.fileChecks().forEach(Runnable::run));
+        }
+    }
+
+    @Test
+    void aCheckOfTheFilesPutsBackTheEndOfATable() throws IOException {
+        Path table = files(".sst").getFirst();
+        byte[] sound = Files.readAllBytes(table);
+        try (RocksStore store = RocksStore.open(folder, lineage)) {
+            List<StoreDamagedException> told = new CopyOnWriteArrayList<>();
+            store.onDamage(told::add);
+            new TableEnds(folder).review();
+            flip(table, Byte.SIZE * sound.length - 1);
+
+            store.fileChecks().forEach(Runnable::run);
+
+            assertEquals(List.of(), told);
+            assertArrayEquals(sound, Files.readAllBytes(table));
+        }
+    }
+
+    @Test
+    void butStillFailsIfTheEndHasNoCopy() throws IOException {
+        Path table = files(".sst").getFirst();
+        try (RocksStore store = RocksStore.open(folder, lineage)) {
+            flip(table, Byte.SIZE * (int) Files.size(table) - 1);
+
+            assertThrows(StoreDamagedException.class, () -> store.fileChecks().forEach(Runnable::run));
+        }
+    }
+
+    @Test
+    void orIfRowsAreDamagedToo() throws IOException {
+        Path table = files(".sst").getFirst();
+        byte[] sound = Files.readAllBytes(table);
+        int bitOfARow = Byte.SIZE * 1_000;
+        try (RocksStore store = RocksStore.open(folder, lineage)) {
+            new TableEnds(folder).review();
+            flip(table, Byte.SIZE * sound.length - 1);
+            flip(table, bitOfARow);
+
+            assertThrows(StoreDamagedException.class, () -> store.fileChecks().forEach(Runnable::run));
+
+            flip(table, bitOfARow);
+            assertArrayEquals(sound, Files.readAllBytes(table));
         }
     }
 

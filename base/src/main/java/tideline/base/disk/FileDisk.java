@@ -51,6 +51,11 @@ public final class FileDisk implements Disk {
         return attempt(() -> new RealFile(FileChannel.open(folder.resolve(name), CREATE, READ, WRITE)));
     }
 
+    /** For a file that somebody else may delete, and that must not then be made anew. */
+    public File openExisting(String name) {
+        return attempt(() -> new RealFile(FileChannel.open(folder.resolve(name), READ, WRITE)));
+    }
+
     @Override
     public @Nullable File openToRead(String name) {
         try {

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tideline.base.disk.DescriptorShortage;
 import tideline.base.disk.DiskFullException;
 import tideline.base.disk.FileTrees;
@@ -25,6 +27,7 @@ import tideline.store.work.StoreHost;
 /** Rows on disk, and a label that says which writes they add up to. The two change together or not at all. */
 public final class RocksDatabase implements AutoCloseable {
     static final byte[] LABEL_KEY = {0};
+    private static final Logger LOG = LoggerFactory.getLogger(RocksDatabase.class);
     private static final String CACHE_FOLDER = "incoming";
 
     private final StoreHost host;
@@ -228,12 +231,22 @@ public final class RocksDatabase implements AutoCloseable {
     private void check(String table, Supplier<List<String>> liveTables) {
         Path file = folder.resolve(table);
         RuntimeException failure = SuspectTables.damageIn(file);
+        if (failure instanceof StoreDamagedException damage && !damage.mayPass() && restoreEndOf(table)) {
+            LOG.warn("the end of {} was damaged, and is restored from its copy; check the disk", table);
+            failure = SuspectTables.damageIn(file);
+        }
         if (failure == null && Files.notExists(file)) {
             failure = new StoreDamagedException("the store has lost " + table).in(table);
         }
         // If it has been compacted meanwhile, its rows are in newer tables.
         if (failure != null && liveTables.get().contains(table)) {
             throw reports.note(failure);
+        }
+    }
+
+    private boolean restoreEndOf(String table) {
+        try (var options = new RocksOptions()) {
+            return new TableEnds(folder).restore(table, options);
         }
     }
 

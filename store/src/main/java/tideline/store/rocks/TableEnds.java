@@ -24,7 +24,7 @@ import tideline.base.disk.FileTrees;
 /**
  * Keeps a copy of what follows the rows in each of a store's tables: its filter, index, properties and footer. RocksDB cannot
  * open a table that is damaged there, and every key between its first and its last is then unreadable, which for a recent
- * table is nearly all. An open table has all that in memory, so only a start needs the copy.
+ * table is nearly all. An open table has all that in memory, so only a start, or a check of the files, needs the copy.
  *
  * <p>The copies are a cache, so no failure to make one matters. Thread-safe.
  *
@@ -88,13 +88,16 @@ public final class TableEnds {
      */
     public synchronized List<String> restore() {
         try (var options = new RocksOptions()) {
-            return tables().stream()
-                    .filter(table -> rowBytesOf(table, options).isEmpty()
-                            && SuspectTables.note(store, table)
-                            && putBack(table)
-                            && rowBytesOf(table, options).isPresent())
-                    .toList();
+            return tables().stream().filter(table -> restore(table, options)).toList();
         }
+    }
+
+    /** The same for one table, which may be in use: it gets only the bytes that it was written with. */
+    boolean restore(String table, RocksOptions options) {
+        return rowBytesOf(table, options).isEmpty()
+                && SuspectTables.note(store, table)
+                && putBack(table)
+                && rowBytesOf(table, options).isPresent();
     }
 
     private void copySome(List<String> tables) {
@@ -131,7 +134,7 @@ public final class TableEnds {
     }
 
     private boolean putBack(String table) {
-        try (Disk.File file = new FileDisk(store).open(table)) {
+        try (Disk.File file = new FileDisk(store).openExisting(table)) {
             Optional<End> copy = endOf(table, file);
             copy.ifPresent(end -> {
                 file.write(end.offset(), end.bytes().array());
