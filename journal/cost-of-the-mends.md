@@ -99,6 +99,7 @@ An index now reads each block by a system call (W40), which none of these runs m
 | Version 5 of the links has `HoldReclaiming` and `ResumeHints`, and snapshots between neighbours. `log/reclaim` has more at its end. | C12, C22, C31 |
 | Version 5 also has `Fingerprints`, `Ancestors` and `Lacking`, and takes maps of 450,000 heads. `log/lineage` may name a clock again, with no parents, after a theft; earlier releases then cannot open it. | S15, S19 |
 | Version 6 of the links has `UploadsAwaited`, `UploadsDelivered` and `EarlierRun`. `log/memo` has one more contact, of two bytes. | W22, W24, W28 |
+| A new file `log/owed-backlogs` while a depot's backlog is awaited, which earlier releases ignore. A save of `memo` that changes those claims takes up to two more fsyncs. | W3 |
 | A new file `log/memo-room`, of about 72 bytes for each writer, and empty files: two for each depot and 26 more. Earlier releases ignore them. | W3 |
 | Heartbeats give new meanings to lags with no hop or one left, to a train's lags, and to the radius between neighbours, and reports to the run that a sighting names. `log/memo` has one more byte, and an empty `log/memo-seal` beside it. | W22, W24, C31, W28 |
 | New files, which earlier releases ignore: `checked` in a set-aside log, `log/delivered`, `log/incoming-caller` and `log/incoming-parked`, of which there may be four. | S1, S24, L12 |

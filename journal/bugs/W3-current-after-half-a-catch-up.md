@@ -4,7 +4,7 @@ Status: partly mended
 
 Found by: the search for bugs at the start of the round. The full Btrfs by an attacker of its mend, and a memo that fails with an IO error by its author, in review.
 
-Scripts: `full-btrfs-with-no-marks-forgets-a-backlog`, `going-back-and-forth-forgets-a-backlog idle`
+Scripts: `full-btrfs-with-no-marks-forgets-a-backlog`, `going-back-and-forth-forgets-a-backlog full`
 
 The scripts for the parts that are mended are not kept in the project: `current-after-half-a-catch-up`, `full-btrfs-forgets-a-backlog`.
 
@@ -36,14 +36,20 @@ A memo that fails with an IO error goes into the room too, or else leaves marks.
 
 A mark lapses with the certificate that the memo has for that depot, unless the depot had shown another. One more spare file says so. An [earlier retirement](W45-old-retirement-lets-a-train-off-a-depot-that-is-back.md) of the name does not end it.
 
+Going back to an earlier release drops the account with the rest of `memo`'s end, and a tester showed `current` and 404 after the return. Since the mend of [W28](W28-crash-and-revocation-bring-back-a-deleted-record.md) a start under that release was enough.
+So the depots' claims are also kept in `owed-backlogs` (`BacklogCopy`), which counts only beside a `memo` that has no account. It is changed before each `memo`, so that a claim which was let off is gone from it first.
+If it cannot be written and names such a claim, it is deleted. Its failure fails nothing else, and a damaged one counts as none.
+
 ## What is left, and why
 
 **A disk that can be told nothing.** It has hung or turned read-only, or it copies on write and has been full since before this release first ran, so that there is no file to delete. No fix is possible.
 Take a run in which the replica hears of a backlog and restarts, and one in which it restarts without having linked. Its disk is the same, and so is all that it hears from the next depot, which knows of no backlog in either.
 The second must become `current`, or every restart would have to wait for every depot, against the rule that one dead depot leaves the others `current`. So the first does too.
 
-**Going back to an earlier release** drops the account with the rest of `memo`'s end, so the replica forgets its backlogs, also once it is upgraded again. A tester showed that. It used to take one write under that release, and since the mend of [W28](W28-crash-and-revocation-bring-back-a-deleted-record.md) a start is enough.
-Nothing can make that release itself remember. Keeping the claims in a file of their own would let them outlast it, and was not tried. The runbook says to go back only while the replica waits for nothing.
+**An earlier release** says `current` without the backlog while it runs, and saves none that it hears of itself. No change to this release can alter that.
+Nor can `owed-backlogs` be made on a full disk. If the disk stays full until the replica is stopped, and an earlier release then finds room to replace `memo`, that backlog is forgotten, as the script's mode `full` shows.
+Reading it from `memo-room` might mend that. It was not tried, for lack of time to show that an old half could not bring back a claim that had ended.
+Only depots' backlogs are kept, and not the rest of the account. The runbook says to go back only while the replica waits for nothing.
 
 Two lines of [limits.md](../../docs/limits.md) read like more of the same. Neither is a backlog by the owner's rule, which is what a depot *held* as it linked, or what fell overdue while it was heard.
 
@@ -57,6 +63,8 @@ Three cases of `BacklogTest` failed on the code before the mend. The four for re
 
 `BacklogTest.norIfNotEvenTheRoom…` and the two after it failed with the marks taken out. They also show the ways out, for a train and for a depot.
 Seven cases of `BacklogMarksTest` failed on every seed before names were spelt, and revocations and IO errors heeded. The script passes with `--control`, which is the case of a new depot on a real Btrfs.
+The first two cases of `GoingBackTest` failed on every seed with `owed-backlogs` never written. The rest are of the opposite fault: a retirement meanwhile, a loss accepted on a full disk, and damage.
+`going-back-and-forth-forgets-a-backlog` passes, with `idle` against the real 0.1.0 and with `write` against 0b2edc2.
 
 ## Attack
 
@@ -69,8 +77,11 @@ An attack on the room: It held through an upgrade from 85565ec, a restart on the
 
 A tester tried the spare marks with a full disk across three restarts, I/O errors in saving the `memo`, a retired name and a real Btrfs. They held. If a mark spells a name that is already retired, only retiring `unknown-depot-…` at the train's own depot ends the wait.
 
+Nobody but its author has attacked `owed-backlogs`, which came at the very end of the round.
+
 ## Cost
 
 A depot that dies while it sends a backlog that nobody else has keeps its taker, and those behind that, `catching-up` until it is back or retired. Two small saves of `memo` for a link that brings a backlog, and up to two a second on a train whose depot is behind. A map each second to a late train, one every 2 s to any peer that is sent over 32 KB a second, and one before each message of over 256 KB. Protocol version 4, and more fields at the end of `memo`.
+A save that changes the claims of depots also replaces or deletes `owed-backlogs`. On a disk that refuses even to delete it, a claim that had ended can return after an earlier release, and must be ended again.
 Two empty files for each depot, and 26 more. A replica that restarts with a mark waits for that depot even if its writes have come by another way, and a depot that does so holds up its fellows.
 If it had met two new depots meanwhile, that takes `accept-loss`. A mark outlasts the revocation of a depot whose certificate the memo does not have, and then the name must be retired. It never keeps a replica from answering.

@@ -16,18 +16,6 @@ public final class Memo {
     }
 
     private static @Nullable ReplicaMetadata withMarks(@Nullable ReplicaMetadata saved, Disk disk) {
-        return saved == null
-                ? null
-                : new ReplicaMetadata(
-                        saved.restoring(),
-                        saved.membership(),
-                        saved.contacts(),
-                        saved.confirmed(),
-                        saved.leases(),
-                        saved.depots(),
-                        saved.doubted(),
-                        saved.confirmer(),
-                        saved.gaps().with(BacklogMarks.claimsOn(disk, saved)),
-                        saved.lastContact());
+        return saved == null ? null : saved.with(BacklogMarks.claimsOn(disk, saved));
     }
 }

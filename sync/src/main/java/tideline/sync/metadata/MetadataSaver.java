@@ -27,6 +27,7 @@ public final class MetadataSaver {
     private final LongSupplier revision;
     private final MemoRoom room;
     private final MemoSeal seal;
+    private final BacklogCopy backlogs;
     private @Nullable ReplicaMetadata saved;
     private long savedRevision;
     private ClockMap lastConfirmed = ClockMap.EMPTY;
@@ -50,6 +51,7 @@ public final class MetadataSaver {
         this.env = env;
         this.room = new MemoRoom(env.storage().disk());
         this.seal = new MemoSeal(env.storage().disk());
+        this.backlogs = new BacklogCopy(env.storage().disk());
         this.saved = saved;
         this.current = current;
         this.triedMillis = env.nowMillis();
@@ -118,6 +120,7 @@ public final class MetadataSaver {
                 && allHandedOutIn(metadata) instanceof ClockMap handedOut
                 && Objects.equals(handedOut, allHandedOutIn(saved));
         return () -> {
+            backlogs.update(metadata.gaps());
             try {
                 room.save(metadata, spareBytes);
             } catch (UncheckedIOException | DiskFullException failure) {

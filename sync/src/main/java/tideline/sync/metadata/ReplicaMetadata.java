@@ -1,6 +1,7 @@
 package tideline.sync.metadata;
 
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.ByteReader;
@@ -77,10 +78,15 @@ public record ReplicaMetadata(
 
     /** Null if the file's bytes are damaged. */
     public static @Nullable ReplicaMetadata parse(byte @Nullable [] bytes) {
-        return ChecksummedFile.parse(bytes, ReplicaMetadata::readFrom).orElse(null);
+        return parse(bytes, List::of);
     }
 
-    private static ReplicaMetadata readFrom(ByteReader in) {
+    /** @param owed the claims to go on with, if an earlier release saved these bytes */
+    static @Nullable ReplicaMetadata parse(byte @Nullable [] bytes, Supplier<List<Claim>> owed) {
+        return ChecksummedFile.parse(bytes, in -> readFrom(in, owed)).orElse(null);
+    }
+
+    private static ReplicaMetadata readFrom(ByteReader in, Supplier<List<Claim>> owed) {
         MalformedException.unless(in.varLong() == VERSION, "unknown version");
         boolean restoring = in.bool();
         Membership membership = Membership.readFrom(in);
@@ -97,7 +103,7 @@ public record ReplicaMetadata(
                         : in.list(_ -> new KnownDepot(in.string(), (int) in.upTo(Short.MAX_VALUE), in.varLong(), "")),
                 in.remaining() == 0 ? ClockMap.EMPTY : ClockMap.readFrom(in));
         if (in.remaining() == 0) {
-            return released;
+            return released.with(owed.get());
         }
         List<KnownDepot> certified = released.depots.stream()
                 .map(depot -> new KnownDepot(depot.name(), depot.version(), depot.absentMillis(), in.string()))
@@ -173,6 +179,20 @@ public record ReplicaMetadata(
             lastContact.writeTo(out);
         }
         return ChecksummedFile.toBytes(out);
+    }
+
+    ReplicaMetadata with(List<Claim> more) {
+        return new ReplicaMetadata(
+                restoring,
+                membership,
+                contacts,
+                confirmed,
+                leases,
+                depots,
+                doubted,
+                confirmer,
+                gaps.with(more),
+                lastContact);
     }
 
     ReplicaMetadata with(LastContact other) {
