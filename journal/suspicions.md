@@ -123,3 +123,10 @@ Leads from the testers of `1422fa5b` and after. Each was only read, unless it sa
 - Seen: beside a depot with no free bytes, a crowded train deleted its set-aside tables on that depot's word, and was not refilled within 75 s.
 - Seen, with no harm shown: `restore` drops one of its two locks early, and a bad `memo` with a bad sector opens a settled dispute again.
 - Random fleet 455469682090, with clones of depots, ended with every replica `restoring` at 1422fa5b. It is clean at 6a2f0d4e, which may only be the chance of another build.
+
+Leads from the last tester of [W46](bugs/W46-new-write-overtakes-its-writers-earlier-ones.md), all only read:
+
+- A follower that uploads from `salvage/` to its parent tells its depot only a map that lacks those writes, so a restoring replica may not wait for them (W22).
+- A depot's own upload from `salvage/` is not waited for either.
+- If `sent` cannot be written at all, on a disk that refuses it or has no inodes, nothing is sent from `salvage/`, and new writes overtake.
+- `StrandedWrites` reads only the last log that was set aside.

@@ -27,6 +27,8 @@ A peer of an earlier release, or one that lacks what they followed, cannot take 
 
 A tester killed the train when the depot had half of 87,000 writes, and all arrived. The train itself stayed `restoring` until its disk was made larger. That was before `sent` named the writes. A disk with no free inodes was not tried: by reading, nothing is then sent from `salvage/`.
 
+Another tester attacked the present form. A train that is restarted after it has sent them keeps its set-aside log, and stays `restoring` until room is made, though the depot has every write. That is open, under [W46](W46-new-write-overtakes-its-writers-earlier-ones.md#two-faults-whose-mends-lost-writes).
+
 ## Cost
 
 As for W46.

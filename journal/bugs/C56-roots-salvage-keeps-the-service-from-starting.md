@@ -24,7 +24,7 @@ Run as root, it gives all that is in `salvage/` and `store/` to those folders' o
 
 ## Attack
 
-Nobody but the author has tried it.
+A tester ran `salvage` as root under umask 077: after damage to the log, after damage to the log and the store with a kill, and on a folder that had yet to be set aside, which was refused. No file was left to root, and the service started.
 
 ## Cost
 

@@ -120,6 +120,8 @@ A train now counts as uploading while it does that, and one that is restoring al
 The same tester's other runs held, once each. A wiped train waited through a pause, a black hole and a reset of the far depot. A wiped coach gave only 503: behind a second coach, with a thin link to its engine, with its depot or engine killed, with its engine changing depot, and with the holder's link reset every 5 s.
 An upload from salvage was awaited at a far depot and through resets. The limit of four postponements was only read. With only two depots, whose link was reset for 1 s in every 8, a coach was still `restoring` after 60 s, as it was before these mends. No mend of that was tried.
 
+One more tester wiped a writer while its holder uploaded 1.5 MB from `salvage/` at 0.4 Mbit/s. It gave only 503 and then 200: with the holder at a distant depot (43 s), with a reset every 5 s (39 s), and with both (45 s). No endless wait was found. What that tester only read is among [the leads](../suspicions.md#not-settled-yet).
+
 ## Cost
 
 A depot, or a train with neighbours, takes 2.5 s longer to restore. A new or restored replica waits for the slowest upload at any depot that it is linked to, however thin that link is, or if that depot's disk is full.

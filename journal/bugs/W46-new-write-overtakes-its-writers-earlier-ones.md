@@ -4,7 +4,7 @@ Status: partly mended
 
 Found by: the tester of the core.
 
-Scripts: `new-write-overtakes-at-a-depot-that-lacks-their-past`
+Scripts: `new-write-overtakes-at-a-depot-that-lacks-their-past`, `restart-after-sending-keeps-salvage-in-the-way`, `acked-salvage-comes-back-after-a-forged-snapshot`, `sent-salvage-gives-way-to-a-forged-snapshot`
 
 ## How it showed
 
@@ -48,7 +48,14 @@ A tester found three faults in the first form, in which `sent` was an empty file
 The file now names the writes, in each log. `DisputedTagsTest.evenThoseThatMayHaveBeenSentFromSalvage` and `SendingFromSalvageTest.orItsLogHadBeenSetAsideOnceBefore` hold that, and the tester's two scripts pass in all their modes.
 
 Against the first form, these held: a store that was lost twice in a tunnel, 1 MB over a link of 0.5 Mbit/s with stays of 3 s, and 21 random rounds of damage, cuts and kills, of which only four were seen to use the new stream.
-Another tester found that a restoring replica did not wait for an upload from `salvage/`. That was mended with W22, and rechecked. Nobody but the author has attacked the present form of `sent`, with 120 simulated fleets of lost stores and power cuts. Refused sectors, an import meanwhile, and real older releases were not tried.
+Another tester found that a restoring replica did not wait for an upload from `salvage/`. That was mended with W22, and rechecked. The author ran the present form of `sent` through 120 simulated fleets of lost stores and power cuts.
+
+A third tester attacked that form, and found the two faults that are [left open](#two-faults-whose-mends-lost-writes). These held, once each:
+
+- An honest delete and replacement, reclaiming and a revocation. They followed a partial send (142 of 200 and a kill, or 35 of 200 with the store damaged three times), a whole send with the store damaged four times, and going back to 1422fa5b.
+- After a partial send of 300: 5 forged writes, 400 with three damages, 5 after one more damage, and a forged snapshot that claimed a tick between the last sent and the last written.
+
+Repeated damage never left more than one `sent`, so three set-aside logs at once are untested. So are a bad block at the peer while segments give way, refused sectors, and an import meanwhile.
 
 ## Cost
 
@@ -65,3 +72,23 @@ New writes still go first where the earlier ones cannot go at all:
   So the only other way is to hold the new ones back, which is the attempt above. Here it would last until a third replica comes back, and nothing says that one ever will. All that time they would have their only copy on a disk that has just failed.
 - The peer is of an earlier release, the log has been printed, or the peer holds forged tags of them.
 - The sender is a depot, and the peer a train that lacks over 100,000 writes of that log. This stream is not scheduled and cannot be compacted, so it would keep trains from sound depots for as long as their backlogs take. So it is beyond 32 peers at once, since each takes a segment of memory.
+
+### Two faults whose mends lost writes
+
+The third tester found both. A mend of each was built, and run once with real processes beside the code without it. Each made its script pass, and each lost writes that are kept today, so neither was kept.
+
+**A restart keeps the set-aside log in a snapshot's way** (`restart-after-sending-keeps-salvage-in-the-way`). On a full disk, a segment of unsent writes gives way once a peer has acknowledged them, under [L32](L32-store-is-deleted-on-a-damaged-peers-word.md)'s rule. That acknowledgement is only in memory, and after a restart the peer lacks nothing, so it never comes again.
+The train stays `restoring` until an operator makes room. Nothing is lost, and 1422fa5b, which sent nothing from `salvage/`, was stuck too.
+
+The attempt saved the acknowledged writes in a file beside `sent`. The train was then `current` in about 10 s. But the script was run again with a forged snapshot that claimed the train's clock after the acknowledgement, a revocation, and more room 50 s after the link came back.
+The depot's map still covered the writes and its store read well, so the log gave way, and **the 2,000 records of its oldest segments were lost**. Without the attempt the log stayed, and both replicas ended with all 2,000.
+A narrower rule could doubt a peer once somebody has been revoked, or if its map goes beyond `sent`. That was not built: the forgery can as well come between the deleting and the refill. A wait that an operator can end is the lesser fault.
+
+That trial also showed that **a train which is not restarted loses those records today** (`sent-salvage-gives-way-to-a-forged-snapshot`). A peer had them, and a forged snapshot can erase whatever the fleet had ([S1](S1-forged-snapshot-erases-unsent-writes.md)). But before this mend they would still have been unsent, and by reading the log would have kept them.
+Never giving way on an acknowledgement would keep them, as the restart does, and would leave every such train waiting for an operator, with no thief about. That change was not built: this was found minutes before the last changes could land.
+
+**Acknowledged writes come back after a forged snapshot** (`acked-salvage-comes-back-after-a-forged-snapshot`). This is new with the mend. A train sends five writes from `salvage/`, and is cut off before its refill. One is deleted and one replaced, and the tombstones are reclaimed.
+A thief's snapshot then claims the train's clock, and the thief is revoked. A claim beyond `sent` voids all of `sent`, so all five are written again: the deleted record is back, and the replaced value is a conflict.
+
+The attempt, run together with the first, still counted the acknowledged writes as having left. The deleted record stayed deleted, but **the three that nobody had touched were lost**, since the forgery had erased them at the depot. Without the attempt they are kept.
+No rule at the train can do both. The deleted record and the erased ones look alike: acknowledged, absent, and under tags that the depot calls reclaimed. The forgery has overwritten the only map that could have differed, and the tombstone is gone.

@@ -24,7 +24,7 @@ The page checks that the text is JSON, and sends it as it was typed. It then sho
 
 ## Attack
 
-Nobody but the author has tried it.
+A tester only read it: the text is parsed before it is spliced in, so it cannot break out. Nobody but the author has run it.
 
 ## Cost
 

@@ -25,7 +25,8 @@ It is done in the sweep, and not by holding the reverted replica back, since its
 
 ## Attack
 
-Nobody has attacked it.
+A tester looked for tombstones that now stay for ever, with 30,000 over three clocks (restarts and a wipe) and two trains that joined by snapshot, one of them at 0b2edc2. All were reclaimed everywhere, and the digests were equal.
+That run had no disputed copy, and 9e0b540 was not run. By reading the join, the trimming and the sweep, no other place drops a tombstone.
 
 ## Cost
 
