@@ -333,3 +333,5 @@ None hides a lost write, a wrong answer or a breach of the five promises. In all
 
 After that, the full CI showed that three scripts of open bugs had lost their cases. Two play a rolled-back image by copying files, which W16's mend had learnt to recognise, so they now give `store/CURRENT` the times that it would have in an image.
 The third ran the wrong JDK. All three fail again, and someone who did not change them judged them as strict, by reading.
+
+`DisputedTagsTest.aPatchThatOnlyRemovesAField…` went later, with the mend of S1 that it tested and that was undone. Its script is an expected failure. That was the lead's doing, and came after this judging.

@@ -54,7 +54,7 @@ An index now reads each block by a system call (W40), which none of these runs m
 | A replica whose tags a peer holds and cannot show confirms nothing until it has that peer's backlog. After a log is set aside, restoring also waits for one read of each unsent write. | S1 |
 | A depot fetches the reports of the depots that it has no link to afresh at each revocation, and at each start after one. | S24 |
 | A thief that is shut out only by replacing the authority is waited for until it is retired. | W27 |
-| After the loss of both store and `memo`, restoring waits for up to 200,000 reads. If forged tags meet a damaged log, clients wait for one pass over the store. A train replaces its store if a disputed patch had only removed fields. | S1 |
+| After the loss of both store and `memo`, restoring waits for up to 200,000 reads. If forged tags meet a damaged log, clients wait for one pass over the store. | S1 |
 | While some stamp is far ahead, a `latest` write to a damaged record gets 503. | W13 |
 | A heavy request has up to 32 MB of reading done twice. One that replaces over four million values holds up other writes for seconds, and its collections' indexes are built again. | C26, C28 |
 | A `$regex` with alternatives, and a class or `(?`, has more steps, and may be slower or pass `regex_size`. | W25 |

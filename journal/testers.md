@@ -32,7 +32,7 @@ So the testers have not run dry, least of all around `salvage`, damaged stores, 
 
 ## The last round of testers
 
-Three testers each spent about an hour on `1422fa5b` and the commits after it. Nine more attacked mends, for 20 to 30 minutes each.
+Three testers each spent about an hour on `1422fa5b` and the commits after it. Ten more attacked mends, for 15 to 35 minutes each.
 
 | part | found | what held |
 |---|---|---|
@@ -41,5 +41,5 @@ Three testers each spent about an hour on `1422fa5b` and the commits after it. N
 | the operator's tools | L35, L36, W55, C56, and a hole in W33, all in `salvage` or `import` | Six fleets with TLS that upgraded, went back, restored, retired and revoked under load. Backups of 26 kinds of damaged table. |
 
 The attackers again found faults that a mend had made: lost writes in the first mends of W46, W55 and S1's coach, a dropped revocation in S29's, and a false 404 in W22's. Each of those was mended again or undone, and its script passes.
-The last three attackers found what the mends of W46, L32 and S1 still cost: see those files.
+Later attackers found a loop in another mend of S1, which was undone, a stall in L32's, which was mended, and two things that the mends of W46 and S1 still cost under a forged snapshot.
 **The testers had not run dry when the round ended.** Most of what they now find takes two faults, or a thief, or `salvage`. Their last leads are among [the suspicions](suspicions.md#not-settled-yet).

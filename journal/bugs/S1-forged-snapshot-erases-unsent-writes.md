@@ -2,7 +2,7 @@
 
 Status: partly mended
 
-Scripts: `forged-snapshot-erases-unsent-writes --early`, `forged-tags-meet-confirmed-writes train-writes`, `forged-tags-meet-confirmed-writes depot-writes-short`, `forged-tags-meet-a-destroyed-log-and-store writes`, `forged-snapshot-erases-writes-after-log-damage unsent`, `forged-snapshot-erases-writes-of-a-lost-store`, `rolled-back-train-brings-back-a-deleted-record`, `disputed-patch-outlives-a-delete-on-its-depot`, `crashed-coach-loses-writes-to-a-forged-snapshot crash`
+Scripts: `forged-snapshot-erases-unsent-writes --early`, `forged-tags-meet-confirmed-writes train-writes`, `forged-tags-meet-confirmed-writes depot-writes-short`, `forged-tags-meet-a-destroyed-log-and-store writes`, `forged-snapshot-erases-writes-after-log-damage unsent`, `forged-snapshot-erases-writes-of-a-lost-store`, `rolled-back-train-brings-back-a-deleted-record`, `disputed-patch-outlives-a-delete-on-its-depot`, `disputed-patch-outlives-a-delete-on-its-writer thief`, `crashed-coach-loses-writes-to-a-forged-snapshot crash`
 
 Found by: the owner's list of bugs, and then the helpers who attacked its mends.
 
@@ -50,7 +50,8 @@ At first it kept that only in memory, and after a restart took all that it had h
 Having it save its account even in contact was tried. An honest coach that was rolled back across a revocation then wrote its last writes again, and `RolledBackCoachTest.norDoesOneSinceTheImage` failed on every seed. The mend is kept, since the old bug needed no thief.
 
 **A patch that only removes fields** claims that its record exists. A copy cannot remove that claim without the earlier values of its clock, so it stayed on the writer alone, which showed `{}` for good once the record was deleted (`disputed-patch-outlives-a-delete-on-its-writer`, by the same tester, also after a revert with no thief).
-A train that is left with such a claim now replaces its store, once its copies are confirmed. The claim still stays on a depot that is the writer (`disputed-patch-outlives-a-delete-on-its-depot`), and by reading on a neighbour that had the original, and on the peers if the patch was among *their* writes. Deleting the record there ends it. No mend of those was tried: it takes a tombstone for a claim alone, which earlier releases cannot read.
+**A mend was undone.** It had such a train replace its store. A tester's engine was then refilled by its coach, which had the originals, disputed them again, and gave up eight stores in 75 s, with 503s each time. That was worse than the bug.
+So the claim stays on a train, and on a depot that is the writer (`disputed-patch-outlives-a-delete-on-its-depot`), and by reading on a neighbour that had the original, and on the peers if the patch was among *their* writes. Deleting the record there ends it. No other mend was tried: it takes a tombstone for a claim alone, which earlier releases cannot read.
 
 **Three more mends were built, landed and undone** (3b8bc933 to 71a6543a), since they brought deleted records back with no thief.
 
@@ -108,7 +109,7 @@ So did `aDisputeIsSavedWhileItWaits`, `aDisputeThatACrashCutShort…`, `afterACl
 `RollbackAcrossARevocationTest` (a crash, a stop and a tunnel) and the three cases of `DisputedTagsTest.writesInALogThatWasSetAside…` and `andAForgedSnapshot…` failed before their mends, and those two scripts pass since. So did `aWriterThatCrossesThePartition…`, the two cases with a large record, and `HandedOutWritesTest.norDoesAGapInItsLog`. `evenIfItRestartsOnceMore…` failed on one seed of its three.
 `aPatchToARecordOfVeryManyFields…`, both cases of `writesThatANewLogHasTakenBack…` and `andSoDoesOneThatReachesThatSideOnlyOnALaterLink` failed before their mends, and the three scripts passed after. `WriteRemainsTest` holds a copy from a few fields against one from the whole record.
 `writesOutliveABadSectorAmongThem…` and `evenIfItsMemoIsLostToo` failed before their mends, and each has an honest twin in which nothing may be copied. `WriteRemainsTest` holds rebuilt writes against the merge rules.
-The first two cases of `RolledBackCoachTest` failed on every seed before, as did `whatACoachHasHanded…` and `aPatchThatOnlyRemovesAField…`, and their three scripts pass. A forged snapshot still erases none of 20 writes that a coach makes in a tunnel, coupled or alone.
+The first two cases of `RolledBackCoachTest` failed on every seed before, as did `whatACoachHasHanded…`, and their two scripts pass. A forged snapshot still erases none of 20 writes that a coach makes in a tunnel, coupled or alone.
 `HandedOutWritesTest.norAGapThatComesOnceItsLastLinkHasEnded` has the honest case of an inherited account. The earlier testers' scripts of deleted records that came back were run again after these three mends, and none brought anything back.
 `forged-snapshot-erases-unsent-writes` passes, also with `--restart`. So do `no-room-for-the-copies`, also with no room at all, `claim-stops-short-of-the-last-tick` and `thiefs-delete-kills-later-writes`.
 
@@ -145,7 +146,8 @@ It now keeps that of the higher. Either removes the same values, so earlier rele
 
 A tester then made about 700 random writes of every kind in each run, and compared values and conflicts on three replicas. Forged writes with a bad sector held, also with a short claim, two clocks, a crash or a bad `memo`, and so did a lost store and `memo`, with and without a thief.
 A bad `memo` can reopen a dispute that was settled, as it could before, but nothing came back in four runs. A rollback across a revocation brought back the same 12 records as before these mends.
-The patch that only removes fields, the copied delete that a snapshot trimmed and the restarted coach were that tester's finds. Their mends came last, and were checked against its scripts.
+The patch that only removes fields, the copied delete that a snapshot trimmed and the restarted coach were that tester's finds. Their mends came last, and two more testers attacked them. The first was undone, and the last has a price, both as told above. `log/delivered` held on a full disk and under six kinds of damage.
+The new order of tombstones matched an exact model in 38 rounds of concurrent deletes and patches, in fleets mixed with 0b2edc2 or 0.1.0. Disputed tags in such fleets were not tried.
 
 ## Cost
 

@@ -276,24 +276,6 @@ class DisputedTagsTest {
         assertEquals(kept, train.get(note("saved-4")).tag());
     }
 
-    /** Such a patch claims that its record exists, and only its writer would have that claim. */
-    @Test
-    void aPatchThatOnlyRemovesAFieldDoesNotOutliveItsRecord() throws Exception {
-        tunnel.leave();
-        lastSent = Lineage.parse(train.put(note("crack") + "?wait_for=peer&timeout=60s", "{\"km\":1,\"note\":1}")
-                .tag());
-        tunnel.enter();
-        eventually("the train is cut off", () -> stateOf(train).equals("offline"));
-        forge(5);
-        train.call("PATCH", note("crack"), "{\"note\":null}").expect(200);
-        tunnel.leave();
-        awaitBothHold(2 + 5);
-
-        depot.call("DELETE", note("crack"), "").expect(200);
-
-        awaitBothHold(1 + 5);
-    }
-
     /** It lists no depot, so nothing but its own note says that the engine had yet to deliver them. */
     @Test
     void whatACoachHasHandedToItsEngineOutlivesAForgedSnapshotAndItsRestarts() throws Exception {

@@ -72,14 +72,6 @@ public record WriteRemains(Write write, @Nullable RecordVersion left, List<Recor
         return new Write(tag, write.stamp(), Op.PATCH, write.merge(), write.key(), fields, replaces);
     }
 
-    /** Whether its copy leaves its claim that the record exists, which no replica that lacks the original will ever remove. */
-    public boolean keepsItsClaim(long sentTick) {
-        return write.merge() == Merge.KEEP
-                && left != null
-                && cellsOf(left).containsKey(EntrySlice.NONE)
-                && hasSentValue(sentTick);
-    }
-
     /** A claim that the record exists can be removed only with all the earlier values of its clock. */
     private boolean hasSentValue(long sentTick) {
         return record.stream()

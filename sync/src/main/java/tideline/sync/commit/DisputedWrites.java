@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.Tag;
@@ -43,7 +42,6 @@ public final class DisputedWrites {
 
     private final Queue<Block> theirs;
     private TickSpan left;
-    private boolean leavesAClaim;
 
     /** Null unless damage has taken some of the originals from the log. */
     private @Nullable StoredOriginals inStore;
@@ -66,34 +64,15 @@ public final class DisputedWrites {
      */
     public static List<Write> copiesOf(
             List<Write> originals, long agreedTick, Tag after, View view, boolean areLacked) {
-        return copiesOf(originals, agreedTick, after, view, areLacked, _ -> {});
-    }
-
-    private static List<Write> copiesOf(
-            List<Write> originals,
-            long agreedTick,
-            Tag after,
-            View view,
-            boolean areLacked,
-            Consumer<WriteRemains> onEach) {
         List<Write> copies = new ArrayList<>();
         var records = new RecordOutlines(view, originals);
         Function<Write, Optional<Write>> copyOf = write -> Optional.ofNullable(recordOf(write, records))
                 .or(() -> areLacked ? Optional.of(RecordState.of(write)) : Optional.empty())
-                .map(record -> {
-                    var remains = WriteRemains.of(write, record.survivors());
-                    onEach.accept(remains);
-                    return remains.copy(write.tag(), agreedTick);
-                });
+                .map(record -> WriteRemains.of(write, record.survivors()).copy(write.tag(), agreedTick));
         for (Optional<Write> copy : RecordOutlines.byRecord(originals, copyOf)) {
             copy.ifPresent(each -> copies.add(each.withTag(new Tag(after.clock(), after.tick() + copies.size() + 1))));
         }
         return copies;
-    }
-
-    /** See {@link WriteRemains#keepsItsClaim}. Only a new store is rid of it. */
-    boolean leavesAClaim() {
-        return leavesAClaim;
     }
 
     /** The log need no longer keep this original, or those before it. */
@@ -107,13 +86,7 @@ public final class DisputedWrites {
         List<Write> originals = left.isEmpty() ? List.of() : nextOriginals();
         if (!originals.isEmpty()) {
             try (View view = env.store().view()) {
-                List<Write> copies = copiesOf(
-                        originals,
-                        agreedTick,
-                        lastOf(ownClock),
-                        view,
-                        areLacked,
-                        remains -> leavesAClaim |= areLacked && remains.keepsItsClaim(agreedTick));
+                List<Write> copies = copiesOf(originals, agreedTick, lastOf(ownClock), view, areLacked);
                 return new Batch(ownClock, copies, originals.getLast().tag().tick());
             }
         }

@@ -318,9 +318,6 @@ public final class GroupCommitter {
                 announce(List.of(), List.of(), commit);
             } else {
                 disputed.remove(dispute);
-                if (writes.leavesAClaim() && !env.isDepot()) {
-                    confirmations.disputes().noteTheirsMissing();
-                }
                 confirmations.disputes().close(dispute);
                 confirmations.reviewWithheld();
             }

@@ -115,10 +115,7 @@ public final class TagDisputes {
         return isDisputed;
     }
 
-    /**
-     * Some of a peer's writes under the disputed tags could not be copied, so no delta or trimmed snapshot will bring them.
-     * Or the store has something of this replica's that no copy could do away with.
-     */
+    /** Some of a peer's writes under the disputed tags could not be copied, so no delta or trimmed snapshot will bring them. */
     public void noteTheirsMissing() {
         lacksTheirs = true;
     }
