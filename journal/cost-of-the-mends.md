@@ -4,20 +4,20 @@ Against `0b2edc2`. Each [bug's file](bugs) has its own cost in full. A cost is n
 
 ## Speed
 
-The two commits ran alternately, three times each, on a quiet 32-core AMD EPYC virtual machine, with `--seed 1 --no-digest`. The mended one is `3b900348`, which has all but the last few mends.
+The two commits ran alternately, three times each, on a quiet 32-core AMD EPYC virtual machine, with `--seed 1 --no-digest`. The mended one is `8a7b10a9`, which has every mend, but for the storm it is the earlier `3b900348`.
 
 | `bin/tideline bench` | figure | `0b2edc2` | mended |
 |---|---|---|---|
-| `catch-up`, ten minutes out | seconds to current | 7.24, 6.86, 6.43 | 7.96, 6.68, 7.08 |
-| | seconds until its own writes are safe | 0.79, 0.78, 0.58 | 0.68, 0.58, 0.60 |
-| | its clients' write p99, ms | 34.9, 35.7, 31.3 | 51.0, 36.9, 33.4 |
-| `local-writes --seconds 6` | thousand writes a second, singly | 27.4, 28.4, 27.3 | 24.5, 22.7, 24.5 |
-| | thousand writes a second, in batches | 242, 332, 318 | 313, 316, 288 |
+| `catch-up`, ten minutes out | seconds to current | 6.36, 6.38, 6.61 | 7.02, 7.77, 6.79 |
+| | seconds until its own writes are safe | 0.58, 0.63, 0.47 | 0.79, 0.69, 0.67 |
+| | its clients' write p99, ms | 24.8, 25.1, 26.5 | 39.6, 46.1, 41.7 |
+| `local-writes --seconds 6` | thousand writes a second, singly | 29.2, 28.1, 28.7 | 24.1, 21.6, 25.4 |
+| | thousand writes a second, in batches | 312, 287, 287 | 263, 255, 306 |
 | `storm --trains 39`, with a tenth of the writes and 100 handshakes | seconds to current | 18.3, 10.2, 13.2 | 15.6, 15.4, 15.1 |
 | | the depot's CPU-seconds | 27.9, 19.1, 21.9 | 31.6, 29.4, 29.0 |
 | | the depot's peak memory, MB | 1,042, 672, 1,003 | 1,984, 1,648, 1,717 |
 
-By the medians, a catch-up takes 3% longer, single writes are 11% slower, and batches 2% slower. The storm takes 17% longer, and its depot 1.3 times the CPU and 1.7 times the memory. The ranges overlap in every row but those of single writes, CPU and memory, so three runs settle only those.
+By the medians, a catch-up takes 10% longer, single writes are 16% slower, and batches 8% slower. The storm takes 17% longer, and its depot 1.3 times the CPU and 1.7 times the memory. The ranges overlap for batches and for the storm's time, so three runs do not settle those two.
 The host was busy during the first storm of `0b2edc2`, and no link was capped. The likely causes, which were not measured apart, are the second fsync of L4 and the blocks that C35 sends in parts.
 
 An index now reads each block by a system call (W40), which none of these runs measures.

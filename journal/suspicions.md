@@ -130,3 +130,4 @@ Leads from the last tester of [W46](bugs/W46-new-write-overtakes-its-writers-ear
 - A depot's own upload from `salvage/` is not waited for either.
 - If `sent` cannot be written at all, on a disk that refuses it or has no inodes, nothing is sent from `salvage/`, and new writes overtake.
 - `StrandedWrites` reads only the last log that was set aside.
+- Seen once: after four rounds of damage at its depot under load, a crowded train deleted its tables and was not refilled in two minutes. Its snapshot had probably outgrown its disk (W2).

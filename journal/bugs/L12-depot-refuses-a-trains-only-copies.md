@@ -65,6 +65,8 @@ A parked compacted transfer, a power cut at the renames and the unparking for a 
 Another tester tried two revocations and a kill of the depot in one turn, and revoking the train itself. Both transfers ended as they should.
 
 
+A last tester attacked the turn within a turn, with a kill of the depot, the parked train's revocation and a second train as slow as the first. All converged with every write. Three or more trains, and a full disk, were not tried.
+
 ## Cost
 
 A train that brings skipped writes across a partition of over 25 s, or that can reach only a depot which is behind its log for that long, costs every replica on that side a snapshot. Trains at a depot that is cut off with new writes catch up write by write.

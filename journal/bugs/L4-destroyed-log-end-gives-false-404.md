@@ -48,4 +48,4 @@ A later attack: A real process was killed 220 times at a random file call, also 
 
 Each commit has one more write of 4 KB, one of about 40 bytes, and a second fsync that runs beside the first. A seal has two more fsyncs. Three new files, which older releases ignore; the copies take 32 KB.
 A folder that is copied file by file while it runs may pass for damaged, which it is.
-With all the mends so far, single writes were [11% slower](../cost-of-the-mends.md) by the medians. This one's share was not measured apart.
+With all the mends so far, single writes were [16% slower](../cost-of-the-mends.md) by the medians. This one's share was not measured apart.

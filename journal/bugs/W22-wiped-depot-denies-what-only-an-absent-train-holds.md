@@ -122,6 +122,8 @@ An upload from salvage was awaited at a far depot and through resets. The limit 
 
 One more tester wiped a writer while its holder uploaded 1.5 MB from `salvage/` at 0.4 Mbit/s. It gave only 503 and then 200: with the holder at a distant depot (43 s), with a reset every 5 s (39 s), and with both (45 s). No endless wait was found. What that tester only read is among [the leads](../suspicions.md#not-settled-yet).
 
+A last tester attacked the wait during a reset. With the holder's depot killed, restoring took 11 s where it had taken 2.5. With a link that was down for 3 s of every 5, it took 77 s, and never gave 404.
+
 ## Cost
 
 A depot, or a train with neighbours, takes 2.5 s longer to restore. A new or restored replica waits for the slowest upload at any depot that it is linked to, however thin that link is, or if that depot's disk is full.

@@ -77,7 +77,7 @@ An attack on the room: It held through an upgrade from 85565ec, a restart on the
 
 A tester tried the spare marks with a full disk across three restarts, I/O errors in saving the `memo`, a retired name and a real Btrfs. They held. If a mark spells a name that is already retired, only retiring `unknown-depot-…` at the train's own depot ends the wait.
 
-Nobody but its author has attacked `owed-backlogs`, which came at the very end of the round.
+A last tester attacked `owed-backlogs` in seven cases of going back to 0b2edc2 or 0.1.0, with retirements, a replaced holder, EIO on the file and `accept-loss` on a full disk. All held. Revocation under an earlier release, restores and a garbled file were not tried.
 
 ## Cost
 

@@ -63,6 +63,8 @@ Until they are linked, the damaged replica cannot tell this case from one with n
 
 An absent peer's own delete or overwrite names only the original, so the copy outlives it. **No mend for that was tried.** The importing replica could remove a copy whose original arrives already replaced, but not once that tombstone has been reclaimed, and a wrong guess there would erase a value.
 
+Against the note that is kept after a failed fsync, a tester tried nine kinds of disk fault during an import. None lost a write or left a conflict.
+
 ## Cost
 
 An operator who prints writes and gives them up must import them: the replica no longer takes them back if their gap is filled later. They stay in `salvage/`, and can be printed again once `given-up` is deleted. Earlier releases ignore that file, and the folder `owed/`. That keeps the id and the field names of each imported line until its original arrives, which is usually never. Other writes wait for the two or four fsyncs of a batch's note, and the batch gets 507 or 503 if that cannot be saved.

@@ -42,6 +42,8 @@ If the replica had been killed before `salvage`, the records that were only in i
 
 Before that undoing, nine random histories with bad blocks, missing tables, two stores and a kill lost no live value. One with a missing table left 437 stale records, with the warning. Tables that were empty, halved or refused gave no false removal. A store of which only some tables were set aside was not tried.
 
+After the undoing, three random salvages with the `MANIFEST` were exact. Without it nothing was lost, but 561 records kept removed values, and the warnings counted 561.
+
 ## Cost
 
 Such a `salvage` reads the replica's whole store too, and looks up each record in the one that was set aside.
