@@ -5,7 +5,7 @@ The load is that of the whole machine of 32 cores, at a run's start and end. Eve
 
 **In short.** At 8a7b10a9 **all 20 runs passed:** 14 histories with the known faults, two of `check-exactly` and four of `check-the-rest`, with 268 power cuts under load. At earlier commits, **3 of 40 runs failed,** all among their 29 histories.
 One gave **wrong answers** after a depot's clock was a day ahead (finding 3), one **refused two writes** (finding 2), and one met a gap in the oracle, and held one wrong answer too (finding 1).
-All three fit bugs that are known and open, and the later passes do not undo them. No run lost a write that was bound to survive, other than the `latest` values that were hidden in finding 3, and every one ended with identical data.
+What the product did in all three fits bugs that are known and open, and the later passes do not undo them. No run lost a write that was bound to survive, other than the `latest` values that were hidden in finding 3, and every one ended with identical data.
 The open bugs of the README still break what they broke. Five to nine processes with small data say little about the promises on load.
 
 ## The histories
@@ -139,7 +139,7 @@ Three used that tester's own variants of `check-history`, which are not in the r
 | B10 | **not checked** by this check. It **broke** in the other tester's storm, 14009. Known: C54 |
 | B11 D49 | held in the histories. **Broken, known:** W3, W22, W24 |
 | B12 | held, but for refusals within a damaged block's range, which the oracle allows. It **broke** on a frozen disk in 14022. **Broken, known:** W2 |
-| B13 B15 D15 | held in the histories, which came to rest in 57 s at most. **Broken, known:** L17, S1, S15, S19, W2, W14, W46, C57 |
+| B13 B15 D15 | held in the histories, which came to rest in 57 s at most. The slowest, 15409, had identical data in 4 s, and then the checker's operator ran `salvage` and `accept-loss` on three trains whose logs had been damaged. **Broken, known:** L17, S1, S15, S19, W2, W14, W46, C57 |
 | B14 | **broken:** finding 2. Otherwise held, with B12's allowance. Known: W13, C26 |
 | B17 | held in the rest, with few writers. **Broken, known:** S19 |
 | B18 D1 D12 D14 | held in the histories, but for one answer in finding 1. **Broken, known:** L29, W28, W33, W34, W46, W55, S1, S16 |
