@@ -152,3 +152,25 @@ Three used that tester's own variants of `check-history`, which are not in the r
 | D35 | held in mixed fleets with 0.1.0 and with 0b2edc2. Backups and going back were **not checked** |
 | D43 | held for resent requests, and for the exit codes of `put` under faults. The clients' feeds and `NotSent` were **not checked.** Known, for other HTTP libraries: W54 |
 | D33 D36 D54 D55 | **not checked** by this check. D33 is **broken, known:** S19 |
+
+## Added by the lead
+
+**The whole of `audit/run`** ran twice, with 0.1.0 as the previous release, and checked every claim. Neither run was on the last code, which differs from `6a2f0d4e` by two small mends and one undoing. No failure was a lost write or a wrong answer.
+
+| commit | seed | load | passed | failed |
+|---|---|---|---|---|
+| 1422fa5b | 40001 | about 40–140 | 100 of 101 | `compacted_between_partitioned_depots`: the depots took a snapshot |
+| 6a2f0d4e | 40002 | about 50–300 | 97 of 101 | `twice_abandoned_between_partitioned_depots`: no switch to a compacted transfer, and no end. `a_queue_at_an_unstated_rate`: half were not current early. `a_large_yard_with_tls`: one train did not deliver the writes of all. `greedy_queries`: a sort of 2.4 GB took over 240 s |
+
+To test whether load was the cause, those four were run once more, with the same seed, on `8a7b10a9` and at a load of 50 to 80. All passed. That makes load likely, and does not undo the failures, whose logs were not read.
+
+**The reproducers** ran in their default modes, with `rogue.py` corrected.
+
+- At 1422fa5b, 103 of 105 passed. `handshake-storm-never-ends` failed (B10): 2,089 of 2,340 trains were level after 100 s, on four cores of a machine at a load of about 100. `full-depot-dies-of-uploads` missed its case. Neither was run again.
+- At 8a7b10a9 only the 56 of the L, W and S bugs were run, and 55 passed. `stolen-train-delays-its-revocation` judged 0 s after the files had changed, which is the fault of that script that [is already known](../changed-tests.md). Corrected as it says there, it passed.
+
+**The simulator.** At 8a7b10a9, the first 8,000 of 20,000 fresh seeds, from 971000000, had shown no failure when this was written. The 2,000 with `--store` were **not run** on the last code: at 4ec6241f, seeds 1 to 1,500 had shown none when they were stopped.
+
+**The planted bugs.** At 4ec6241f, 39 of 45 were caught. `reclaim-while-staged` was **missed** by 1,000 random fleets, and now has a scripted test that catches it. The five that need `--store` were not run.
+
+**Also not done on the last code:** a storm, five runs of the suite in a row, and the six builds with idle tasks.
