@@ -52,7 +52,7 @@ What older pages call a *removal* is now a tombstone.
 
 - [Links that lose packets, and come and go](radio-links.md)
 - [What a depot pays for in a storm](storm.md). **Partly superseded:** its admission by slots gave way to [scheduling](depot-link.md).
-- [From 24 replicas to 2,400](fleet-scale.md). Its figures for 2,400 replicas are **superseded** by [a later run](../docs/fleet.md).
+- [From 24 replicas to 2,400](fleet-scale.md). Its figures for 2,400 replicas are **superseded** by [a later run](fleet-runs.md).
 - [Scheduling a depot's link](depot-link.md)
 - [Trains that serve trains](neighbours.md)
 - [Seeing the whole fleet from any depot](fleet-view.md)

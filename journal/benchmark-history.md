@@ -68,7 +68,7 @@ The rows for 5 h 58 min and nine hours are on an uncapped link, from before gaps
 | link restored to first write logged | 2 s | 0.7 to 1.0 s at a 50 ms round trip | met | | |
 | bytes a missed write, both ways | 14 | 9.25 | met | 9.4 | 9.4 |
 | bytes a live write: `steady`† | 20 | 13.3; through 5 Mbit/s the lag's p99 is 0.36 s | met | 13.0 | 13.4 |
-| duplicates | 2% in a fleet | 0.1% to 0.5% in [the rig's fleets](../docs/fleet.md), which were not run again; under 0.001% in `storm` | met | | |
+| duplicates | 2% in a fleet | 0.1% to 0.5% in [the rig's fleets](fleet-runs.md), which were not run again; under 0.001% in `storm` | met | | |
 | 5 h 58 min: `catch-up --writes 644000000 --full-log --train-cores 28` | by delta, 120 s; go for 60 | by delta, 69.9 / 68.1 / 69.3 s, with 2.5 to 2.9 M writes truncated meanwhile | met, but not 60 (2) | 144 s | |
 | the same on 4 cores† | | by delta, **345 s** | | | |
 | `verdicts --writes 648000000` | p99 5 ms | p50 1.05, p99 **5.16** ms | **missed**, narrowly (3) | 5.7 | |
@@ -123,10 +123,10 @@ Most of a connected train's cost is now its own clients' requests and the JIT co
 
 ## Time and bytes against the length of the outage
 
-![seconds](../docs/catch-up-seconds.svg) ![megabytes](../docs/catch-up-bytes.svg)
+![seconds](catch-up-seconds.svg) ![megabytes](catch-up-bytes.svg)
 
 `bench gaps --assets 100000000`, one run each: a train on 4 cores, a depot on 8, and a 20 ms round trip. The depot has
-[prepared its snapshots](../docs/long-gaps.md) as a long-running one would. Samples were checked, and not the digests; [the evening return](../docs/fleet.md) compares those.
+[prepared its snapshots](../docs/long-gaps.md) as a long-running one would. Samples were checked, and not the digests; [the evening return](fleet-runs.md) compares those.
 *Trimmed* is the size of a snapshot made for that very train, which is the least that the store can send. [The journal](measuring-long-gaps.md) has the method.
 The figures are from `62efa03`. Those marked ‡, and all at 50 Mbit/s, are from `8a797d7`, when the rule for compacting looked only at the link.
 
@@ -221,7 +221,7 @@ Each scenario was run once, at `62efa03`, with `--set duration=750s` unless it i
 
 | scenario | figure | target | measured | equal shares, at `0424b4a` |
 |---|---|---|---|---|
-| [`shared-uplink.rig`](../docs/fleet/shared-uplink.html) | seconds to current, median | 55 | 45.4 | 72 |
+| [`shared-uplink.rig`](fleet/shared-uplink.html) | seconds to current, median | 55 | 45.4 | 72 |
 | | the same, worst | 80; go for 70 | 65.2 | 83 |
 | | trains that came compacted | 0 | 0 | 13 |
 | | links that fell silent | 0 | 0 | some |
@@ -234,12 +234,12 @@ Each scenario was run once, at `62efa03`, with `--set duration=750s` unless it i
 | | lag of connected trains, worst in seconds | about 7 (2) | 4.9 | |
 | `shared-uplink-alone.rig`: the other depot is out of reach | seconds to current, median | 60 | 45.4 | |
 | | the same, worst | 95 (3) | 83.6 | |
-| [`shared-uplink-20min.rig`](../docs/fleet/shared-uplink-20min.html): twenty minutes out | trains that came compacted | 0 | **1** (4) | |
+| [`shared-uplink-20min.rig`](fleet/shared-uplink-20min.html): twenty minutes out | trains that came compacted | 0 | **1** (4) | |
 | | links that fell silent | 0 | **2** (5) | |
 | | seconds to current, median | | 94.3 | |
 | | the same, worst | | 149.4 | |
 | | lag of connected trains, p99 in seconds | | 70.6 | |
-| [`shared-uplink-yard.rig`](../docs/fleet/shared-uplink-yard.html): the 39 are neighbours | seconds to current, median | | 37.5 | |
+| [`shared-uplink-yard.rig`](fleet/shared-uplink-yard.html): the 39 are neighbours | seconds to current, median | | 37.5 | |
 | | the same, worst | 55 | **65.3** (6) | |
 | | megabytes that crossed their depot's link in the storm, which were 4,041 in the first run | | 267 | |
 | | seconds until a depot has a train's own writes, worst | 10 | **31.3** (6) | |
@@ -269,10 +269,10 @@ The first two were run again at `6a523f4`, on 16 cores each and with 80 s less o
 
 ### The evening return, with the depot capped
 
-This is [the evening return](../docs/fleet.md#the-evening-return-with-real-data-on-real-machines) at a tenth of its size: 5.8 million assets, 3,000 writes a second, 30 Mbit/s for each train and 100 Mbit/s for the depot.
+This is [the evening return](fleet-runs.md#the-evening-return-with-real-data-on-real-machines) at a tenth of its size: 5.8 million assets, 3,000 writes a second, 30 Mbit/s for each train and 100 Mbit/s for the depot.
 The folders are prepared from a recorded history, and the trains share five machines of 4 cores. Both runs are of `a57a96e`, with the same history and timetable. For the plain queue, a backlog's rank was changed to its time of arrival.
 
-| | target | [as shipped](../docs/fleet/evening-capped.ndjson) | [a plain queue](../docs/fleet/evening-capped-plain-queue.ndjson) |
+| | target | [as shipped](fleet/evening-capped.ndjson) | [a plain queue](fleet/evening-capped-plain-queue.ndjson) |
 |---|---|---|---|
 | seconds to current, median | | 41.5 | 43.7 |
 | the same, worst | 100, and 1.25 times a plain queue's | 78.0 | 88.0 |
@@ -285,7 +285,7 @@ The folders are prepared from a recorded history, and the trains share five mach
 
 `storm-240.rig` should be no slower than before, and **it was slower**. Each run had 20 machines of 6 cores in two sites 30 ms apart, but on different days.
 
-| | [`68ff389`](../docs/fleet/storm-240-tls.html) | [`ab1e470`](../docs/fleet/storm-240-scheduled.html) |
+| | [`68ff389`](fleet/storm-240-tls.html) | [`ab1e470`](fleet/storm-240-scheduled.html) |
 |---|---|---|
 | seconds to current, median | 9.5 | **12.0** |
 | the same, worst | 26.9 | **50.9** |
@@ -475,3 +475,37 @@ So small a store is not prepared ahead, and the delta before the switch weighs m
 Where little is overwritten, `auto` costs no time and no bytes. The depot used 40 CPU-seconds against 33, which one run on that machine cannot tell from noise.
 
 [journal/profiling.md](profiling.md) tells what the first profiles showed.
+
+## Ten minutes out, against an older commit
+
+`catch-up --no-digest` ran ten times at `9a0fbec`, alternately with `0424b4a`, on the same kind of machine. The journal has every run, for [the time](faster-catch-up.md#a-second-attempt) and for [the clients](waiting-for-a-core.md#the-result).
+
+| figure | target | `0424b4a` | `9a0fbec` |
+|---|---|---|---|
+| seconds to current, median | 0.8 of the older commit's | 6.84 | **6.79** |
+| the same, worst | | 8.16 | 8.05 |
+| the clients' write p99 in ms, median of the runs | 25 | **27.3** | **27.0** |
+| the same, worst | 25 | **42.1** | **37.7** |
+
+## Scheduling against equal shares, at release 0.3.0
+
+The first scenario is `shared-uplink.rig`.
+
+With equal shares, at `0424b4a`, the first scenario took 72 s at the median and 83 at worst, but its connected trains' lag was only 14.5 s.
+
+Where no link is full, scheduling should cost nothing. `storm-240.rig` at a third of its size ran on two sets of seven machines, and [the journal](depot-link.md) tells what `47b5e3c` changed.
+
+| seconds to current, uncapped | first set, median | first set, worst | second set, median | second set, worst |
+|---|---|---|---|---|
+| `0424b4a`, with no scheduling, which is the target | 4.1 | 7.8 | 5.4 | 12.8 |
+| `7765567` | **6.7** | **15.9** | **5.6** | **14.0** |
+| that, with the change in `47b5e3c` | **4.5** | **11.8** | **5.7** | 9.0 |
+
+These ran on one machine, at a tenth of the rates or less. [The journal](depot-link.md#at-a-tenth-of-the-rates) has the worse runs that came before them.
+
+| scenario | commit | seconds to current, median | worst | trains that came compacted | seconds until own writes are safe, worst |
+|---|---|---|---|---|---|
+| *target* | | | | *0* | *10* |
+| `shared-uplink-20min-small.rig` | `9807006` | 107 | 173 | 0 | **24.6** |
+| `shared-uplink-halved.rig` | `3513d09` | 81 | 107 | 0 | **23.4** |
+| `shared-uplink-yard-small.rig`, 13 neighbours | `3513d09` | 8.8 | 13.4 | 0 | **10.5** |

@@ -1,6 +1,6 @@
 # From 24 replicas to 2,400
 
-What each step taught us. The figures of the runs that count are in [docs/fleet.md](../docs/fleet.md). All were single
+What each step taught us. The figures of the runs that count are in [fleet-runs.md](fleet-runs.md). All were single
 runs on virtual machines, whose speeds differ.
 
 ## The first storm failed, and it was half the rig's fault

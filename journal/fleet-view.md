@@ -37,7 +37,7 @@ Bytes are those that all depots sent and received, without framing or TLS.
 | they return within a minute | 70 | 6,163,674 | 40,495,167 | 15% | 12 kbit/s |
 | a depot restarts | 20 | 1,817,795 | 7,915,866 | 23% | 12 kbit/s |
 
-So **in a fleet that writes nothing, a burst of changes is over the 5% while it lasts.** A working depot [sends 87 Mbit/s](../docs/fleet.md#what-a-replica-costs-as-the-fleet-grows), against which the worst row is 0.2%, and the storm 0.02%.
+So **in a fleet that writes nothing, a burst of changes is over the 5% while it lasts.** A working depot [sends 87 Mbit/s](fleet-runs.md#what-a-replica-costs-as-the-fleet-grows), against which the worst row is 0.2%, and the storm 0.02%.
 
 That run leaves out one cost of a busy fleet, in which every train's count of unsent writes differs at every look. Counts are reported every 4 s at most, and a sighting takes about 29 bytes. By that arithmetic, and not by measurement,
 the most that they can add is 2 × 2,400 × 29 bytes in 4 s, which is 280 kbit/s for each depot, or 0.3%.

@@ -53,7 +53,7 @@ The same fact ends the comparing. If a train holds nothing in a beat but one clo
 **The train missed by far.** What we removed was a quarter of its cost, and the scrub put 7% back. Most of the rest does not grow with the fleet's writes. In a later profile the JIT compiler took 15%, and the 25 requests a second
 of the benchmark's own clients roughly 40%, at several hundred microseconds each: every step wakes a thread whose caches are cold. Decoding, folding and flushing took 20%.
 The rig shows the same from outside. There a cut-off train uses 0.047 of a core and a connected one 0.082, so a replicated write now costs 1.6 µs. With 2,400 replicas of 9e0b540 it cost about 4.1.
-That is the part which a storm multiplies. [The fleet's figures](../docs/fleet.md) have the rest.
+That is the part which a storm multiplies. [The fleet's figures](fleet-runs.md) have the rest.
 
 **A backlog is no faster.** Its profile is flat: decoding 12%, building and sorting rows 20%, flushing 18%, the compiler about 20%, and the train's own clients 20%. To be 1.5 times as fast, the store's half would have to shrink by two thirds.
 We reckoned 2 to 4% each for writing rows straight to their sorted places, sorting by only the bits that vary, and flushing without compression, and built none of them.

@@ -1,6 +1,6 @@
 # The fleet at size
 
-Runs of [the rig](rig.md) with real processes. **The storm of all 2,400 replicas at the full write rate met its targets at `0424b4a`**, with half a core to a replica.
+Runs of [the rig](../docs/rig.md) with real processes. **The storm of all 2,400 replicas at the full write rate met its targets at `0424b4a`**, with half a core to a replica.
 Earlier runs, of older commits and some on fewer cores, missed them, and are kept below.
 
 Each figure is one run. Unless it says otherwise, machines were virtual, with 8 AMD EPYC cores and 31 GiB, in two sites 30 ms apart, and their
@@ -10,7 +10,7 @@ speeds differ. Every write was fsynced. Links ran without TLS, and trains' links
 ## The storm of 2,400
 
 [`storm.rig`](fleet/storm-2400-tls.html) has 60 depots, 2,340 trains, a million assets and 30,000 writes a second. Seven hundred trains return from ten minutes out within one minute, and a depot is killed at the peak.
-The depots' links were not capped, and nobody asked a query. It has not been run since depots began to [schedule their links](depot-link.md).
+The depots' links were not capped, and nobody asked a query. It has not been run since depots began to [schedule their links](../docs/depot-link.md).
 
 | | target | `9e0b540`, without TLS | `0424b4a`, with TLS |
 |---|---|---|---|
@@ -26,7 +26,7 @@ The depots' links were not capped, and nobody asked a query. It has not been run
 
 ## The storm of 240, with TLS
 
-These runs are of `68ff389`, after [the work on the live path](../journal/live-path.md). Each had 20 machines of 6 cores, which is half a core to a replica, in two sites 30 ms apart,
+These runs are of `68ff389`, after [the work on the live path](live-path.md). Each had 20 machines of 6 cores, which is half a core to a replica, in two sites 30 ms apart,
 with TLS on every link and 30,000 writes a second. Seventy trains return from ten minutes out to two of six depots, and one of those is killed.
 
 | | target | [`storm-240.rig`](fleet/storm-240-tls.html) | [`storm-240-slow.rig`](fleet/storm-240-slow.html) |
@@ -45,7 +45,7 @@ with TLS on every link and 30,000 writes a second. Seventy trains return from te
 
 The first is slower than the earlier run of 240 below, which took 7.0 and 14.9 s with its machines 44% busy. That one had no TLS, no scrub and other machines, so we cannot say which is the cause.
 
-On slow links the trains rightly switch to [compacted transfers](long-gaps.md), but gain little by it. They reckoned on about 30 s for those. A depot sends only 16 at once, so trains queued, and six were sent on to another.
+On slow links the trains rightly switch to [compacted transfers](../docs/long-gaps.md), but gain little by it. They reckoned on about 30 s for those. A depot sends only 16 at once, so trains queued, and six were sent on to another.
 And once it had installed one, the median train still lacked 4.8 million writes that had arrived meanwhile, since the other returning trains were uploading theirs.
 
 From these runs we predicted a p99 of 30 to 50 s for 2,400 replicas, and [it was 41](#the-storm-of-2400).
@@ -134,7 +134,7 @@ To repeat it, record a history on one machine, offer it with any web server, and
     bin/tideline bench history HISTORY --assets 58000000
     bin/tideline certs init --dir CERTS
 
-Then start [the rig](rig.md#on-many-machines) on each host. Put the start well ahead, since a host first prepares its folder, which takes up to a quarter of an hour:
+Then start [the rig](../docs/rig.md#on-many-machines) on each host. Put the start well ahead, since a host first prepares its folder, which takes up to a quarter of an hour:
 
     bin/tideline rig scenarios/evening-real-data.rig --history http://server/ --tls CERTS \
         --hosts h0,h1,... --index N --depots-alone --start TIME --out records --data DATA
@@ -143,7 +143,7 @@ For the second run, add `--set depots=2 --set trains=41+0 --set "at=360s kill de
 
 The figures above came from an earlier harness, `bench evening`, which `accebff` still has. The scenario has the same fleet, data, gaps and links, and checks all five promises, but it has been run only at a tiny size.
 Its trains return at even intervals and not at random, and the live writes come from one client on each connected train. It gives a replica's slowest read and write in place of their p99, and no time to the first data, which `bench gaps` measures. Its report leaves the trains of a killed depot out of the lag of connected replicas.
-[The journal](../journal/measuring-long-gaps.md) says how the folders are made.
+[The journal](measuring-long-gaps.md) says how the folders are made.
 
 ## The evening return, scaled down, in an earlier run
 
@@ -198,7 +198,7 @@ both times that we ran it, with replicas 8 and 40 s behind, so those runs say no
 After the store, the block format and the commit path changed, `power-cuts.rig` ran three more times on 3 machines of 4 cores:
 27 and 22 cuts at `2e3bd5f`, and 26 at `41a29ae`. In the last two runs, 10 and 15 of the cuts hit all nine replicas at once, the
 last of them while the offline trains were catching up. All eleven claims held in every run, and none of the 58,883, 47,555 and
-34,074 acknowledged probes was lost; no run needed a snapshot, so none cut the power during one. [Later runs](disk-faults.md#the-power-goes-during-a-catch-up) did.
+34,074 acknowledged probes was lost; no run needed a snapshot, so none cut the power during one. [Later runs](../docs/disk-faults.md#the-power-goes-during-a-catch-up) did.
 
-Lessons are in [journal/fleet-scale.md](../journal/fleet-scale.md), and the planted bugs in
-[journal/checking-from-outside.md](../journal/checking-from-outside.md).
+Lessons are in [journal/fleet-scale.md](fleet-scale.md), and the planted bugs in
+[journal/checking-from-outside.md](checking-from-outside.md).
