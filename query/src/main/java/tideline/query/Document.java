@@ -2,6 +2,7 @@ package tideline.query;
 
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** What a selector looks at: a record's body, or as much of it as an index entry has. */
 public interface Document {
@@ -20,6 +21,16 @@ public interface Document {
         return false;
     }
 
+    /** The elements of each array at the path. */
+    default Stream<List<JsonValue>> arraysAt(FieldPath path) {
+        return at(path).stream().mapMulti((value, arrays) -> {
+            if ((value instanceof JsonValue.PickedArray(var picked) ? picked : value)
+                    instanceof JsonValue.Array(var elements)) {
+                arrays.accept(elements);
+            }
+        });
+    }
+
     /** Throws if the answer is no longer wanted. Only a document whose values may be large need look. */
     default void requireWanted() {}
 
@@ -31,6 +42,12 @@ public interface Document {
     /** The one value that a record sorts by. A path that leads to several sorts as an array of them. */
     default JsonValue sortValue(FieldPath path) {
         List<JsonValue> values = at(path);
+        if (values.size() > 1 && path.hasPosition()) {
+            // A sort by parts.0.n means the first part's n, although no part has a member named "0".
+            values = values.stream()
+                    .filter(value -> !value.equals(JsonValue.MISSING))
+                    .toList();
+        }
         return values.isEmpty()
                 ? JsonValue.MISSING
                 : values.size() == 1 ? values.getFirst() : new JsonValue.Array(values);

@@ -3,6 +3,7 @@ package tideline.query;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tideline.base.budget.Limit;
@@ -40,7 +41,9 @@ public record FieldPath(List<String> names) {
 
     /**
      * The values that it leads to, given the JSON of its {@link #field}. There is one unless it passes through an
-     * array, where, as in MongoDB, it goes on into each object, and a number picks an element.
+     * array, where, as in MongoDB, it goes on into each object, and a number also picks an element.
+     *
+     * <p>Indexes store these values. If they change, raise the format in {@code IndexCheckpoint}.
      */
     public List<JsonValue> valuesIn(byte @Nullable [] field) {
         return valuesIn(field == null ? JsonValue.MISSING : JsonValue.parse(field));
@@ -57,8 +60,8 @@ public record FieldPath(List<String> names) {
 
     /** The values that it leads to from an element of an array. As in MongoDB, a nested array has only positions. */
     List<JsonValue> valuesWithin(JsonValue element) {
-        if (element instanceof JsonValue.Array && !POSITION.matcher(field()).matches()) {
-            return List.of(JsonValue.MISSING);
+        if (element instanceof JsonValue.Array(var elements)) {
+            return valuesIn(Objects.requireNonNullElse(elementAt(field(), elements), JsonValue.MISSING));
         }
         List<JsonValue> found = new ArrayList<>();
         follow(element, 0, found);
@@ -74,28 +77,40 @@ public record FieldPath(List<String> names) {
                 ".", names.stream().map(name -> name.replace(".", "\\.")).toList());
     }
 
+    /** Whether it may pick an element of an array. */
+    boolean hasPosition() {
+        return names.stream().skip(1).anyMatch(name -> POSITION.matcher(name).matches());
+    }
+
     private void follow(JsonValue value, int depth, List<JsonValue> found) {
         if (depth == names.size()) {
             found.add(value);
-            return;
+        } else if (value instanceof JsonValue.Members(var members)) {
+            follow(members.getOrDefault(names.get(depth), JsonValue.MISSING), depth + 1, found);
+        } else if (value instanceof JsonValue.Array(var elements)) {
+            followInArray(elements, depth, found);
+        } else {
+            found.add(JsonValue.MISSING);
         }
-        String name = names.get(depth);
-        switch (value) {
-            case JsonValue.Scalar _ -> found.add(JsonValue.MISSING);
-            case JsonValue.Members(var members) ->
-                follow(members.getOrDefault(name, JsonValue.MISSING), depth + 1, found);
-            case JsonValue.Array(var elements)
-            when POSITION.matcher(name).matches() -> {
-                int position = Integer.parseInt(name);
-                follow(position < elements.size() ? elements.get(position) : JsonValue.MISSING, depth + 1, found);
-            }
-            case JsonValue.Array(var elements) -> {
-                for (JsonValue element : elements) {
-                    if (element instanceof JsonValue.Members) {
-                        follow(element, depth, found);
-                    }
-                }
+    }
+
+    /** Only an object can lack a member. Beyond an array's end, or within its scalars, there is not even that. */
+    private void followInArray(List<JsonValue> elements, int depth, List<JsonValue> found) {
+        for (JsonValue element : elements) {
+            if (element instanceof JsonValue.Members) {
+                follow(element, depth, found);
             }
         }
+        JsonValue picked = elementAt(names.get(depth), elements);
+        if (picked != null && depth + 1 == names.size()) {
+            found.add(picked instanceof JsonValue.Array array ? new JsonValue.PickedArray(array) : picked);
+        } else if (picked != null && !(picked instanceof JsonValue.Scalar)) {
+            follow(picked, depth + 1, found);
+        }
+    }
+
+    private static @Nullable JsonValue elementAt(String name, List<JsonValue> elements) {
+        int position = POSITION.matcher(name).matches() ? Integer.parseInt(name) : elements.size();
+        return position < elements.size() ? elements.get(position) : null;
     }
 }

@@ -49,6 +49,14 @@ public sealed interface JsonValue {
         }
     }
 
+    /** An array that a path picked out of another by its position. As in MongoDB, it is compared only as a whole. */
+    record PickedArray(Array array) implements JsonValue {
+        @Override
+        public byte[] key() {
+            return array.key();
+        }
+    }
+
     /** A JSON object. */
     record Members(Map<String, JsonValue> byName) implements JsonValue {
         @Override

@@ -150,8 +150,7 @@ public sealed interface Selector {
     record Size(FieldPath path, int size) implements OnPath {
         @Override
         public boolean matches(Document document) {
-            return document.at(path).stream()
-                    .anyMatch(value -> value instanceof JsonValue.Array(var elements) && elements.size() == size);
+            return document.arraysAt(path).anyMatch(elements -> elements.size() == size);
         }
     }
 
@@ -159,10 +158,9 @@ public sealed interface Selector {
     record AnyElement(FieldPath path, Selector conditions) implements OnPath {
         @Override
         public boolean matches(Document document) {
-            return document.at(path).stream()
-                    .anyMatch(value -> value instanceof JsonValue.Array(var elements)
-                            && elements.stream()
-                                    .anyMatch(element -> conditions.matches(new ElementDocument(element, document))));
+            return document.arraysAt(path)
+                    .anyMatch(elements -> elements.stream()
+                            .anyMatch(element -> conditions.matches(new ElementDocument(element, document))));
         }
     }
 

@@ -21,7 +21,8 @@ import tideline.store.row.KeyRange;
  * <pre>format | map | unbuilt ranges | each level's segments, with their dead rows | [tombstones' reach]</pre>
  */
 final class IndexCheckpoint {
-    private static final int FORMAT = 1;
+    /** Raised too when the values that a path leads to change, since an index of another format is built again. */
+    private static final int FORMAT = 2;
 
     private final SegmentFolder folder;
     private final Path file;
