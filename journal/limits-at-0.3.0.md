@@ -45,7 +45,7 @@ A browser's other calls share six connections to a host, over all its tabs. So s
 - A depot cannot put one packet ahead of another in its router. Live streams and other depots come first only in that they never wait for a turn. Beside a crowd of them, backlogs take about a third of the link.
 - When many trains upload at once, every connected train must be sent those writes, and its newer ones queue behind them. With 39 connected trains on 500 Mbit/s, they lagged by up to 41 s after the others had been out for ten minutes, and 79 s after twenty. Before links were scheduled, the p99 of the first was 14.5 s, and it is now 36.
 - The depot tells a slow link from a share of its own by measuring, and can be wrong. In the simulator's hardest case, in which a train starts beside 20 lagging streams and is then made to wait, one seed in 48 compacted it wrongly before [the last mends](depot-link.md#faults-that-only-other-seeds-showed), and none of 44 since.
-- If the router's queue holds less than a packet for each train that is being sent much, the depot [paces them](../docs/depot-link.md#a-short-queue), and its link then carries only a half to three quarters of what it could.
+- If the router's queue holds less than a packet for each train that is being sent much, the depot [paces them](depot-link-at-0.3.0.md#a-short-queue), and its link then carries only a half to three quarters of what it could.
   That was tested on a kernel that can bound TCP's wait to retransmit, as Linux can from 6.15. Eight or more trains whose own radios lose over 15% of their packets are paced too, and may get half their rate. Meanwhile any other train that loses 4% is held to their share, unless it was 40 times as fast.
 - A connected train on a weak link is not compacted within five minutes of a time when most live streams were lagging, since load may be what made its gap.
 - With the link halved in mid-storm, or a quarter of the trains on slow links, nobody starved at a tenth of the rates. But the median was three quarters of the worst time or more, which is little better than equal shares. The slow trains were last run before the latest mends.
