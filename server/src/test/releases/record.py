@@ -10,6 +10,11 @@ were beforehand, with their exports and digests; `link`, the frames that crossed
 Since 0.2.0 there is more. `aged/` has a depot with a blob, a reclaimed map and an index, and its backup. `staged/` has
 a train that was killed with most of that depot's snapshot. `messages` has a frame of every kind, from
 MessageSpecimens, and `COMMIT` says what was recorded.
+
+Since 0.3.0 there are also trains that were killed with work outstanding, each beside its depot. The train in `behind/`
+knows of a backlog that it lacks. The one in `refilling/` lost its store, and then deleted one record and patched another.
+The one in `salvaged/` has unsent writes behind a damaged sector of its log. `after.export` is what the release made of
+each pair once they had linked.
 """
 import json, random, shutil, socket, subprocess, tempfile, threading, time, urllib.request, uuid, zipfile
 from pathlib import Path
@@ -45,13 +50,15 @@ class Replica:
         self.name, self.http, self.link, self.process = name, free_port(), free_port(), None
 
     def start(self, peer=None, retention="6h", reclaim_after="24h"):
+        founding = ["--new-fleet"] if self.name.startswith("depot") and not (WORK / self.name).exists() else []
         flags = {"name": self.name, "role": self.name.split("-")[0], "data": WORK / self.name, "fleet": "railway",
                  "http": f"127.0.0.1:{self.http}", "listen": f"127.0.0.1:{self.link}", "log-retention": retention,
                  "reclaim-after": reclaim_after}
         flags |= {"peer": f"127.0.0.1:{peer}"} if peer else {}
         with open(WORK / f"{self.name}.log", "a") as log:
             self.process = subprocess.Popen(
-                [LAUNCHER, "serve", *(f"--{flag}={value}" for flag, value in flags.items())], stdout=log, stderr=log)
+                [LAUNCHER, "serve", *founding, *(f"--{flag}={value}" for flag, value in flags.items())],
+                stdout=log, stderr=log)
         until(self.answers)
 
     def stop(self, crash=False):
@@ -82,8 +89,9 @@ class Replica:
 
     def stop_and_keep(self, folder, crash):
         folder.mkdir(parents=True, exist_ok=True)
-        for answer in ("export", "digest", "clocks"):
-            (folder / f"{self.name}.{answer}").write_bytes(self.call(answer))
+        for answer in ("export", "digest", "clocks", "status"):
+            partial = "?allow_partial=true" if answer in ("export", "digest") else ""
+            (folder / f"{self.name}.{answer}").write_bytes(self.call(answer + partial))
         self.stop(crash)
         shutil.copytree(WORK / self.name, folder / self.name, ignore=shutil.ignore_patterns("reserve", "place", "LOG*"))
 
@@ -116,7 +124,8 @@ def relay(source, sink, side, frames, most_bytes):
             if (most_bytes := most_bytes - len(frame)) < 0:
                 return
             frames.append(side + len(frame).to_bytes(4, "big") + frame)
-            sink.sendall(prefix + frame)
+            # A padded length offers frame checksums, which the transcript has no use for.
+            sink.sendall((prefix[:-2] + bytes([prefix[-2] & 0x7F]) if prefix[-1] == 0 and prefix[:-1] else prefix) + frame)
     except OSError:
         pass
 
@@ -205,6 +214,74 @@ def record_staged_transfer(depot, train):
     train.stop_and_keep(OUT / "staged", crash=True)
 
 
+def overwrite(file, offset, size):
+    with open(file, "r+b") as out:
+        out.seek(offset)
+        out.write(RANDOM.randbytes(size))
+
+
+def fill_with_parts(depot, count):
+    depot.batch({"op": "put", "collection": "parts", "id": f"P{i:04}", "body": {"serial": RANDOM.randbytes(100).hex()}}
+                for i in range(count))
+
+
+def fall_behind(depot, train):
+    train.stop()
+    fill_with_parts(depot, 3_000)
+    depot.stop()
+    link(depot, train, most_bytes=60_000)
+    until(lambda: train.status()["state"] == "catching-up")
+    train.write(20)
+    time.sleep(3)
+
+
+def lose_store(depot, train):
+    depot.stop()
+    depot.start(retention="10s")
+    # The train's log must not be able to refill its store, so it joins again by snapshot.
+    train.stop()
+    shutil.rmtree(WORK / train.name)
+    until(lambda: depot.status()["log"]["writes"] == 0)
+    train.start(peer=depot.link)
+    train.call("digest?wait_for=current&timeout=60s")
+    train.stop()
+    overwrite(next((WORK / train.name).glob("store/MANIFEST*")), 20, 16)
+    train.start(peer=NOBODY)
+    train.call("records/parts/P0001", method="DELETE")
+    train.call("records/parts/P0002", b'{"serial":"replaced"}', "PATCH")
+
+
+def damage_log(_depot, train):
+    train.stop()
+    train.start(peer=NOBODY)
+    train.write(100)
+    train.stop(crash=True)
+    overwrite(max((WORK / train.name).glob("log/0*.log")), 4096, 4096)
+    train.start(peer=NOBODY)
+    train.call("records/notes/N1", b'{"text":"after the damage"}', "PUT")
+
+
+def record_outstanding_work(folder, trouble):
+    depot, train = pair = Replica("depot-1"), Replica("train-1")
+    replicas.extend(pair)
+    for replica in pair:
+        shutil.rmtree(WORK / replica.name)
+    depot.start()
+    train.start(peer=depot.link)
+    train.call("digest?wait_for=current&timeout=60s")
+    fill_with_parts(depot, 300)
+    until(lambda: train.call("digest") == depot.call("digest"))
+    trouble(depot, train)
+    train.stop_and_keep(folder, crash=True)
+    depot.stop_and_keep(folder, crash=False)
+    depot.start()
+    train.start(peer=depot.link)
+    until(lambda: train.status()["state"] == "current" and train.call("digest") == depot.call("digest"))
+    (folder / "after.export").write_bytes(depot.call("export"))
+    train.stop()
+    depot.stop()
+
+
 def record_messages():
     specimens = TESTS / "java/tideline/server/upgrade/MessageSpecimens.java"
     run(Path(run(ROOT / "bin/find-jdk"), "bin/java"), "-cp", RELEASE / "lib/*", specimens, OUT / "messages")
@@ -218,6 +295,9 @@ try:
     record_meetings(depot, train, witness)
     record_aged_depot(depot, witness)
     record_staged_transfer(depot, newcomer)
+    depot.stop()
+    for name, trouble in {"behind": fall_behind, "refilling": lose_store, "salvaged": damage_log}.items():
+        record_outstanding_work(OUT / name, trouble)
     record_messages()
     shutil.copy(RELEASE / "COMMIT", OUT)
 finally:

@@ -16,7 +16,10 @@ class FieldReaderTest {
     void fieldsAreReadInAnyOrderAndUnknownOnesAreSkipped() {
         FieldReader in = reader(bytesOf(out -> out.number(1, -7)
                 .string(90, "from a later release")
-                .groups(2, List.of("a", "ü"), (name, group) -> group.number(9, 3).string(1, name))
+                .groups(
+                        2,
+                        List.of("a", "ü"),
+                        (name, group) -> group.number(9, 3).string(1, name))
                 .number(91, 5)
                 .flag(3, true)));
 
@@ -46,7 +49,8 @@ class FieldReaderTest {
 
     @Test
     void aValueMustBeReadToItsEndAndNoFurther() {
-        FieldReader in = reader(bytesOf(out -> out.value(1, inner -> inner.fixedInt(4)).string(2, "following")));
+        FieldReader in =
+                reader(bytesOf(out -> out.value(1, inner -> inner.fixedInt(4)).string(2, "following")));
 
         assertThrows(MalformedException.class, () -> in.value(1, ByteReader::oneByte));
         assertThrows(MalformedException.class, () -> in.value(1, ByteReader::fixedLong));
@@ -56,7 +60,9 @@ class FieldReaderTest {
     void aCutFieldIsRefusedEvenIfNobodyAsksForIt() {
         byte[] whole = bytesOf(out -> out.number(1, 4).string(2, "text"));
 
-        assertThrows(MalformedException.class, () -> reader(Arrays.copyOf(whole, whole.length - 1)).number(1));
+        assertThrows(
+                MalformedException.class,
+                () -> reader(Arrays.copyOf(whole, whole.length - 1)).number(1));
     }
 
     private static byte[] bytesOf(Consumer<FieldWriter> write) {
