@@ -1,6 +1,6 @@
 # Seeing the whole fleet from any depot
 
-**The problem.** A depot knew only its own links, and only since it had started. An outsider who followed the runbook found three wrong answers. After a depot's restart its page said "0 silent" while a train was missing.
+**The problem.** A depot knew only its own links, and only since it had started. A model that followed the runbook found three wrong answers. After a depot's restart its page said "0 silent" while a train was missing.
 A train that had moved to another depot was shown as silent. And the alert for writes that are on one disk had to scrape the very train that was offline.
 
 The view had to be right within 10 s, outlast restarts, stay out of the records, and add under 5% to the depots' links at 60 depots. [docs/fleet-view.md](../docs/fleet-view.md) describes what was built.

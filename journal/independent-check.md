@@ -1,8 +1,8 @@
 # The independent check
 
-Written by someone who wrote none of Tideline and did not read its tests, rig or simulator. It starts `bin/tideline serve`
+Written by a language model that wrote none of Tideline and did not read its tests, rig or simulator. It starts `bin/tideline serve`
 behind proxies of its own, and knows replicas only by their flags, ports and data folders. Source was read only to explain findings.
-A second such person judged the checks that had been replaced, added what the documents had come to claim, and made the runs on f013a46 and 5e1a4e6.
+A second such model judged the checks that had been replaced, added what the documents had come to claim, and made the runs on f013a46 and 5e1a4e6.
 A third made the run on 758644e, with the checks unchanged. A fourth read the changes since c064007, aimed ten more scenarios at them,
 and made the runs from ad5abd1 on. A fifth checked [what was added after 9e0b540](#the-round-after-9e0b540), and a sixth [what 0.2.0 added last](#the-round-before-020).
 
@@ -198,7 +198,7 @@ The estimate that decides a switch is rough. For much the same two minutes of de
 
 ### Checks that were wrong
 
-The checker replaced these, and no second person has yet judged them, except where the table says so.
+The checker replaced these, and no second checker has yet judged them, except where the table says so.
 
 | what was wrong | replacement |
 |---|---|

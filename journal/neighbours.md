@@ -34,7 +34,7 @@ These too were settled by arithmetic, and only the winner was built.
 
 ## What the review found
 
-A second engineer attacked the written design against the code, before it was built. They found no way to lose a write or bring a deleted one back, and nine other faults.
+A second model attacked the written design against the code, before it was built. It found no way to lose a write or bring a deleted one back, and nine other faults.
 
 | finding | what we did |
 |---|---|
@@ -62,7 +62,7 @@ Two smaller points were left. A train does not count the writes that it carries 
 
 ## What an attack on the finished code found
 
-A third engineer, with the source in hand, looked only where neighbours meet something else. They lost no write, and confirmed six faults.
+A third model, with the source in hand, looked only where neighbours meet something else. It lost no write, and confirmed six faults.
 
 | fault | what we did |
 |---|---|

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Somebody who followed the runbook as a new operator got stuck within minutes. Both releases unpacked into `tideline-0.1.0`, so the upgrade overwrote the way back.
+A model that followed the runbook as a new operator got stuck within minutes. Both releases unpacked into `tideline-0.1.0`, so the upgrade overwrote the way back.
 Every train needed a JDK 25, `tideline` was not on the path, and under `--http-tls` or `--tokens` each command needed three flags that the runbook did not give.
 Our tests had missed all this, because they start replicas from the source tree, as root, and build each command for themselves.
 

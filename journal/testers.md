@@ -1,6 +1,6 @@
 # What the testers found
 
-On 6 January 2027 four testers, who had written none of the code, each spent about an hour on `9c58d54` and the commits after it. They were given the promises and the known bugs, and counted only what they could repeat on real processes, with a control that passed.
+On 6 January 2027 four testers, all language models that had written none of the code, each spent about an hour on `9c58d54` and the commits after it. They were given the promises and the known bugs, and counted only what they could repeat on real processes, with a control that passed.
 Nine more each spent up to half an hour on mends that had just been made. Each [bug's file](bugs) says who found it, and what became of the attack on its mend.
 
 | part | found | what held |
