@@ -9,9 +9,11 @@ import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.IVersionProvider;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -38,6 +40,7 @@ import tideline.cli.folder.SalvageCommand;
 import tideline.cli.folder.VerifyCommand;
 import tideline.cli.serve.CertsCommand;
 import tideline.cli.serve.ServeCommand;
+import tideline.cli.serve.UserPath;
 import tideline.log.LogDamagedException;
 import tideline.log.UnknownFormatException;
 import tideline.server.StartupException;
@@ -125,7 +128,8 @@ public final class TidelineCommand {
                         && args[0].equals(command.getAnnotation(Command.class).name()))
                 .toList();
         (named.isEmpty() ? COMMANDS : named).forEach(tideline::addSubcommand);
-        return tideline.registerConverter(Duration.class, TidelineCommand::duration)
+        return tideline.registerConverter(Duration.class, converter(Units::duration))
+                .registerConverter(Path.class, converter(UserPath::of))
                 .setExpandAtFiles(false)
                 // Or an id that starts with -h would print the help, and exit as if it had been saved.
                 .setPosixClusteredShortOptionsAllowed(false)
@@ -153,12 +157,15 @@ public final class TidelineCommand {
         return exitCode;
     }
 
-    private static Duration duration(String text) {
-        try {
-            return Units.duration(text);
-        } catch (IllegalArgumentException e) {
-            throw new TypeConversionException(e.getMessage());
-        }
+    /** Passes the parser's own message on, without picocli's words around it. */
+    private static <T> ITypeConverter<T> converter(Function<String, T> parser) {
+        return text -> {
+            try {
+                return parser.apply(text);
+            } catch (IllegalArgumentException e) {
+                throw new TypeConversionException(e.getMessage());
+            }
+        };
     }
 
     private static int misused(ParameterException misuse, String[] args) {

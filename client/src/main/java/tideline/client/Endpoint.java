@@ -1,8 +1,11 @@
 package tideline.client;
 
 import java.net.URI;
+import java.net.URISyntaxException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
+import org.apache.hc.core5.net.URIAuthority;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +25,7 @@ public record Endpoint(
         List<Path> revocations) {
     public Endpoint {
         revocations = List.copyOf(revocations);
-        if (url.getHost() == null || !("http".equals(url.getScheme()) || "https".equals(url.getScheme()))) {
+        if (hostOf(url) == null || !("http".equals(url.getScheme()) || "https".equals(url.getScheme()))) {
             throw new IllegalArgumentException("'" + url + "' is not an address like http://127.0.0.1:7400");
         }
     }
@@ -50,6 +53,21 @@ public record Endpoint(
 
     public Endpoint heeding(List<Path> revocations) {
         return new Endpoint(url, token, authority, replica, revocations);
+    }
+
+    /** The name or address in the URL, without its port. */
+    public String host() {
+        return Objects.requireNonNull(hostOf(url));
+    }
+
+    /** {@link URI#getHost} goes by RFC 2396, which allows no underscore. DNS does, and containers are often named so. */
+    private static @Nullable String hostOf(URI url) {
+        try {
+            URIAuthority authority = URIAuthority.create(url.getRawAuthority());
+            return authority == null || authority.getHostName().isEmpty() ? null : authority.getHostName();
+        } catch (URISyntaxException | IllegalArgumentException _) {
+            return null;
+        }
     }
 
     /** Not empty if a proxy serves the replica under a path. */

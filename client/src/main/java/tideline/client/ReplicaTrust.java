@@ -15,7 +15,10 @@ import java.util.ArrayList;
 import java.util.List;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
+import javax.net.ssl.SSLContext;
 import org.apache.hc.client5.http.ssl.DefaultClientTlsStrategy;
+import org.apache.hc.client5.http.ssl.DefaultHostnameVerifier;
+import org.apache.hc.client5.http.ssl.HostnameVerificationPolicy;
 import org.apache.hc.client5.http.ssl.TlsSocketStrategy;
 import org.apache.hc.core5.ssl.SSLContexts;
 import org.jspecify.annotations.Nullable;
@@ -24,23 +27,28 @@ import org.jspecify.annotations.Nullable;
 final class ReplicaTrust {
     private ReplicaTrust() {}
 
-    /** Null for the JDK's own trust. */
-    static @Nullable TlsSocketStrategy of(Endpoint endpoint) {
+    /** The library checks the host's name against the certificate. The JDK would refuse any name with an underscore. */
+    static TlsSocketStrategy of(Endpoint endpoint) {
+        return new DefaultClientTlsStrategy(
+                contextFor(endpoint), HostnameVerificationPolicy.CLIENT, new DefaultHostnameVerifier());
+    }
+
+    private static SSLContext contextFor(Endpoint endpoint) {
         if (endpoint.authority() == null
                 && endpoint.replica() == null
                 && endpoint.revocations().isEmpty()) {
-            return null;
+            return SSLContexts.createDefault();
         }
         try {
             KeyStore anchors = endpoint.authority() instanceof Path authority ? anchorsIn(authority) : null;
-            return new DefaultClientTlsStrategy(SSLContexts.custom()
+            return SSLContexts.custom()
                     .loadTrustMaterial(anchors, (chain, _) -> {
                         requireName(chain[0], endpoint.replica());
                         requireNotRevoked(chain[0], endpoint);
                         // The usual checks follow.
                         return false;
                     })
-                    .build());
+                    .build();
         } catch (IOException | GeneralSecurityException e) {
             throw new IllegalArgumentException("cannot read a CA certificate from " + endpoint.authority(), e);
         }

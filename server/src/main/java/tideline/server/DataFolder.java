@@ -25,6 +25,7 @@ import tideline.base.disk.FileTrees;
 import tideline.server.disk.DiskReserve;
 import tideline.server.disk.FolderLock;
 import tideline.server.disk.Quarantine;
+import tideline.store.rocks.RocksPaths;
 
 /**
  * A replica's folder, locked against other processes for as long as this is open.
@@ -69,6 +70,7 @@ public final class DataFolder implements Closeable {
     /** Opens the folder of the replica with this name, and sets it up if it is new. */
     public static DataFolder open(Path path, String name) throws StartupException {
         try {
+            RocksPaths.requireReachable(path);
             var folder = new DataFolder(createIfAbsent(path).toRealPath());
             try {
                 folder.claim(name);

@@ -3,6 +3,7 @@ package tideline.base.disk;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static tideline.base.Libc.function;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
@@ -12,7 +13,6 @@ import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
 
 /** Does what {@code chattr +C} does, for which Java has no call. */
-@SuppressWarnings("restricted")
 final class CopyOnWrite {
     private static final int READ_ONLY_CLOSE_ON_EXEC = 0x80000;
     private static final long FS_IOC_GETFLAGS = 0x80086601L;
@@ -43,10 +43,5 @@ final class CopyOnWrite {
         } catch (Throwable e) {
             throw new IllegalStateException("a native call failed", e);
         }
-    }
-
-    private static MethodHandle function(String name, FunctionDescriptor signature, Linker.Option... options) {
-        Linker linker = Linker.nativeLinker();
-        return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature, options);
     }
 }

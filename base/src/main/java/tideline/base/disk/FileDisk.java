@@ -137,11 +137,7 @@ public final class FileDisk implements Disk {
         try {
             return io.run();
         } catch (IOException failure) {
-            // Java hides errno, and the message may be in any language, so the free space is a second witness.
-            String message = String.valueOf(failure.getMessage());
-            boolean full = message.contains("No space left")
-                    || message.contains("quota exceeded")
-                    || (Files.isDirectory(folder) && usableBytes() == 0);
+            boolean full = SystemError.NO_ROOM.isBehind(failure) || (Files.isDirectory(folder) && usableBytes() == 0);
             throw full ? new DiskFullException("no room in " + folder, failure) : new UncheckedIOException(failure);
         }
     }

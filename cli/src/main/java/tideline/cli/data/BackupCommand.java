@@ -3,8 +3,8 @@ package tideline.cli.data;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicLong;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -14,7 +14,9 @@ import tideline.server.backup.BackupReader;
 
 @Command(name = "backup", description = "Saves a running replica as of one instant. Needs an admin token, if any.")
 public final class BackupCommand extends DataCommand {
-    @Parameters(paramLabel = "FILE", description = "Appears only once the backup is whole, checked and on disk.")
+    @Parameters(
+            paramLabel = "FILE",
+            description = "Appears only once the backup is whole, checked and on disk. - is standard output.")
     private Path file = Path.of("");
 
     /**
@@ -37,24 +39,31 @@ public final class BackupCommand extends DataCommand {
 
     @Override
     ExitCode run(Tideline replica) throws IOException {
+        boolean isPrinted = Destination.isStandardOutput(file);
+        if (isPrinted && ProgressMeter.isTerminal(Destination.STANDARD_OUTPUT)) {
+            throw new IllegalArgumentException("a backup is not text. Send standard output to a file or a pipe");
+        }
         String state = replica.status().path("state").asText();
-        try (var output = new OutputFile(file, overwrite)) {
-            String name = download(partial.applyTo(replica), output.stream());
+        try (Destination output = Destination.open(file, overwrite)) {
+            var bytes = new AtomicLong();
+            String name = download(partial.applyTo(replica), output.stream(), bytes);
             output.finish();
-            long bytes = Files.size(file);
-            print(
-                    new Result(name, state, file.toString(), bytes),
-                    "saved %s, which is %s, to %s (%s)".formatted(name, state, file, HumanText.bytes(bytes)));
+            if (!isPrinted) {
+                print(
+                        new Result(name, state, file.toString(), bytes.get()),
+                        "saved %s, which is %s, to %s (%s)".formatted(name, state, file, HumanText.bytes(bytes.get())));
+            }
             return ExitCode.DONE;
         }
     }
 
     /** Returns the replica's name. */
-    private static String download(Tideline replica, OutputStream copy) throws IOException {
+    private static String download(Tideline replica, OutputStream copy, AtomicLong copiedBytes) throws IOException {
         try (InputStream body = replica.backup();
                 var progress = ProgressMeter.ofBytes("saving", ProgressMeter.UNKNOWN)) {
             var backup = new BackupReader(body, bytes -> {
                 copy.write(bytes);
+                copiedBytes.addAndGet(bytes.length);
                 progress.advance(bytes.length);
             });
             backup.readToEnd();

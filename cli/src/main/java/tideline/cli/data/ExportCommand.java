@@ -8,7 +8,6 @@ import java.io.OutputStreamWriter;
 import java.io.Writer;
 import java.nio.file.Path;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -20,8 +19,8 @@ public final class ExportCommand extends ReadCommand {
     @Parameters(
             arity = "0..1",
             paramLabel = "FILE",
-            description = "Appears only once the export is whole and on disk. Default: standard output.")
-    private @Nullable Path file;
+            description = "Appears only once the export is whole and on disk. Default: -, which is standard output.")
+    private Path file = Destination.DASH;
 
     /**
      * Lets a scheduled job use one name, a gain that has no figure. Off because the file may be the only copy of older
@@ -33,16 +32,15 @@ public final class ExportCommand extends ReadCommand {
 
     @Override
     ExitCode read(Tideline replica) throws IOException {
-        if (file == null) {
-            copy(replica, out);
-            return ExitCode.DONE;
-        }
-        try (var output = new OutputFile(file, overwrite)) {
+        boolean isPrinted = Destination.isStandardOutput(file);
+        try (Destination output = Destination.open(file, overwrite)) {
             var lines = new BufferedWriter(new OutputStreamWriter(output.stream(), UTF_8));
             long records = copy(replica, lines);
             lines.flush();
             output.finish();
-            print(Map.of("records", records), "exported " + HumanText.count(records) + " records to " + file);
+            if (!isPrinted) {
+                print(Map.of("records", records), "exported " + HumanText.count(records) + " records to " + file);
+            }
             return ExitCode.DONE;
         }
     }

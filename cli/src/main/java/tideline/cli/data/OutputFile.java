@@ -4,7 +4,6 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
@@ -21,7 +20,7 @@ import tideline.base.disk.FileDisk;
  * A backup or an export. It is written under a name that no other command uses, and takes its own once it is whole and
  * on disk. It holds every record, so only its owner may read it, from the moment that it exists.
  */
-final class OutputFile implements Closeable {
+final class OutputFile implements Destination {
     private static final String SUFFIX = ".partial";
 
     private final Path target;
@@ -46,12 +45,13 @@ final class OutputFile implements Closeable {
         tryLock(channel);
     }
 
-    /** Flush it before {@link #finish}, and do not close it. */
-    OutputStream stream() {
+    @Override
+    public OutputStream stream() {
         return Channels.newOutputStream(channel);
     }
 
-    void finish() throws IOException {
+    @Override
+    public void finish() throws IOException {
         channel.force(true);
         if (overwrite) {
             Files.move(partial, target, ATOMIC_MOVE);

@@ -11,12 +11,15 @@ import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import tideline.cli.serve.ConfigFile;
 import tideline.cli.serve.ServeCommand;
+import tideline.cli.serve.UserPath;
 import tideline.client.Endpoint;
 import tideline.server.api.auth.Tokens;
 import tideline.server.certs.Credentials;
@@ -29,51 +32,62 @@ public final class ReplicaOptions {
     @Option(
             names = "--url",
             paramLabel = "URL",
-            defaultValue = "${env:TIDELINE_URL}",
             description = "The replica's HTTP address. Default: TIDELINE_URL, or http://127.0.0.1:7400.")
     private @Nullable String url;
 
     @Option(
             names = "--token",
             paramLabel = "TOKEN",
-            defaultValue = "${env:TIDELINE_TOKEN}",
             description = "A bearer token. Prefer TIDELINE_TOKEN, which other users cannot see.")
     private @Nullable String token;
 
     @Option(
             names = "--ca",
             paramLabel = "FILE",
-            defaultValue = "${env:TIDELINE_CA}",
             description = "The fleet's ca.pem, for an https address. Default: TIDELINE_CA.")
     private @Nullable Path authority;
 
     @Option(
             names = "--config",
             paramLabel = "FILE",
-            defaultValue = "${env:TIDELINE_CONFIG}",
             description =
                     "The replica's own config file, for whichever of those three is not given. Default: TIDELINE_CONFIG.")
-    private @Nullable String config;
+    private @Nullable Path config;
 
     public Endpoint endpoint() throws IOException {
+        return endpoint(System.getenv());
+    }
+
+    /** Variables do not go through picocli's default values, which are templates. An empty one counts as unset. */
+    Endpoint endpoint(Map<String, String> environment) throws IOException {
+        Function<String, Optional<String>> variable =
+                name -> Optional.ofNullable(environment.get(name)).filter(value -> !value.isEmpty());
+        url = url != null ? url : variable.apply("TIDELINE_URL").orElse(null);
+        token = token != null ? token : variable.apply("TIDELINE_TOKEN").orElse(null);
+        authority = authority != null
+                ? authority
+                : variable.apply("TIDELINE_CA").map(UserPath::of).orElse(null);
+        config = config != null
+                ? config
+                : variable.apply("TIDELINE_CONFIG").map(UserPath::of).orElse(null);
         Endpoint given = Endpoint.at(Objects.requireNonNullElse(url, ServeCommand.DEFAULT_HTTP))
                 .withToken(token)
                 .trusting(authority);
-        return config == null || config.isEmpty() ? given : completed(given, ConfigFile.read(Path.of(config)));
+        return config == null ? given : completed(given, ConfigFile.read(config));
     }
 
     private Endpoint completed(Endpoint given, ConfigFile file) throws IOException {
         String scheme = file.isOn("http-tls") ? "https://" : "http://";
-        URI own = URI.create(scheme + addressIn(file));
-        if (url != null && !given.url().getHost().equals(own.getHost())) {
+        Endpoint own = Endpoint.at(scheme + addressIn(file));
+        if (url != null && !given.host().equals(own.host())) {
             // The file says nothing of another machine, and its token must not be sent there.
             return given;
         }
         var completed = new Endpoint(
-                url == null ? own : URI.create(url.contains("://") ? url : scheme + url),
+                url == null ? own.url() : URI.create(url.contains("://") ? url : scheme + url),
                 token == null ? strongestTokenIn(file) : token,
-                authority == null && file.isOn("http-tls") && file.value("tls") instanceof String folder
-                        ? Path.of(folder, "ca.pem")
+                authority == null && file.isOn("http-tls") && file.path("tls") instanceof Path folder
+                        ? folder.resolve("ca.pem")
                         : authority);
         // The file's token is for the file's replica, and not for whoever has taken its port.
         return token == null
@@ -83,8 +97,8 @@ public final class ReplicaOptions {
 
     /** A file that many replicas share leaves the name to a flag, and then its certificate tells. */
     private static @Nullable String nameIn(ConfigFile file) throws IOException {
-        if (file.value("tls") instanceof String folder && Files.isReadable(Path.of(folder, "cert.pem"))) {
-            try (InputStream pem = Files.newInputStream(Path.of(folder, "cert.pem"))) {
+        if (file.path("tls") instanceof Path folder && Files.isReadable(folder.resolve("cert.pem"))) {
+            try (InputStream pem = Files.newInputStream(folder.resolve("cert.pem"))) {
                 return Credentials.nameIn((X509Certificate)
                         CertificateFactory.getInstance("X.509").generateCertificate(pem));
             } catch (CertificateException _) {
@@ -96,9 +110,9 @@ public final class ReplicaOptions {
 
     /** The data folder has those that the replica has learnt from its peers. */
     private static List<Path> revocationsIn(ConfigFile file) {
-        return Stream.of(file.value("tls"), file.value("data"))
+        return Stream.of(file.path("tls"), file.path("data"))
                 .filter(Objects::nonNull)
-                .map(folder -> Path.of(folder, "revoked.pem"))
+                .map(folder -> folder.resolve("revoked.pem"))
                 .toList();
     }
 
@@ -109,10 +123,10 @@ public final class ReplicaOptions {
 
     /** None for a user who may not read the tokens, to whom the replica will then say that one is needed. */
     private static @Nullable String strongestTokenIn(ConfigFile file) throws IOException {
-        if (!(file.value("tokens") instanceof String tokens) || !Files.isReadable(Path.of(tokens))) {
+        if (!(file.path("tokens") instanceof Path tokens) || !Files.isReadable(tokens)) {
             return null;
         }
-        return Tokens.secretsIn(Path.of(tokens)).entrySet().stream()
+        return Tokens.secretsIn(tokens).entrySet().stream()
                 .max(Map.Entry.comparingByValue())
                 .map(Map.Entry::getKey)
                 .orElse(null);

@@ -2,7 +2,6 @@ package tideline.cli.folder;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.concurrent.Callable;
@@ -10,7 +9,6 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import tideline.cli.data.ProgressMeter;
 import tideline.client.Json;
 import tideline.server.StartupException;
 import tideline.server.backup.BackupReader;
@@ -22,7 +20,7 @@ import tideline.server.text.PlainNames;
         sortOptions = false,
         description = "Makes a data folder from a backup. Once it is served, its peers send what came since.")
 public final class RestoreCommand implements Callable<Integer> {
-    @Parameters(paramLabel = "FILE", description = "What 'tideline backup' saved.")
+    @Parameters(paramLabel = "FILE", description = "What 'tideline backup' saved. - is standard input.")
     private Path file = Path.of("");
 
     @Option(names = "--data", paramLabel = "DIR", required = true, description = "A folder that is empty or absent.")
@@ -39,8 +37,9 @@ public final class RestoreCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, StartupException {
         Result result;
-        try (InputStream in = Files.newInputStream(file);
-                var progress = ProgressMeter.ofBytes("restoring", Files.size(file))) {
+        var input = new BackupInput(file);
+        try (InputStream in = input.open();
+                var progress = input.meter("restoring")) {
             var backup = new BackupReader(in, bytes -> progress.advance(bytes.length));
             String replica = name == null ? backup.header().replica() : PlainNames.require("replica", name);
             Restore.run(backup, data, replica);

@@ -27,7 +27,7 @@ import tideline.server.offline.Verification;
 public final class VerifyCommand implements Callable<Integer> {
     private static final int DAMAGED = 3;
 
-    @Parameters(paramLabel = "PATH", description = "A data folder, or a backup file.")
+    @Parameters(paramLabel = "PATH", description = "A data folder, or a backup file. - is a backup on standard input.")
     private Path path = Path.of("");
 
     @Option(names = "--json", description = "Print JSON.")
@@ -63,10 +63,15 @@ public final class VerifyCommand implements Callable<Integer> {
     }
 
     private List<String> verifyBackup() throws IOException {
-        try (InputStream in = Files.newInputStream(path);
-                var progress = ProgressMeter.ofBytes("checking", Files.size(path))) {
-            counts.put("bytes", Files.size(path));
-            new BackupReader(in, bytes -> progress.advance(bytes.length)).readToEnd();
+        var input = new BackupInput(path);
+        try (InputStream in = input.open();
+                var progress = input.meter("checking")) {
+            counts.put("bytes", 0L);
+            new BackupReader(in, bytes -> {
+                        counts.merge("bytes", (long) bytes.length, Long::sum);
+                        progress.advance(bytes.length);
+                    })
+                    .readToEnd();
             return List.of();
         } catch (BackupReader.Unsound damage) {
             return List.of(String.valueOf(damage.getMessage()));

@@ -27,7 +27,9 @@ public record ConfigFile(Map<String, List<String>> settings) {
             for (String line : Files.readAllLines(file)) {
                 String setting = COMMENT.matcher(line).replaceFirst("").strip();
                 String[] entry = setting.split("\\s*=\\s*", 2);
-                if (entry.length == 2) {
+                if (entry.length == 2 && entry[1].isEmpty()) {
+                    throw unusable(file, entry[0] + " has no value. Give it one, or remove the line");
+                } else if (entry.length == 2) {
                     settings.computeIfAbsent(entry[0], _ -> new ArrayList<>()).add(entry[1]);
                 } else if (!setting.isEmpty()) {
                     throw unusable(file, "'" + line + "' is not 'flag = value'");
@@ -43,6 +45,10 @@ public record ConfigFile(Map<String, List<String>> settings) {
     public @Nullable String value(String flag) {
         List<String> values = settings.get(flag);
         return values == null ? null : String.join(",", values);
+    }
+
+    public @Nullable Path path(String flag) {
+        return value(flag) instanceof String value ? UserPath.of(value) : null;
     }
 
     public boolean isOn(String flag) {

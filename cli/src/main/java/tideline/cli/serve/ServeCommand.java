@@ -237,6 +237,7 @@ public final class ServeCommand implements Callable<Integer> {
     @Override
     public Integer call() throws StartupException {
         Config config = config();
+        HangUps.ignore();
         // A name that failed to resolve in a tunnel must be tried again the moment the link is back.
         Security.setProperty("networkaddress.cache.negative.ttl", "0");
         var supervisor = new Supervisor(config);
@@ -251,11 +252,17 @@ public final class ServeCommand implements Callable<Integer> {
             // Being asked to stop is no failure, whatever status the JVM gives to a signal.
             runtime.halt(0);
         }));
-        Address listening = server.listenAddress();
-        System.out.println("ready name=" + name + " http=" + server.httpAddress()
-                + (listening == null ? "" : " listen=" + listening));
-        log.error("stopping at once; all that was acknowledged is in the log", supervisor.awaitFailure());
-        runtime.halt(1);
+        try {
+            Address listening = server.listenAddress();
+            System.out.println("ready name=" + name + " http=" + server.httpAddress()
+                    + (listening == null ? "" : " listen=" + listening));
+            log.error("stopping at once; all that was acknowledged is in the log", supervisor.awaitFailure());
+        } catch (RuntimeException | Error failure) {
+            log.error("stopping at once; all that was acknowledged is in the log", failure);
+        } finally {
+            // Any other way out would run the hook, which reports a stop that was asked for.
+            runtime.halt(1);
+        }
         return 1;
     }
 

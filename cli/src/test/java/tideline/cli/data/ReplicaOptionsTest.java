@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -58,6 +59,28 @@ class ReplicaOptionsTest {
     @Test
     void theFilesTokenIsNotSentToAnotherMachine() throws IOException {
         assertEquals(Endpoint.at("http://depot-2:7443"), endpoint("--url=depot-2:7443"));
+    }
+
+    @Test
+    void aTokenInAVariableIsTakenAsItStands() throws IOException {
+        String token = "pa$$word-${user.name}-%n-0123456789";
+        assertEquals(
+                token,
+                new ReplicaOptions().endpoint(Map.of("TIDELINE_TOKEN", token)).token());
+    }
+
+    @Test
+    void emptyVariablesLeaveEverythingToTheConfigFile() throws IOException {
+        var variables = Map.of(
+                "TIDELINE_URL", "", "TIDELINE_TOKEN", "", "TIDELINE_CA", "", "TIDELINE_CONFIG", config.toString());
+        assertEquals(endpoint(), new ReplicaOptions().endpoint(variables));
+    }
+
+    @Test
+    void hostsWithUnderscoresAreToldApart() throws IOException {
+        Files.writeString(config, Files.readString(config).replace("0.0.0.0", "depot_1"));
+        assertEquals(ADMIN, endpoint("--url=depot_1:7443").token());
+        assertEquals(Endpoint.at("http://depot_2:7443"), endpoint("--url=depot_2:7443"));
     }
 
     private Endpoint endpoint(String... flags) throws IOException {

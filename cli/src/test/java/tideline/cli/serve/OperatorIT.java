@@ -35,6 +35,7 @@ class OperatorIT {
     private static final String PARTIAL = "--allow-partial";
 
     private final List<Process> processes = new ArrayList<>();
+    private String javaOptions = "";
 
     @TempDir
     Path dir;
@@ -85,6 +86,62 @@ class OperatorIT {
         assertFalse(new String(Files.readAllBytes(file), UTF_8).contains("yesterday's"));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"backup", "export"})
+    void anOutputIsWrittenThroughALinkOrAPipeAndNeverReplacesIt(String command) throws Exception {
+        configure(serve());
+        run(0, "put", "defects", "D1", "{}");
+        Path target = Files.writeString(dir.resolve("on-another-disk"), "old");
+        Path link = Files.createSymbolicLink(dir.resolve("latest"), target);
+        run(2, command, "latest", PARTIAL);
+        run(0, command, "latest", "--overwrite", PARTIAL);
+        assertTrue(Files.isSymbolicLink(link));
+        assertWhole(command, target);
+
+        Path pipe = dir.resolve("pipe");
+        assertEquals(0, new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor());
+        processes.add(new ProcessBuilder("cat", pipe.toString()).start());
+        run(0, command, "pipe", "--overwrite", PARTIAL);
+        assertFalse(Files.isRegularFile(pipe));
+        Path piped = Files.write(
+                dir.resolve("piped"), processes.getLast().getInputStream().readAllBytes());
+        assertWhole(command, piped);
+
+        Files.delete(target);
+        assertTrue(run(2, command, "latest", "--overwrite", PARTIAL).contains("which is not there"));
+        assertTrue(run(2, command, "certs", "--overwrite", PARTIAL).contains("is a folder"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"-", "/dev/stdout"})
+    void aBackupIsPipedIntoARestore(String output) throws Exception {
+        configure(serve());
+        run(0, "put", "defects", "D1", "{\"severity\":5}");
+        for (Process step : ProcessBuilder.startPipeline(
+                List.of(tideline("backup", output, PARTIAL), tideline("restore", "-", "--data=copy")))) {
+            assertEquals(0, step.waitFor());
+        }
+
+        assertFalse(Files.exists(dir.resolve("-")));
+        String copy = serve("--data=copy", "--http=127.0.0.1:0", "--isolated");
+        assertTrue(run(0, "export", "-", "--url=" + copy, PARTIAL).contains("{\"severity\":5}"));
+    }
+
+    @Test
+    void aHostNameWithAnUnderscoreIsCalledAndItsCertificateIsStillChecked() throws Exception {
+        CertificateAuthority.open(dir.resolve("certs")).issue("train-1", List.of("rail_train_1"), Duration.ofDays(1));
+        Files.writeString(dir.resolve("hosts"), "127.0.0.1 localhost rail_train_1 rail_train_2 other\n");
+        String address = serve();
+        javaOptions = "-Djdk.net.hosts.file=hosts";
+        String token = "--token=read-0123456789abcdef";
+
+        run(0, "status", "--ca=certs/ca.pem", token, "--url=https://" + address.replace("127.0.0.1", "rail_train_1"));
+        for (String host : List.of("rail_train_2", "other")) {
+            String url = "--url=https://" + address.replace("127.0.0.1", host);
+            assertTrue(run(5, "status", "--ca=certs/ca.pem", token, url).contains("doesn't match"));
+        }
+    }
+
     @Test
     void aWriteThatMustWaitIsNotReportedAsSaved() throws Exception {
         configure(serve());
@@ -133,6 +190,14 @@ class OperatorIT {
         }
     }
 
+    private void assertWhole(String command, Path output) throws Exception {
+        if (command.equals("backup")) {
+            run(0, "verify", output.toString());
+        } else {
+            assertTrue(Files.readString(output).matches("\\{.*\"D1\".*}\n"));
+        }
+    }
+
     private static void answerInTheClear(ServerSocket depot) {
         while (!depot.isClosed()) {
             try (Socket link = depot.accept()) {
@@ -177,6 +242,7 @@ class OperatorIT {
         var command = new ProcessBuilder(LAUNCHER).directory(dir.toFile());
         command.command().addAll(List.of(arguments));
         command.environment().put("TIDELINE_CONFIG", "tideline.conf");
+        command.environment().put("TIDELINE_JAVA_OPTS", javaOptions);
         return command;
     }
 }

@@ -17,7 +17,10 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -29,6 +32,7 @@ class ServeIT {
     private static final String LAUNCHER = System.getProperty("tideline.home") + "/bin/tideline";
 
     private final List<Process> processes = new ArrayList<>();
+    private final Map<String, String> variables = new HashMap<>();
 
     @TempDir
     Path dir;
@@ -94,6 +98,58 @@ class ServeIT {
         assertTrue(complaint.startsWith("tideline: cannot load the native library of zstd"), complaint);
     }
 
+    @Test
+    void aReplicaOutlivesSighup() throws Exception {
+        Process replica = serve(dir);
+        String address = addressOf(replica);
+        assertEquals(
+                0,
+                new ProcessBuilder("bash", "-c", "kill -HUP " + replica.pid())
+                        .start()
+                        .waitFor());
+
+        assertFalse(replica.waitFor(5, TimeUnit.SECONDS));
+        assertEquals(200, call("PUT", address));
+    }
+
+    @Test
+    void aLostManifestIsRecognisedOnAHostThatSpeaksGerman() throws Exception {
+        variables.put("LANGUAGE", "de");
+        stopAfterAWrite(serve(dir));
+        try (var manifests = Files.newDirectoryStream(dir.resolve("data/store"), "MANIFEST-*")) {
+            for (Path manifest : manifests) {
+                Files.delete(manifest);
+            }
+        }
+
+        assertEquals(200, call("PUT", addressOf(serve(dir))));
+    }
+
+    /** The link has a plain name, and the shell spells the emoji, so that this JVM's locale does not matter. */
+    @Test
+    void aSoundStoreIsLeftAloneInAFolderThatRocksDbCannotName() throws Exception {
+        stopAfterAWrite(serve(dir));
+        String move = "name=$'\\xf0\\x9f\\x9a\\x82'; mv data $name && ln -s $name data";
+        assertEquals(
+                0,
+                new ProcessBuilder("bash", "-c", move)
+                        .directory(dir.toFile())
+                        .start()
+                        .waitFor());
+
+        Process replica = serve(dir);
+        assertNull(replica.inputReader().readLine());
+        String complaint = new String(replica.getErrorStream().readAllBytes(), UTF_8);
+        assertTrue(complaint.contains("U+1F682"), complaint);
+        assertFalse(Files.exists(dir.resolve("data/salvage")));
+    }
+
+    private static void stopAfterAWrite(Process replica) throws Exception {
+        assertEquals(200, call("PUT", addressOf(replica)));
+        replica.toHandle().destroy();
+        assertEquals(0, replica.waitFor());
+    }
+
     private Process serve(Path scratch, String... javaOptions) throws IOException {
         Path config =
                 Files.writeString(dir.resolve("conf"), "http = 127.0.0.1:0\nlisten = 127.0.0.1:0\ninsecure = false\n");
@@ -103,6 +159,7 @@ class ServeIT {
         command.environment().put("TIDELINE_DATA", dir.resolve("data").toString());
         command.environment()
                 .put("TIDELINE_JAVA_OPTS", "-Djava.io.tmpdir=" + scratch + " " + String.join(" ", javaOptions));
+        command.environment().putAll(variables);
         processes.add(command.start());
         return processes.getLast();
     }

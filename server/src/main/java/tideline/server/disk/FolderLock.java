@@ -2,6 +2,7 @@ package tideline.server.disk;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static tideline.base.Libc.function;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
@@ -14,7 +15,6 @@ import java.nio.file.Path;
  * A lock on a folder itself, which nobody can take for a stale file and delete. Java cannot lock a folder, so this calls
  * {@code flock}. The operating system frees the lock when its holder dies.
  */
-@SuppressWarnings("restricted")
 public final class FolderLock implements AutoCloseable {
     private static final int READ_ONLY_CLOSE_ON_EXEC = 0x80000;
     private static final int EXCLUSIVE_WITHOUT_WAITING = 2 | 4;
@@ -54,10 +54,5 @@ public final class FolderLock implements AutoCloseable {
                 throw new IllegalStateException("a native call failed", e);
             }
         }
-    }
-
-    private static MethodHandle function(String name, FunctionDescriptor signature, Linker.Option... options) {
-        Linker linker = Linker.nativeLinker();
-        return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature, options);
     }
 }

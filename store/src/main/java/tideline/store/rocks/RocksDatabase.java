@@ -16,9 +16,9 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tideline.base.disk.DescriptorShortage;
 import tideline.base.disk.DiskFullException;
 import tideline.base.disk.FileTrees;
+import tideline.base.disk.SystemError;
 import tideline.store.api.StoreDamagedException;
 import tideline.store.api.StoreFailedException;
 import tideline.store.row.KeyRange;
@@ -189,7 +189,7 @@ public final class RocksDatabase implements AutoCloseable {
                     .ingestExternalFile(files, options.setMoveFiles(true).setWriteGlobalSeqno(false));
         } catch (RocksDBException e) {
             RuntimeException failure = RocksFailures.of(e);
-            boolean isInDoubt = failure instanceof UncheckedIOException && !DescriptorShortage.isBehind(e);
+            boolean isInDoubt = failure instanceof UncheckedIOException && !SystemError.NO_DESCRIPTORS.isBehind(e);
             throw isInDoubt || rocksOptions.errors().hasStopped() ? new StoreFailedException(failure) : failure;
         }
     }

@@ -1,5 +1,6 @@
 package tideline.store.rocks;
 
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -13,6 +14,7 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Status;
 import tideline.base.disk.DiskFullException;
+import tideline.base.disk.SystemError;
 import tideline.store.api.StoreDamagedException;
 
 /** Sorts RocksDB's failures by what the caller can do about them. */
@@ -28,9 +30,7 @@ final class RocksFailures {
 
     static RuntimeException of(RocksDBException failure) {
         Status status = failure.getStatus();
-        // Nobody else deletes RocksDB's files, so one that is not there was lost, or its name was garbled.
-        if ((status != null && status.getCode() == Status.Code.Corruption)
-                || String.valueOf(failure.getMessage()).contains("No such file")) {
+        if ((status != null && status.getCode() == Status.Code.Corruption) || namesLostFile(failure)) {
             return corruption(failure);
         }
         if (READ_FAILED.matcher(String.valueOf(failure.getMessage())).find()) {
@@ -68,10 +68,23 @@ final class RocksFailures {
     }
 
     static RuntimeException of(IOException failure) {
-        String message = String.valueOf(failure.getMessage());
-        return message.contains("No space left") || message.contains("quota exceeded")
+        return SystemError.NO_ROOM.isBehind(failure)
                 ? new DiskFullException("no room for the store", failure)
                 : new UncheckedIOException(failure);
+    }
+
+    /**
+     * Nobody else deletes RocksDB's files, so one that is gone from its folder was lost, or its name was garbled. If the
+     * file is there, or the whole folder cannot be found, the fault is in the path and says nothing about the store.
+     */
+    private static boolean namesLostFile(RocksDBException failure) {
+        Matcher missing = Pattern.compile(": (/.*?): " + Pattern.quote(SystemError.NO_SUCH_FILE.text()))
+                .matcher(String.valueOf(failure.getMessage()));
+        if (!missing.find()) {
+            return false;
+        }
+        File file = new File(missing.group(1));
+        return !file.exists() && file.getParentFile() instanceof File folder && folder.isDirectory();
     }
 
     private static StoreDamagedException corruption(RocksDBException failure) {

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -18,6 +19,7 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileManager;
 import org.rocksdb.SstFileWriter;
 import tideline.base.disk.DiskFullException;
+import tideline.base.disk.SystemError;
 import tideline.store.api.StoreDamagedException;
 
 class RocksFailuresTest {
@@ -59,5 +61,17 @@ class RocksFailuresTest {
         Files.write(table, spoilt);
         assertFalse(assertThrows(StoreDamagedException.class, refusal.readsAgain()::getAsBoolean)
                 .mayPass());
+    }
+
+    @Test
+    void aMissingFileIsDamageOnlyIfItIsGoneFromItsFolder(@TempDir Path folder) throws IOException {
+        assertInstanceOf(StoreDamagedException.class, notFound(folder.resolve("MANIFEST-000005")));
+        assertInstanceOf(UncheckedIOException.class, notFound(folder.resolve("moved/MANIFEST-000005")));
+        assertInstanceOf(UncheckedIOException.class, notFound(Files.createFile(folder.resolve("CURRENT"))));
+    }
+
+    private static RuntimeException notFound(Path file) {
+        return RocksFailures.of(
+                new RocksDBException("While opening a file: " + file + ": " + SystemError.NO_SUCH_FILE.text()));
     }
 }

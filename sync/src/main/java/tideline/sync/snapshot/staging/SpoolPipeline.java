@@ -7,8 +7,8 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.MalformedException;
-import tideline.base.disk.DescriptorShortage;
 import tideline.base.disk.DiskFullException;
+import tideline.base.disk.SystemError;
 import tideline.clock.ClockMap;
 import tideline.store.api.StoreDamagedException;
 import tideline.sync.host.Environment;
@@ -191,7 +191,7 @@ final class SpoolPipeline {
             old.discard();
             spool.delete();
         } catch (UncheckedIOException failure) {
-            throw DescriptorShortage.isBehind(failure)
+            throw SystemError.NO_DESCRIPTORS.isBehind(failure)
                     ? failure
                     : new IllegalStateException("the disk will not even delete a file", failure);
         }
@@ -214,7 +214,7 @@ final class SpoolPipeline {
             env.changed();
         };
         env.loop().offload(lane, () -> attempt(work, lane), attempt -> {
-            if (attempt.fault() instanceof RuntimeException fault && DescriptorShortage.isBehind(fault)) {
+            if (attempt.fault() instanceof RuntimeException fault && SystemError.NO_DESCRIPTORS.isBehind(fault)) {
                 env.loop().schedule(SHORTAGE_MILLIS, () -> finish.accept(attempt));
             } else {
                 finish.accept(attempt);
