@@ -19,7 +19,7 @@ import tideline.server.offline.Restore;
 
 /** This build opens what each release left on a disk. */
 @ParameterizedClass
-@ValueSource(strings = {"9e0b540", "0.2.0"})
+@ValueSource(strings = {"9e0b540", "0.2.0", "0.3.0"})
 class OldFoldersTest {
     private static final String NOBODY = "127.0.0.1:1";
 
