@@ -4,6 +4,8 @@ This is the long form of [the manual's page](../docs/limits.md), as it stood at 
 
 ## Requests
 
+The status, the metrics, the clock maps and the view of the fleet grow with the fleet, so four are made at a time and the rest wait. Clients that ask and do not read can delay them, by 3 s for every four.
+
 Writes that `wait_for=peer` are already saved, so they are never refused. If the replica runs out of connections, they get their 202 early.
 
 There is one exception to the first rule. A `keep` write must list the concurrent values that it replaces. If one request's list does not fit in the
@@ -23,6 +25,32 @@ up to 19 s: see [the journal](budgets.md).
 A feed or live query that is opened as a WebSocket counts towards the same limits. Its client may send only pings, pongs and a close, of 125 bytes at most.
 A browser's other calls share six connections to a host, over all its tabs. So six `EventSource`s still block a page's writes, and so do six calls that are slow
 (`wait_for`, or a query without an index) until one ends. A browser does not tell a page that a certificate was refused, so there the TypeScript client cannot say that such a write was not sent.
+
+## Memory and disk
+
+The sum is tested, but it is a sum of estimates. One request that is larger than its share is admitted alone, so the largest batch takes about 150 MB on any heap,
+and a replica always accepts 1,928 connections. Below 1 GB the shares therefore add up to more than the heap, and the store makes up for it by taking less.
+
+`LinkShare` divides `LINKS`. Each part is for all links together, and nothing in it is set aside for a link, so a slow one keeps no other waiting.
+
+| part | at most | for | when it is used up |
+|---|---|---|---|
+| `ARRIVING` | 46 MB | frames of over 32 KiB that have begun to arrive | They go to a file. |
+| `UNSEEN` | 15 MB | whole frames that the protocol's thread has yet to look at | They take turns. |
+| `UNLOGGED` | 61 MB | peers' writes on their way into the log | A stream that brings over 16 KiB more is ended, and asked for again in its turn. |
+| `PREFIXES` | 30 MB | what cut links had brought of a message | The oldest is dropped. |
+| `LEAVING` | 61 MB | frames of over 32 KiB that are being sent | They go to a file. |
+| `BROADCAST` | 30 MB | a depot's live broadcast | The oldest batch is dropped. |
+
+Each part may be overdrawn by one message or window. A frame that finds room neither in memory nor on the disk ends a link, which is dialled again and goes on from where it was cut: its own if it is arriving, and otherwise the slowest. Besides these, each link has its
+clock maps and up to about 200 KB of buffers. One name may have six links, and a replica 8,192.
+After damage, up to 32 links that are [sent writes from `salvage/`](../docs/protocol.md#writes-that-were-set-aside) each keep up to a segment of 4 MB.
+
+Snapshots on their way in or out have no share, since one may be as large as the store. When a write finds the disk full all the same, derived data gives way
+before its client gets 507: prepared snapshots and snapshots in transit are deleted, and clients whose answers wait in files are cut off. The write is tried again
+meanwhile, for up to ten seconds. A snapshot that is already being installed is not given up.
+
+Derived data gives way to peers' writes too, within a second. So a replica whose disk is too small for the snapshot that it needs has no indexes until it has more room.
 
 ## The store and snapshots
 
@@ -199,7 +227,7 @@ The sections above give the misses that belong to them. These are the rest. Thos
 ## What the checks do not cover
 
 - **The default simulation has a stand-in for the store.** Only `simulate --store` runs the shipped one, and a seed of that costs about a hundred times as much, so far fewer have been run.
-- **Reaching a path is not finding its fault.** `simulate --store` finds the four worst faults that outsiders reported, but only after we had [aimed it at them](store-simulation.md).
+- **Reaching a path is not finding its fault.** `simulate --store` finds the four worst faults that other models reported, but only after we had [aimed it at them](store-simulation.md).
   A fault that needs some other five things at once may well escape it.
 - `simulate --store` interleaves the store's threads only where they take a lock or begin a file, so it misses races inside RocksDB. RocksDB's files are real, so its power cuts fall between files and
   never tear one; `StoreCrashTest` and `DiskFaultsIT` cover that. It checks what is read, and not how much space is used.
