@@ -1,4 +1,4 @@
-"""On top of rogue.py: a hand-made peer of link version 4 or later, whose heartbeats the script can choose."""
+"""On top of rogue.py: a hand-made peer whose heartbeats the script can choose."""
 import os
 import sys
 sys.dont_write_bytecode = True
@@ -19,7 +19,7 @@ def beat(state=CURRENT, stream=True, lags=(), log_end=0, cut_off=False, radius=0
 
 
 class Thief(Rogue):
-    def __init__(self, replica, folder, name="stolen", role="train", version=4, announce={}, yours={}, instance=None, **status):
+    def __init__(self, replica, folder, name="stolen", role="train", announce={}, yours={}, instance=None, **status):
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
         context.load_cert_chain(folder / "cert.pem", folder / "key.pem")
@@ -29,16 +29,16 @@ class Thief(Rogue):
         self.sending, self.refusal, self.announced, self.status = threading.Lock(), None, announce, status
         self.instance, self.their_map = instance or random.getrandbits(62), None
         thread(self._read)
-        versions = b"\2" if version == 2 else b"\x82" + b"\x80" * (version - 3) + b"\0"
         if greeting := self.next(b"H"):
             greeting.var(), greeting.raw(greeting.var()), greeting.raw(1)
             self.their_instance = struct.unpack(">q", greeting.raw(8))[0]
             greeting.raw(1), greeting.raw(greeting.var())
-            self.send(b"H" + versions + sized(name) + bytes([role == "train"]) + long(self.instance) + b"\2" + sized("railway") + greeting.data[greeting.at:])
+            self.send(b"H\6" + sized(name) + bytes([role == "train"]) + long(self.instance) + b"\2" + sized("railway") + greeting.data[greeting.at:])
             self.send(b"M" + heads(announce) + b"\0\1\0")
             if theirs := self.next(b"M"):
                 self.their_map = theirs.heads()
                 self.send(b"C" + b"\0" * len(self.their_map) + heads({}) + heads(yours))
+                self.send(b"l" + long(0) + b"\0")  # It knows of no revocation.
                 thread(self._beat)
 
     def _beat(self):

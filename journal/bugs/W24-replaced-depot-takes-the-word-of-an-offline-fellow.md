@@ -2,7 +2,7 @@
 
 Status: partly mended
 
-Scripts: `replaced-depot-denies-what-a-depot-unknown-to-the-rest-holds`, `depot-waits-for-a-fellow-behind-the-oldest-version`
+Scripts: `replaced-depot-denies-what-a-depot-unknown-to-the-rest-holds`
 
 Found by: the tester of the operator's tools.
 

@@ -4,7 +4,7 @@ Status: partly mended
 
 Found by: the search for bugs at the start of the round. The full Btrfs by an attacker of its mend, and a memo that fails with an IO error by its author, in review.
 
-Scripts: `full-btrfs-with-no-marks-forgets-a-backlog`, `going-back-and-forth-forgets-a-backlog full`
+Scripts: `full-btrfs-with-no-marks-forgets-a-backlog`
 
 The scripts for the parts that are mended are not kept in the project: `current-after-half-a-catch-up`, `full-btrfs-forgets-a-backlog`.
 

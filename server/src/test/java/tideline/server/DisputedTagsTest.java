@@ -499,7 +499,7 @@ class DisputedTagsTest {
         assertEquals(kept, train.get(note("survey")).tag());
     }
 
-    /** That depot cannot compare, and its snapshot has the tombstone. */
+    /** That depot's snapshot has the tombstone. */
     @Test
     void norAtADepotOfAnOlderReleaseWhoseLogHasMovedOn() throws Exception {
         saveTen();
@@ -516,7 +516,7 @@ class DisputedTagsTest {
         }
         rollBack();
 
-        restartBothWithARevocation(4);
+        restartBothWithARevocation(ProtocolVersions.OLDEST);
 
         awaitBothHold(10);
     }

@@ -23,6 +23,7 @@ import tideline.record.Write;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
 import tideline.server.net.Address;
+import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.Role;
 import tideline.sync.wire.Codec;
@@ -43,7 +44,7 @@ final class Forger implements AutoCloseable {
     }
 
     Forger(TestServer victim, ClockMap claimed, Role role) throws IOException {
-        this(victim, claimed, role, 3);
+        this(victim, claimed, role, ProtocolVersions.OLDEST);
     }
 
     Forger(TestServer victim, ClockMap claimed, Role role, int version) throws IOException {
@@ -55,6 +56,7 @@ final class Forger implements AutoCloseable {
         send(new Message.MapAnnouncement(claimed, false, true, false));
         victimsMap = next(Message.MapAnnouncement.class).newest();
         send(new Message.CommonHeads(ClockMap.EMPTY, ClockMap.EMPTY));
+        send(new Message.Revoked(0, List.of()));
         beat();
     }
 
@@ -236,6 +238,9 @@ final class Forger implements AutoCloseable {
             Message message = codec.decode(frame);
             if (kind.isInstance(message)) {
                 return kind.cast(message);
+            }
+            if (message instanceof Message.CompareWrites || message instanceof Message.ProbeWrites) {
+                send(new Message.WritesCompared(0, 0, List.of()));
             }
         }
     }

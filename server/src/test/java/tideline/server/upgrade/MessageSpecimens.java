@@ -46,7 +46,7 @@ final class MessageSpecimens {
             new Sighting.Progress(ReplicaState.CURRENT, 10, 11, "train-1"));
 
     static final List<Message> ALL = List.of(
-            new Message.Hello(3, "train-17", Role.TRAIN, 4, MEMBERSHIP),
+            new Message.Hello(7, "train-17", Role.TRAIN, 4, MEMBERSHIP),
             new Message.MembershipUpdate(MEMBERSHIP),
             new Message.Refusal("another fleet"),
             new Message.MapAnnouncement(LATE, false, true, false),

@@ -18,23 +18,20 @@ import tideline.sync.model.Role;
  * have read. It knows the format by itself, without {@code Codec}, so that a change there cannot hide from it.
  */
 final class RecordedPeer {
-    private static final String ABOUT_THE_LINK = "HJMCB";
-    private static final String ABOUT_A_STREAM = "RLAX?VWOS.E";
-    private static final String ABOUT_THE_LINK_SINCE_3 = "fjklnoqrstuvwx";
-    private static final String ABOUT_A_STREAM_SINCE_3 = "abcdep";
+    private static final String ABOUT_THE_LINK = "HJMCBTGKY[]{|}<fjklnoqrstuvwx";
+    private static final String ABOUT_A_STREAM = "RLAX?VWOS.ED()abcdep";
+    private static final int LINK_VERSION = 6;
     private static final int BLOCK_FORMAT = 6;
     private static final int CHUNK_FORMAT = 5;
 
     /** Stands for a {@code Writes} that has blocks in it. */
     static final char BLOCKS = 'w';
 
-    private final String known;
     private final Socket socket;
     private final DataInputStream in;
     private final Set<Character> heard = new HashSet<>();
 
-    RecordedPeer(Socket socket, int version) throws IOException {
-        known = ABOUT_THE_LINK + ABOUT_A_STREAM + (version < 3 ? "" : ABOUT_THE_LINK_SINCE_3 + ABOUT_A_STREAM_SINCE_3);
+    RecordedPeer(Socket socket) throws IOException {
         this.socket = socket;
         socket.setSoTimeout(60_000);
         in = new DataInputStream(socket.getInputStream());
@@ -43,7 +40,7 @@ final class RecordedPeer {
     /** Plays the handshake and each end's first stream, less the confirmations, whose counts depend on timing. */
     void play(Transcript transcript, Role role) throws IOException {
         for (byte[] frame : transcript.saidBy(role)) {
-            boolean isOfLaterStream = (ABOUT_A_STREAM + ABOUT_A_STREAM_SINCE_3).indexOf(frame[0]) >= 0 && frame[1] != 1;
+            boolean isOfLaterStream = ABOUT_A_STREAM.indexOf(frame[0]) >= 0 && frame[1] != 1;
             boolean isConfirmation = (frame[0] == 'A' && frame[2] != 0) || frame[0] == 's';
             if (!isOfLaterStream && !isConfirmation && frame[0] != 'E') {
                 await(cueFor((char) frame[0], role));
@@ -76,11 +73,11 @@ final class RecordedPeer {
         var fields = new ByteReader(frame);
         char kind = (char) fields.oneByte();
         assertTrue(
-                known.indexOf(kind) >= 0,
+                (ABOUT_THE_LINK + ABOUT_A_STREAM).indexOf(kind) >= 0,
                 () -> "a refusal, or no message of that version: " + new String(frame, StandardCharsets.ISO_8859_1));
         heard.add(kind);
         switch (kind) {
-            case 'H' -> assertEquals(2, fields.varLong(), "the version in the greeting");
+            case 'H' -> assertEquals(LINK_VERSION, fields.varLong(), "the version in the greeting");
             case 'W' -> hearBlocks(fields);
             case 'S' -> {
                 skipNumbers(fields, 2);

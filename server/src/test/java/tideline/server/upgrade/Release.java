@@ -35,10 +35,6 @@ record Release(String name, Path root) {
         return new Release(name, into);
     }
 
-    int linkVersion() {
-        return name.equals("9e0b540") ? 2 : 3;
-    }
-
     String text(String file) throws IOException {
         return Files.readString(root.resolve(file));
     }

@@ -17,8 +17,6 @@ import tideline.sync.wire.UpstreamLag;
  * writes that no disk has, or no sound replica is left. Any other fleet must recover by itself.
  */
 public final class Operator {
-    /** The first version of the protocol in which a depot's return is reported. */
-    private static final int REPORTS_RETURNS = 4;
 
     /** Time for every peer to come back, and for the claims of those that have lost their disks to lapse. */
     private static final long PATIENCE_MILLIS = 25_000;
@@ -57,11 +55,9 @@ public final class Operator {
         return !surviving.containsAll(heads) && !mustLapse(claim);
     }
 
-    /** Every depot's return is reported throughout the fleet, unless older releases or a namesake are in the way. */
+    /** Every depot's return is reported throughout the fleet, unless a namesake is in the way. */
     private boolean mustLapse(Claim claim) {
         return !fleet.hasClones()
-                && fleet.machines().stream()
-                        .allMatch(machine -> machine.settings().linkVersion() >= REPORTS_RETURNS)
                 && fleet.machinesThatAre(Role.DEPOT).stream()
                         .anyMatch(
                                 depot -> depot.toString().equals(claim.holder().name()));

@@ -42,7 +42,7 @@ final class CatchUpMethodSwitch {
     @Nullable
     Resume resumeFor(long stream) {
         boolean compacted = isPossible() && (policy.isWanted() || !staged.isEmpty());
-        boolean resumes = peer.canTake(Resume.class) && !staged.isEmpty() && !staged.isComplete();
+        boolean resumes = !staged.isEmpty() && !staged.isComplete();
         return compacted || resumes ? new Resume(stream, staged.progress(), compacted) : null;
     }
 
@@ -50,9 +50,7 @@ final class CatchUpMethodSwitch {
     @Nullable
     ResumeHints hintsFor(long stream) {
         boolean hasAny = staged.progress().nextKey().length > 0 || installation.needsSmallSteps();
-        return hasAny && peer.canTake(ResumeHints.class)
-                ? new ResumeHints(stream, staged.knownClocks(), installation.needsSmallSteps())
-                : null;
+        return hasAny ? new ResumeHints(stream, staged.knownClocks(), installation.needsSmallSteps()) : null;
     }
 
     /** Asks for an estimate if this backlog is too slow. */
@@ -87,7 +85,6 @@ final class CatchUpMethodSwitch {
     private boolean isPossible() {
         return env.settings().catchUp() == CatchUpMode.AUTO
                 && peer.role() == Role.DEPOT
-                && peer.canTake(EstimateWanted.class)
                 && !staged.isComplete()
                 && installation.hasRoom();
     }

@@ -425,8 +425,7 @@ public final class Inbound implements CatchUpPermit.Holder {
         stream++;
         progress.onAsked();
         nextAskMillis = env.nowMillis() + MIN_ASK_INTERVAL_MILLIS;
-        boolean mayResume = !peer.isNeighbour()
-                || (peer.canSwapSnapshots() && (env.settings().peers().isEmpty() || isBelowCutoff(reply)));
+        boolean mayResume = !peer.isNeighbour() || env.settings().peers().isEmpty() || isBelowCutoff(reply);
         Resume resume = mayResume ? methodSwitch.resumeFor(stream) : null;
         phase = new Asked(new SentRequest(permit, staged, resume), false, null);
         if (resume != null) {
@@ -520,8 +519,7 @@ public final class Inbound implements CatchUpPermit.Holder {
     }
 
     private boolean mayStage(boolean belowCutoff) {
-        return peer.canSwapSnapshots()
-                && !installation.isUnderWay()
+        return !installation.isUnderWay()
                 && installation.hasRoom()
                 && (!belowCutoff || link.settlesForSnapshot(belowCutoffSinceMillis));
     }

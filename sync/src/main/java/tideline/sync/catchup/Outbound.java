@@ -21,7 +21,6 @@ import tideline.sync.model.CatchUpMethod;
 import tideline.sync.model.ReplicaEvent;
 import tideline.sync.model.ReplicaStatus;
 import tideline.sync.model.Role;
-import tideline.sync.model.TransferPlan;
 import tideline.sync.stream.StreamSender;
 import tideline.sync.stream.TransferNeed;
 import tideline.sync.wire.Message.Ack;
@@ -33,7 +32,6 @@ import tideline.sync.wire.Message.End;
 import tideline.sync.wire.Message.EstimateWanted;
 import tideline.sync.wire.Message.PlanChosen;
 import tideline.sync.wire.Message.Queued;
-import tideline.sync.wire.Message.ReclaimedMap;
 import tideline.sync.wire.Message.Request;
 import tideline.sync.wire.Message.Resume;
 import tideline.sync.wire.Message.ResumeHints;
@@ -117,11 +115,6 @@ public final class Outbound {
         this.confirmations = confirmations;
         frontier = new PeerFrontier(env);
         footnotes = new MapFootnotes(env.lineage());
-    }
-
-    /** Version 2 would add a whole snapshot to what it has, and so keep the records that were deleted meanwhile. */
-    public static boolean canSendSnapshot(Peer peer, CausalContext held, Environment env) {
-        return peer.canTake(ReclaimedMap.class) || held.covers(env.store().reclaimed());
     }
 
     public void on(ToSource message) {
@@ -303,7 +296,7 @@ public final class Outbound {
 
     /** Tells a train that it would wait here for ever, or that it no longer would. */
     public void tellIfStuck(boolean isStuck) {
-        if (phase instanceof Sending && peer.canTake(Queued.class)) {
+        if (phase instanceof Sending) {
             peer.send(new Queued(stream, isStuck ? 1 : 0, isStuck ? Queued.INDEFINITE_MILLIS : 0, isStuck));
         }
     }
@@ -377,11 +370,6 @@ public final class Outbound {
         Verdict given = Verdict.of(request.newest(), held, extent.oldest(), extent.newest(), env.logged());
         long relayed = obtainableElsewhere(given.missingWrites(), held);
         TransferNeed need = TransferNeed.of(given, held, judging.resume(), extent, methodRule.allowsCompacting());
-        if (need.plan() == TransferPlan.SNAPSHOT && !canSendSnapshot(peer, held, env)) {
-            // It is told why when it dials again, once its own writes have been taken.
-            peer.drop("it has fallen below the reclaimed map");
-            return;
-        }
         if (senders.start(peer, request, hints.stream() == stream ? hints : ResumeHints.NONE, need, frontier)
                 instanceof StreamSender<?> sender) {
             phase = new Sending(sender);

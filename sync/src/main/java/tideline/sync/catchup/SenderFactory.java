@@ -20,7 +20,6 @@ import tideline.sync.stream.TransferNeed;
 import tideline.sync.uplink.UplinkScheduler;
 import tideline.sync.wire.Message.Request;
 import tideline.sync.wire.Message.ResumeHints;
-import tideline.sync.wire.Message.SalvageOffer;
 import tideline.sync.wire.Peer;
 
 /** Starts a replica's outbound streams, and gives each what they all share. */
@@ -61,9 +60,7 @@ public final class SenderFactory {
     @Nullable
     SalvageSender startFromSalvage(Peer peer, long stream, CausalContext held) {
         salvageSenders.removeIf(SalvageSender::isClosed);
-        if (!peer.canTake(SalvageOffer.class)
-                || held.covers(salvager.overtakable())
-                || salvageSenders.size() >= MOST_SALVAGE_SENDERS) {
+        if (held.covers(salvager.overtakable()) || salvageSenders.size() >= MOST_SALVAGE_SENDERS) {
             return null;
         }
         salvageSenders.add(new SalvageSender(env, peer, stream, held, salvager, confirmations));
@@ -76,10 +73,7 @@ public final class SenderFactory {
         var outlet = new StreamSender.Outlet(peer, request.stream(), scheduler, leases);
         return switch (need.plan()) {
             case DELTA, TAIL -> new DeltaSender(env, outlet, need, frontier, broadcast, confirmations, logMaintenance);
-            case SNAPSHOT ->
-                peer.canSwapSnapshots()
-                        ? new SnapshotSender(env, outlet, need, request, hints, snapshots, confirmations)
-                        : null;
+            case SNAPSHOT -> new SnapshotSender(env, outlet, need, request, hints, snapshots, confirmations);
             case DIVERGED -> null;
         };
     }

@@ -13,7 +13,6 @@ import tideline.record.block.Block;
 import tideline.sync.host.Environment;
 import tideline.sync.metadata.LastContact;
 import tideline.sync.metadata.SavedGaps;
-import tideline.sync.wire.Message.CompareWrites;
 import tideline.sync.wire.Peer;
 
 /**
@@ -164,7 +163,7 @@ public final class Confirmations {
         env.runningClock().notePeerHolds(held);
         ClockMap own = written.meet(held);
         for (TickSpan span : exposed.notePeerHolds(held)) {
-            if (peer.canTake(CompareWrites.class) && covers(confirmed, new Tag(span.clock(), span.afterTick() + 1))) {
+            if (covers(confirmed, new Tag(span.clock(), span.afterTick() + 1))) {
                 overtakenAt.computeIfAbsent(peer, _ -> new ArrayList<>()).add(span);
                 disputes.noteStillSought(peer, span);
                 unchecked.merge(peer, own, this::join);
@@ -179,7 +178,7 @@ public final class Confirmations {
     /** For a new link. What was handed out on the last may never have arrived, and other writes may have its tags. */
     public void checkFirst(Peer peer, CausalContext held) {
         ClockMap own = written.meet(held);
-        if (peer.canTake(CompareWrites.class) && !env.causalContext(confirmed).covers(own)) {
+        if (!env.causalContext(confirmed).covers(own)) {
             unchecked.put(peer, own);
         }
     }

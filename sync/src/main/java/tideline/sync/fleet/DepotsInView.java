@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.wire.Sighting;
 
@@ -55,13 +54,7 @@ public final class DepotsInView {
 
     /** This depot, and those that a chain of reported links leads to. */
     public List<String> inReach() {
-        return Stream.concat(live().map(DepotReport::depot), unreporting().map(Sighting::name))
-                .toList();
-    }
-
-    /** Whether one of those speaks a version that has no reports. */
-    public boolean reachesUnreporting() {
-        return unreporting().findAny().isPresent();
+        return live().map(DepotReport::depot).toList();
     }
 
     /**
@@ -105,10 +98,6 @@ public final class DepotsInView {
                 && fellow.progress().state() == ReplicaState.RESTORING
                 && !(table.get(fellow.build().instance()) instanceof DepotReport its
                         && its.inherited().findAny().isPresent());
-    }
-
-    private Stream<Sighting> unreporting() {
-        return sightings().filter(peer -> peer.isLinked() && peer.build().linkVersion() == ProtocolVersions.OLDEST);
     }
 
     private Stream<Sighting> sightings() {

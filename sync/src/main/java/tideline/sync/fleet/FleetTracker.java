@@ -20,7 +20,6 @@ import tideline.sync.link.Session;
 import tideline.sync.metadata.Claim;
 import tideline.sync.model.FleetView;
 import tideline.sync.model.FleetView.Retirement;
-import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.Role;
 import tideline.sync.wire.Message.Awaiting.Run;
@@ -56,7 +55,6 @@ public final class FleetTracker {
     private final CallersRetirements callersRetirements;
     private final Map<Session, ReportExchange> exchanges = new LinkedHashMap<>();
     private final Map<Long, Long> askedMillis = new HashMap<>();
-    private final UnreportedRuns unreported;
 
     /** @param instance as in this run's greetings */
     public FleetTracker(Environment env, long instance) {
@@ -68,7 +66,6 @@ public final class FleetTracker {
         file = new ReportFile(env, table, callersRetirements);
         roster = new Roster(env, table);
         depots = new DepotsInView(table, roster);
-        unreported = new UnreportedRuns(env, table);
         file.load();
         review();
         callersRetirements.takeRevoked().forEach(this::unretire);
@@ -79,15 +76,12 @@ public final class FleetTracker {
             strangers.add(session);
         }
         String name = session.link().name();
-        if (isReporting(session)) {
-            unreported.onUp(session.link());
-        }
         if (session.isDepot() ? roster.isNoLongerDepot(name) : roster.isRetired(name)) {
             // At once, or a crash would retire it again, and cancel whatever it is about to be owed.
             own.put(LinkObserver.sight(session, GONE, 0));
             file.saveOrDelete();
         }
-        if (isReporting(session)) {
+        if (session.isDepot()) {
             exchanges.put(
                     session,
                     new ReportExchange(
@@ -235,7 +229,7 @@ public final class FleetTracker {
                     depot.name(),
                     GONE,
                     env.nowMillis(),
-                    new Sighting.Build(Role.DEPOT, instance, ProtocolVersions.OLDEST, null),
+                    new Sighting.Build(Role.DEPOT, instance, Sighting.Build.NEVER_LINKED, null),
                     LinkObserver.progress(ReplicaState.OFFLINE, 0, 0, null));
             if (!roster.isRetired(depot.name())) {
                 own.put(roster.bestOf(depot.name()).orElse(unseen).as(GONE, env.nowMillis()));
@@ -282,7 +276,7 @@ public final class FleetTracker {
             if (!isAwaited || !Clock.isWriterName(name)) {
                 return Retirement.NOT_LISTED;
             }
-            var build = new Sighting.Build(Role.DEPOT, 0, ProtocolVersions.OLDEST, null);
+            var build = new Sighting.Build(Role.DEPOT, 0, Sighting.Build.NEVER_LINKED, null);
             own.put(new Sighting(
                     name, RETIRED, env.nowMillis(), build, LinkObserver.progress(ReplicaState.OFFLINE, 0, 0, null)));
             return Retirement.RETIRED;
@@ -332,7 +326,7 @@ public final class FleetTracker {
             }
         } else if (session.heard().heartbeat() != null) {
             // A depot reports its own progress. All its peers need not repeat that to each other.
-            note(LinkObserver.sight(session, LINKED, missing), !isReporting(session));
+            note(LinkObserver.sight(session, LINKED, missing), !session.isDepot());
         }
     }
 
@@ -379,9 +373,5 @@ public final class FleetTracker {
     private boolean claim(long instance) {
         return askedMillis.size() < ReportChanges.MOST_REPORTS
                 && askedMillis.putIfAbsent(instance, env.nowMillis()) == null;
-    }
-
-    private static boolean isReporting(Session session) {
-        return session.isDepot() && session.link().canTake(Report.class);
     }
 }

@@ -30,9 +30,6 @@ final class ArrivalReports {
 
     /** Only while there is a backlog, since a depot measures nothing else. */
     void onBytes(int count, boolean isBusy) {
-        if (!peer.canTake(Arrived.class)) {
-            return;
-        }
         arrivedHere += count;
         if (env.nowMillis() >= nextReportMillis && arrivedHere - reported >= FEWEST_BYTES) {
             nextReportMillis = env.nowMillis() + INTERVAL_MILLIS;

@@ -40,13 +40,12 @@ public final class AskingExchange {
         return askedByPeer;
     }
 
-    /** A peer of an older version never will, and is not waited for. */
     public boolean hasAnswered(long asking) {
-        return answeredByPeer.contains(asking) || !peer.canTake(UploadsAwaited.class);
+        return answeredByPeer.contains(asking);
     }
 
     public void ask(List<Long> askings) {
-        if (!askings.equals(asked) && peer.canTake(UploadsAwaited.class)) {
+        if (!askings.equals(asked)) {
             asked = askings;
             peer.send(new UploadsAwaited(askings));
         }

@@ -30,7 +30,6 @@ final class DefinitionExchange {
     private final Environment env;
     private final Peer peer;
     private final Outbound outbound;
-    private final boolean isUnderstood;
 
     /** By the name of the peer that has them. A hole ends its link, so these outlast it. */
     private final Map<String, ClockMap> holes;
@@ -47,7 +46,6 @@ final class DefinitionExchange {
         this.peer = peer;
         this.outbound = outbound;
         this.holes = holes;
-        isUnderstood = peer.canTake(Lacking.class);
         revocationsDigest = env.host().revocations().digest();
         ClockMap hole = holes.remove(peer.name());
         lacking = hole == null ? ClockMap.EMPTY : hole;
@@ -56,9 +54,6 @@ final class DefinitionExchange {
 
     /** Before each request, so that the source judges it by the latest word. */
     void pump() {
-        if (!isUnderstood) {
-            return;
-        }
         lacking = lacking.isEmpty() ? lacking : unheldAmong(lacking);
         if (!lacking.equals(told)) {
             told = lacking;

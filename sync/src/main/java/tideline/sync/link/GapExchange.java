@@ -7,7 +7,6 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
 import tideline.sync.host.Environment;
-import tideline.sync.wire.Message;
 import tideline.sync.wire.Message.AbsentDepots;
 import tideline.sync.wire.Message.Awaiting;
 import tideline.sync.wire.Message.Awaiting.Run;
@@ -18,7 +17,7 @@ import tideline.sync.wire.Message.LetOff;
 import tideline.sync.wire.Message.Overdue;
 import tideline.sync.wire.Peer;
 
-/** What one link carries about the writes that either end knows itself to lack. A peer of an older version is told none of it. */
+/** What one link carries about the writes that either end knows itself to lack.  */
 public final class GapExchange {
     private static final long OVERDUE_INTERVAL_MILLIS = 2_000;
 
@@ -66,31 +65,34 @@ public final class GapExchange {
     boolean tellAbsent(List<String> depots) {
         boolean isNews = !depots.equals(toldAbsent);
         toldAbsent = depots;
-        return isNews && send(new AbsentDepots(depots));
+        if (isNews) {
+            peer.send(new AbsentDepots(depots));
+        }
+        return isNews;
     }
 
     public void tellFellows(List<String> depots) {
         if (!depots.equals(toldFellows)) {
             toldFellows = depots;
-            send(new Fellows(depots));
+            peer.send(new Fellows(depots));
         }
     }
 
     public void tellDoubted(long wallMillis) {
-        send(new DiskDoubted(wallMillis));
+        peer.send(new DiskDoubted(wallMillis));
     }
 
     public void tellAwaited(List<Run> runs) {
         if (!runs.equals(toldAwaited)) {
             toldAwaited = runs;
-            send(new Awaiting(runs));
+            peer.send(new Awaiting(runs));
         }
     }
 
     public void tellOverdue(ClockMap map) {
         if (env.nowMillis() >= nextOverdueMillis && !map.isEmpty()) {
             nextOverdueMillis = env.nowMillis() + OVERDUE_INTERVAL_MILLIS;
-            send(new Overdue(
+            peer.send(new Overdue(
                     map.size() <= MOST_OVERDUE_HEADS
                             ? map
                             : ClockMap.of(map.heads().subList(0, MOST_OVERDUE_HEADS))));
@@ -116,7 +118,7 @@ public final class GapExchange {
         if (!over.isEmpty()) {
             // Whatever is left of those writes is here, and the peer now waits for this depot instead.
             told.sendMap(true);
-            over.forEach(run -> send(new LetOff(run)));
+            over.forEach(run -> peer.send(new LetOff(run)));
             over.forEach(awaitedByPeer::remove);
         }
     }
@@ -127,13 +129,5 @@ public final class GapExchange {
      */
     private boolean isBeyondDoubt(Run run) {
         return toldAbsent.isEmpty() || !run.isNamed();
-    }
-
-    private boolean send(Message news) {
-        boolean canTake = peer.canTake(news.getClass());
-        if (canTake) {
-            peer.send(news);
-        }
-        return canTake;
     }
 }

@@ -14,7 +14,6 @@ import tideline.sync.wire.Message;
 import tideline.sync.wire.Message.CommonHeads;
 import tideline.sync.wire.Message.Hello;
 import tideline.sync.wire.Message.MapAnnouncement;
-import tideline.sync.wire.Message.TreePlace;
 import tideline.sync.wire.Message.WaitQuoted;
 import tideline.sync.wire.Message.WaitWanted;
 import tideline.sync.wire.Peer;
@@ -125,8 +124,8 @@ public final class Handshake {
         if (provenName != null && !provenName.equals(theirs.name())) {
             return new Refused("the name %s comes with a certificate for %s".formatted(theirs.name(), provenName));
         }
-        if (peer.isNeighbour() && (theirs.role() != Role.TRAIN || !peer.canTake(TreePlace.class))) {
-            return new Refused("a neighbour must be a train of a release that has neighbours");
+        if (peer.isNeighbour() && theirs.role() != Role.TRAIN) {
+            return new Refused("a neighbour must be a train");
         }
         if (!peer.isNeighbour() && theirs.role() == Role.TRAIN && !env.isDepot()) {
             return new Refused("trains link only with depots, and with those that are given as --neighbour");

@@ -12,7 +12,6 @@ import tideline.sync.host.Connection;
 import tideline.sync.host.Environment;
 import tideline.sync.metadata.Claim;
 import tideline.sync.metadata.FleetMembership;
-import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.ReplicaEvent;
 import tideline.sync.model.Role;
 import tideline.sync.wire.Codec;
@@ -185,7 +184,7 @@ public final class Link implements Connection.Listener, Peer {
 
     /** The version of the peer's release, if it has said. It tells only depots. */
     public @Nullable String release() {
-        return version() == ProtocolVersions.OLDEST ? ProtocolVersions.OLDEST_RELEASE : release;
+        return release;
     }
 
     /** Whether this end has sent its map, so that the link is up or is about to be. */
@@ -440,7 +439,7 @@ public final class Link implements Connection.Listener, Peer {
     private void establish(Handshake.Maps maps) {
         handler = owner.startSession(this, maps);
         tellMembership();
-        if (role() == Role.DEPOT && canTake(RunsRelease.class)) {
+        if (role() == Role.DEPOT) {
             send(new RunsRelease(ReleaseVersion.CURRENT));
         }
         resumption.onLinkUp();

@@ -55,7 +55,7 @@ public final class NeighbourExchange {
     }
 
     public void tell(TreePlace place) {
-        if (!place.equals(told) && peer.canTake(TreePlace.class)) {
+        if (!place.equals(told)) {
             told = place;
             peer.send(place);
         }

@@ -1,40 +1,53 @@
 package tideline.sync.link;
 
 import org.jspecify.annotations.Nullable;
-import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
-import tideline.sync.catchup.Outbound;
 import tideline.sync.host.Environment;
-import tideline.sync.wire.Peer;
 
 /**
- * Why a peer is too old to be served, and what must be had from it before it is told so.
+ * Refuses a peer that is too old to be served, once its writes have been fetched.
  *
- * <p>A refusal is the only way to tell version 2 anything, and it ends the link. But the peer may hold the only copy of
- * some writes. So its requests go unanswered while those come in, and the refusal follows. It then dials again, with
- * whatever it has written since.
- *
- * @param heldByPeer its map when the link came up, so that a peer which never stops writing is still told
+ * <p>A refusal ends the link, but the peer may hold the only copy of some writes. So its requests go unanswered while those
+ * come in. It is then sent a map, which confirms them, and is given a moment to check that map. The refusal follows, and the
+ * peer dials again with whatever it has written since.
  */
-record OutdatedPeer(String reason, ClockMap heldByPeer) {
-    /** Null if the peer can be served. */
-    static @Nullable OutdatedPeer of(Peer peer, ClockMap newest, CausalContext held, Environment env) {
-        int least = env.settings().minPeerVersion();
-        if (peer.version() < least) {
-            String reason = "%s serves link version %d and up, and %s speaks %d: upgrade it. Its writes are still taken"
-                    .formatted(env.name(), least, peer.name(), peer.version());
-            return new OutdatedPeer(reason, newest);
-        }
-        if (env.isBelowCutoff(held) && !Outbound.canSendSnapshot(peer, held, env)) {
-            String reason =
-                    "%s has reclaimed tombstones that %s lacks, and would keep deleted records: upgrade it. Its writes are still taken"
-                            .formatted(env.name(), peer.name());
-            return new OutdatedPeer(reason, newest);
-        }
-        return null;
+final class OutdatedPeer {
+    private final Environment env;
+    private final Link link;
+    private final String reason;
+
+    /** The peer's map when the link came up, so that a peer which never stops writing is still told. */
+    private final ClockMap heldByPeer;
+
+    /** Null until all of that map is held here. */
+    private @Nullable Long confirmedMillis;
+
+    private OutdatedPeer(Environment env, Link link, String reason, ClockMap heldByPeer) {
+        this.env = env;
+        this.link = link;
+        this.reason = reason;
+        this.heldByPeer = heldByPeer;
     }
 
-    boolean isDue(Environment env) {
-        return env.causalContext(env.newest()).covers(heldByPeer);
+    /** Null if the peer can be served. */
+    static @Nullable OutdatedPeer of(Link link, ClockMap newest, Environment env) {
+        int least = env.settings().minPeerVersion();
+        if (link.version() >= least) {
+            return null;
+        }
+        String reason = "%s serves link version %d and up, and %s speaks %d: upgrade it. Its writes are still taken"
+                .formatted(env.name(), least, link.name(), link.version());
+        return new OutdatedPeer(env, link, reason, newest);
+    }
+
+    void pump(OwnAnnouncements told) {
+        if (confirmedMillis == null) {
+            if (env.causalContext(env.newest()).covers(heldByPeer)) {
+                confirmedMillis = env.nowMillis();
+                told.sendMap(true);
+            }
+        } else if (link.hasHadItsSaySince(confirmedMillis)) {
+            link.refuse(reason);
+        }
     }
 }

@@ -126,8 +126,7 @@ public final class OwnAnnouncements {
     void nameLatePosition() {
         if (mapAtHeartbeat != null
                 && env.nowMillis() - heartbeatMillis >= Heartbeat.INTERVAL_MILLIS
-                && !outbound.isConfirmedThrough(position)
-                && peer.canTake(MapAtHeartbeat.class)) {
+                && !outbound.isConfirmedThrough(position)) {
             peer.send(new MapAtHeartbeat(mapAtHeartbeat));
         }
     }
@@ -138,7 +137,6 @@ public final class OwnAnnouncements {
         if (queuedBytes >= QUEUE_BYTES
                 && (sizeBytes >= LARGE_BYTES || env.nowMillis() >= nextMapAheadMillis)
                 && status != null
-                && peer.canTake(MapAtHeartbeat.class)
                 && !env.newest().equals(mapAhead)
                 && !env.newest().equals(map.newest())) {
             mapAhead = env.newest();

@@ -45,23 +45,18 @@ final class PayloadResumption {
 
     /** Must come before the first request, so that the peer knows what is here before it sends anything. */
     void onLinkUp() {
-        if (peer.canTake(PrefixHeld.class)) {
-            offered =
-                    prefixes.from(peer.name()).stream().map(PayloadPrefix::name).toList();
-            offered.forEach(peer::send);
-        }
+        offered = prefixes.from(peer.name()).stream().map(PayloadPrefix::name).toList();
+        offered.forEach(peer::send);
     }
 
     void onLinkDown(byte[] partialFrame) {
-        if (peer.canTake(PrefixHeld.class)) {
-            Optional<PayloadPrefix> partial = PayloadPrefix.in(partialFrame, name -> prefixes.take(peer.name(), name));
-            if (hasCaughtUp) {
-                // The peer had no use for these, and every later handshake would name them again.
-                offered.forEach(name -> prefixes.take(peer.name(), name));
-            }
-            Optional.ofNullable(unconfirmed).flatMap(PayloadPrefix::of).ifPresent(this::keep);
-            partial.ifPresent(this::keep);
+        Optional<PayloadPrefix> partial = PayloadPrefix.in(partialFrame, name -> prefixes.take(peer.name(), name));
+        if (hasCaughtUp) {
+            // The peer had no use for these, and every later handshake would name them again.
+            offered.forEach(name -> prefixes.take(peer.name(), name));
         }
+        Optional.ofNullable(unconfirmed).flatMap(PayloadPrefix::of).ifPresent(this::keep);
+        partial.ifPresent(this::keep);
     }
 
     void forgetLast() {

@@ -5,7 +5,7 @@ import tideline.sync.host.Environment;
 import tideline.sync.wire.Message.CheckStore;
 import tideline.sync.wire.Peer;
 
-/** Has a peer read its whole store, before a copy here is deleted on its word. One of an older release never does. */
+/** Has a peer read its whole store, before a copy here is deleted on its word.  */
 public final class PeerStoreCheck {
     private static final long GOOD_FOR_MILLIS = 60_000;
 
@@ -24,7 +24,7 @@ public final class PeerStoreCheck {
     }
 
     public void askIfDue() {
-        if (!isAsked && !hasPassed() && peer.canTake(CheckStore.class)) {
+        if (!isAsked && !hasPassed()) {
             isAsked = true;
             peer.send(new CheckStore());
         }

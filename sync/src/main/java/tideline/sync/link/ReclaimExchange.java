@@ -44,7 +44,7 @@ final class ReclaimExchange {
 
     public void tick(Supplier<CausalContext> heldByPeer) {
 
-        if (link.role() == Role.DEPOT && link.canTake(HoldReclaiming.class)) {
+        if (link.role() == Role.DEPOT) {
             holdIfAdvancing();
             holdsPassedOn = reclaimer.passHoldsOn(holdsPassedOn, link::send);
         }
@@ -58,7 +58,7 @@ final class ReclaimExchange {
             noteHeld(heldByPeer.get());
         }
         ClockMap reclaimed = env.store().reclaimed();
-        if (link.role() == Role.TRAIN && link.canTake(ReclaimedMap.class) && (asks || !reclaimed.equals(sent))) {
+        if (link.role() == Role.TRAIN && (asks || !reclaimed.equals(sent))) {
             sent = reclaimed;
             link.send(new ReclaimedMap(reclaimed));
         }

@@ -59,7 +59,7 @@ final class RevocationExchange {
 
     /** Whether this replica knows of all the revocations that the peer can tell it of. */
     boolean isSettled() {
-        return !peer.canTake(Revoked.class) || (hasHeard && (peerDigest == 0 || peerDigest == revocations.digest()));
+        return hasHeard && (peerDigest == 0 || peerDigest == revocations.digest());
     }
 
     /** Whether the peer is known to have all that this replica knows of. */
@@ -70,9 +70,7 @@ final class RevocationExchange {
     private void announce(long digest, List<byte[]> lists) {
         announcedDigest = digest;
         nextReminderMillis = env.nowMillis() + REMINDER_MILLIS;
-        if (peer.canTake(Revoked.class)) {
-            peer.send(new Revoked(digest, lists));
-        }
+        peer.send(new Revoked(digest, lists));
     }
 
     private void mergeNext() {

@@ -1,7 +1,6 @@
 package tideline.sync.link;
 
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.MalformedException;
@@ -158,7 +157,7 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
         reclaiming = new ReclaimExchange(env, reclaimer, link, inbound.staged());
         neighbouring = new NeighbourExchange(env, link, outbound, confirmations);
         askings = new AskingExchange(env, link);
-        outdatedPeer = OutdatedPeer.of(link, heard.announcement().newest(), heldByPeer(), env);
+        outdatedPeer = OutdatedPeer.of(link, heard.announcement().newest(), env);
         told = new OwnAnnouncements(env, link, sent, heard, outbound, owner::isRestoring);
         gaps = new GapExchange(env, link, told);
         tagCheck = new TagCheck(
@@ -235,12 +234,9 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
         superseded = isSuperseded;
     }
 
-    /** An older train names none, but its membership has a hash for each, and for each of their former settings. */
     @Override
-    public boolean mayKnowMoreDepotsThan(int count) {
-        return link.canTake(Fellows.class)
-                ? !gaps.hasNamedFellows()
-                : Objects.requireNonNull(link.hello()).membership().depots().size() > count;
+    public boolean hasNamedDepots() {
+        return gaps.hasNamedFellows();
     }
 
     public WriteTally tally() {
@@ -415,10 +411,8 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
         boolean isHeldBack = confirmations.isSuspect(link);
         inbound.pump(isStreaming() && !isHeldBack && !confirmations.disputes().holdBackPeersWrites());
         outbound.pump();
-        if (outdatedPeer != null && outdatedPeer.isDue(env)) {
-            // The map tells the peer that its writes are safe.
-            told.sendMap(true);
-            link.refuse(outdatedPeer.reason());
+        if (outdatedPeer != null) {
+            outdatedPeer.pump(told);
         }
     }
 

@@ -162,7 +162,7 @@ final class TagCheck {
                     .forEach(spans::add);
         }
         left = spans.poll();
-        isSearch = left == null && checking.isEmpty() && peer.canTake(CompareWrites.class);
+        isSearch = left == null && checking.isEmpty();
         if (isSearch && disputes.soughtAt(peer, held) instanceof TickSpan sought) {
             left = sought;
             overtaken = List.of(sought);
@@ -176,10 +176,6 @@ final class TagCheck {
     }
 
     private void ask(TickSpan span) {
-        if (!peer.canTake(CompareWrites.class)) {
-            onUnseen(span);
-            return;
-        }
         phase = new Working();
         boolean isStranded = isAmong(stranded, span);
         Lane lane = isStranded ? Lane.UPKEEP : Lane.LIVE;
@@ -279,7 +275,6 @@ final class TagCheck {
         if (difference != null
                 || (!isSearch
                         && disputes.onUnseen(span(), peersMap.get(), held.get())
-                        && peer.canTake(CompareWrites.class)
                         && !confirmations.handedOut().isAnyRevokedSinceContact())) {
             noteTheirsMissing();
         }

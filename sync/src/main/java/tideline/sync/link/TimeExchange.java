@@ -43,9 +43,8 @@ final class TimeExchange {
                 tellTrain();
             }
         } else if (!link.isNeighbour() && !wasTold) {
-            // A depot that is far ahead may not have counted this train's clock yet. If it can, it will say so once it
-            // has.
-            if (skew < FleetTime.AGREE_WITHIN_MILLIS || !link.canTake(FleetClock.class)) {
+            // A depot that is far ahead may not have counted this train's clock yet. It will say so once it has.
+            if (skew < FleetTime.AGREE_WITHIN_MILLIS) {
                 env.fleetTime().noteDepotsWord(link.instance(), steadyLeadMillis, heartbeat.wallMillis(), false);
             }
         }
@@ -54,8 +53,7 @@ final class TimeExchange {
 
     /** Just before each heartbeat to a train. While all clocks agree, nothing is sent. */
     void tellTrain() {
-        if (link.canTake(FleetClock.class)
-                && env.fleetTime().wordFor(skewMillis == null ? 0 : skewMillis) instanceof FleetTime.Word said) {
+        if (env.fleetTime().wordFor(skewMillis == null ? 0 : skewMillis) instanceof FleetTime.Word said) {
             link.send(new FleetClock(said.wallMillis(), said.isAgreed()));
         }
     }

@@ -9,8 +9,6 @@ import java.util.stream.Stream;
 import tideline.sync.host.Environment;
 import tideline.sync.metadata.ReplicaMetadata.KnownDepot;
 import tideline.sync.wire.Membership;
-import tideline.sync.wire.Message;
-import tideline.sync.wire.Message.Resume;
 
 /**
  * The other depots that this replica knows of. They are saved in the {@link ReplicaMetadata}, since a depot that restarts
@@ -121,10 +119,6 @@ public final class KnownDepots {
         return List.copyOf(byName.keySet());
     }
 
-    public boolean isHearsay(String name) {
-        return byName.get(name) instanceof Sighting depot && !depot.isFellow();
-    }
-
     public boolean hasFellows() {
         return byName.values().stream().anyMatch(Sighting::isFellow);
     }
@@ -135,11 +129,6 @@ public final class KnownDepots {
 
     public boolean isAnyAbsent() {
         return expected().anyMatch(depot -> !depot.isLinked());
-    }
-
-    /** An older one would take a snapshot from a train that had a compacted transfer, and force one on its own trains. */
-    public boolean allKnowOfCompacting() {
-        return expected().allMatch(depot -> depot.version() >= Message.firstVersionWith(Resume.class));
     }
 
     public List<KnownDepot> all() {

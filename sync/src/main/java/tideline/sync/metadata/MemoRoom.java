@@ -49,9 +49,7 @@ final class MemoRoom {
     /** Null if the memo is missing or damaged. */
     static @Nullable ReplicaMetadata load(Disk disk) {
         byte[] memo = disk.readIfAble(ReplicaMetadata.FILE);
-        return memo == null || ReplicaMetadata.parse(memo) == null
-                ? null
-                : ReplicaMetadata.parse(latest(disk, memo), () -> BacklogCopy.claimsOn(disk));
+        return memo == null || ReplicaMetadata.parse(memo) == null ? null : ReplicaMetadata.parse(latest(disk, memo));
     }
 
     /** @param spareBytes how much larger a later one may be */

@@ -27,7 +27,6 @@ public final class MetadataSaver {
     private final LongSupplier revision;
     private final MemoRoom room;
     private final MemoSeal seal;
-    private final BacklogCopy backlogs;
     private @Nullable ReplicaMetadata saved;
     private long savedRevision;
     private ClockMap lastConfirmed = ClockMap.EMPTY;
@@ -51,7 +50,6 @@ public final class MetadataSaver {
         this.env = env;
         this.room = new MemoRoom(env.storage().disk());
         this.seal = new MemoSeal(env.storage().disk());
-        this.backlogs = new BacklogCopy(env.storage().disk());
         this.saved = saved;
         this.current = current;
         this.triedMillis = env.nowMillis();
@@ -120,7 +118,6 @@ public final class MetadataSaver {
                 && allHandedOutIn(metadata) instanceof ClockMap handedOut
                 && Objects.equals(handedOut, allHandedOutIn(saved));
         return () -> {
-            backlogs.update(metadata.gaps());
             try {
                 room.save(metadata, spareBytes);
             } catch (UncheckedIOException | DiskFullException failure) {

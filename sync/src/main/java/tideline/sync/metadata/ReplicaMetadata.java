@@ -1,7 +1,6 @@
 package tideline.sync.metadata;
 
 import java.util.List;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.ByteReader;
@@ -11,7 +10,6 @@ import tideline.base.disk.ChecksummedFile;
 import tideline.base.disk.Disk;
 import tideline.clock.ClockMap;
 import tideline.sync.metadata.SavedGaps.Doubt;
-import tideline.sync.model.ProtocolVersions;
 import tideline.sync.wire.Membership;
 
 /**
@@ -39,6 +37,9 @@ public record ReplicaMetadata(
         @Nullable LastContact lastContact) {
 
     public static final String FILE = "memo";
+    /** What 0.1.0 spoke, though it did not save that. */
+    private static final int FIRST_LINK_VERSION = 2;
+
     private static final int VERSION = 4;
 
     /**
@@ -78,15 +79,10 @@ public record ReplicaMetadata(
 
     /** Null if the file's bytes are damaged. */
     public static @Nullable ReplicaMetadata parse(byte @Nullable [] bytes) {
-        return parse(bytes, List::of);
+        return ChecksummedFile.parse(bytes, ReplicaMetadata::readFrom).orElse(null);
     }
 
-    /** @param owed the claims to go on with, if an earlier release saved these bytes */
-    static @Nullable ReplicaMetadata parse(byte @Nullable [] bytes, Supplier<List<Claim>> owed) {
-        return ChecksummedFile.parse(bytes, in -> readFrom(in, owed)).orElse(null);
-    }
-
-    private static ReplicaMetadata readFrom(ByteReader in, Supplier<List<Claim>> owed) {
+    private static ReplicaMetadata readFrom(ByteReader in) {
         MalformedException.unless(in.varLong() == VERSION, "unknown version");
         boolean restoring = in.bool();
         Membership membership = Membership.readFrom(in);
@@ -103,7 +99,7 @@ public record ReplicaMetadata(
                         : in.list(_ -> new KnownDepot(in.string(), (int) in.upTo(Short.MAX_VALUE), in.varLong(), "")),
                 in.remaining() == 0 ? ClockMap.EMPTY : ClockMap.readFrom(in));
         if (in.remaining() == 0) {
-            return released.with(owed.get());
+            return released;
         }
         List<KnownDepot> certified = released.depots.stream()
                 .map(depot -> new KnownDepot(depot.name(), depot.version(), depot.absentMillis(), in.string()))
@@ -125,7 +121,7 @@ public record ReplicaMetadata(
     private static List<KnownDepot> unnamedDepotsIn(Membership membership) {
         return membership.depots().size() < 2
                 ? List.of()
-                : List.of(new KnownDepot(KnownDepots.UNNAMED, ProtocolVersions.OLDEST, 0, ""));
+                : List.of(new KnownDepot(KnownDepots.UNNAMED, FIRST_LINK_VERSION, 0, ""));
     }
 
     /** For a log that starts again with other positions, and may lack what this one had. */

@@ -6,18 +6,14 @@ import tideline.base.bytes.MalformedException;
 
 /**
  * The versions of the link protocol that this build speaks, and how a {@code Hello} says so. A link uses the newest
- * that both of its ends speak. A version only adds kinds of message, each marked {@code Since}.
+ * that both of its ends speak. The older is that of the previous release, so that a fleet can be upgraded one replica at a time.
  *
- * <p>Version 2 refuses a {@code Hello} with another number in it, or with any more fields. But the number is a varint,
- * and its reader lets a varint be longer than it need be. So the number is the oldest version that the sender speaks,
- * and each byte of padding stands for one more: {@code 02} is version 2 alone, and {@code 82 00} is 2 and 3.
+ * <p>The number in a {@code Hello} is a varint, which may be longer than it need be. It is the oldest version that the
+ * sender speaks, and each byte of padding stands for one more: {@code 06} is version 6 alone, and {@code 86 00} is 6 and 7.
  */
 public final class ProtocolVersions {
-    public static final int OLDEST = 2;
-    public static final int NEWEST = 6;
-
-    /** The only release whose newest version is the oldest, in which it has no way to name itself. */
-    public static final String OLDEST_RELEASE = "0.1.0";
+    public static final int OLDEST = 6;
+    public static final int NEWEST = 7;
 
     private static final int CONTINUES = 0x80;
 
@@ -38,8 +34,9 @@ public final class ProtocolVersions {
         long oldest = in.upTo(Short.MAX_VALUE);
         long newest = oldest + in.position() - start - 1;
         if (oldest > NEWEST || newest < OLDEST) {
-            throw new MalformedException("versions %d to %d of the protocol cannot link with versions %d to %d"
-                    .formatted(oldest, newest, OLDEST, NEWEST));
+            throw new MalformedException(
+                    "versions %d to %d of the protocol cannot link with versions %d to %d: upgrade the older replica, one release at a time"
+                            .formatted(oldest, newest, OLDEST, NEWEST));
         }
         return (int) Math.min(newest, NEWEST);
     }

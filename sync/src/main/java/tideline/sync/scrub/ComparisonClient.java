@@ -50,14 +50,12 @@ final class ComparisonClient {
         if (phase instanceof Asked || !throttle.isDue()) {
             return;
         }
-        List<Peer> able = linkedDepots.get().stream()
-                .filter(peer -> peer.canTake(CompareRange.class))
-                .toList();
-        if (able.isEmpty()) {
+        List<Peer> depots = linkedDepots.get();
+        if (depots.isEmpty()) {
             throttle.restFor(0);
             return;
         }
-        phase = new Reading(able.get(env.host().random().nextInt(able.size())));
+        phase = new Reading(depots.get(env.host().random().nextInt(depots.size())));
         KeyInterval rest = new KeyInterval(after, null);
         int maxBytes = env.tuning().readBytes();
         throttle.step(Lane.BULK, () -> store.read(view -> HashedRange.read(view, rest, maxBytes, _ -> false)), read -> {

@@ -92,17 +92,12 @@ final class StoreReplacement {
 
     /** That word holds for as long as its link, so the links end, though not all at once. */
     private void retractFromOne() {
-        toldMillis.keySet().removeIf(peer -> !isTold(peer));
         toldMillis.keySet().stream()
                 .min(Comparator.comparing(peer -> peer.role() != Role.DEPOT))
                 .ifPresent(peer -> {
                     toldMillis.remove(peer);
                     peer.drop("the store can be read again");
                 });
-    }
-
-    private static boolean isTold(Peer peer) {
-        return peer.canTake(StoreUnsound.class);
     }
 
     private void reportIfNew(StoreDamagedException damage) {
@@ -132,7 +127,7 @@ final class StoreReplacement {
     }
 
     private void tell(Peer peer) {
-        if (toldMillis.putIfAbsent(peer, env.nowMillis()) == null && isTold(peer)) {
+        if (toldMillis.putIfAbsent(peer, env.nowMillis()) == null) {
             peer.send(new StoreUnsound());
         }
     }

@@ -19,9 +19,6 @@ final class ServedSnapshot {
     private int senders;
     private long usedMillis;
 
-    /** Whether a peer has begun it that could not go on with another, from the key that it had reached. */
-    private boolean irreplaceable;
-
     ServedSnapshot(Environment env, long id, Scope scope, ChunkSource chunks) {
         this.env = env;
         this.id = id;
@@ -91,10 +88,9 @@ final class ServedSnapshot {
         return held.covers(scope.base()) && isUseful();
     }
 
-    void retain(boolean resumesByKey) {
+    void retain() {
         senders++;
         noteProgress();
-        irreplaceable |= !resumesByKey;
     }
 
     void noteProgress() {
@@ -108,10 +104,6 @@ final class ServedSnapshot {
     void release() {
         senders--;
         usedMillis = env.nowMillis();
-    }
-
-    boolean isIrreplaceable() {
-        return irreplaceable;
     }
 
     boolean isUnusedFor(long millis) {

@@ -21,7 +21,6 @@ import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
 import tideline.sync.metadata.KnownDepots;
 import tideline.sync.model.ReplicaEvent;
-import tideline.sync.wire.Message.KeyReached;
 import tideline.sync.wire.Message.ResumeHints;
 import tideline.sync.wire.Peer;
 
@@ -83,7 +82,6 @@ public final class SnapshotPool {
     private record Restarts(byte[] key, int count) {}
 
     private final Environment env;
-    private final KnownDepots depots;
     private final SharedWithFellows shared;
     private final SnapshotChooser chooser;
     private final List<ServedSnapshot> snapshots = new ArrayList<>();
@@ -97,7 +95,6 @@ public final class SnapshotPool {
 
     public SnapshotPool(Environment env, KnownDepots depots, Confirmations confirmations) {
         shared = new SharedWithFellows(env, depots, confirmations);
-        this.depots = depots;
         this.env = env;
         this.chooser = new SnapshotChooser(env);
         Disk disk = env.storage().disk();
@@ -146,7 +143,7 @@ public final class SnapshotPool {
 
     /** Whether a peer that the log can serve may be sent a snapshot instead. */
     public boolean mayCompact() {
-        return !diskIsFull && depots.allKnowOfCompacting() && shared.isAllShared();
+        return !diskIsFull && shared.isAllShared();
     }
 
     /** What a snapshot would cost for a peer that holds this. One at a time, since each takes a thread from the senders. */
@@ -177,8 +174,7 @@ public final class SnapshotPool {
     }
 
     void await(Taker taker) {
-        // A prepared snapshot has chunks that an old peer cannot read.
-        if (taker.peer().canTake(KeyReached.class) && begunBy(taker).isEmpty() && !isStuckInShard(taker)) {
+        if (begunBy(taker).isEmpty() && !isStuckInShard(taker)) {
             choosing.add(taker);
             ClockMap base = env.store().applied().meet(taker.held());
             env.offloadRetryable(
@@ -229,9 +225,7 @@ public final class SnapshotPool {
             begunBy(taker).or(() -> sharedWith(taker)).ifPresent(snapshot -> give(snapshot, taker));
         }
         for (ServedSnapshot snapshot : snapshots) {
-            if (snapshot.isBeingMade()
-                    && !snapshot.isIrreplaceable()
-                    && snapshot.isUnusedFor(waiting.isEmpty() ? KEEP_COSTLY_MILLIS : 0)) {
+            if (snapshot.isBeingMade() && snapshot.isUnusedFor(waiting.isEmpty() ? KEEP_COSTLY_MILLIS : 0)) {
                 snapshot.chunks().abandon();
             }
         }
@@ -281,11 +275,7 @@ public final class SnapshotPool {
         env.offloadRetryable(Lane.BULK, MAKING, () -> open(fileName, base, fromKey, knownClocks), opened -> {
             starting = false;
             if (opened.orElse(null) instanceof Opened(var reader, var file, long freeBytes)) {
-                // An old peer cannot go on from a key, so for that one it is all or nothing.
-                long keepFreeBytes =
-                        takers.stream().allMatch(taker -> taker.peer().canTake(KeyReached.class))
-                                ? Math.min(freeBytes / 2, MOST_KEPT_FREE_BYTES)
-                                : 0;
+                long keepFreeBytes = Math.min(freeBytes / 2, MOST_KEPT_FREE_BYTES);
                 env.report(new ReplicaEvent.ScanBegun(takers.getFirst().peer().name()));
                 var scope = new ServedSnapshot.Scope(reader.base(), reader.map(), fromKey);
                 add(id, scope, new SpooledChunks(env, reader, fileName, file, keepFreeBytes), takers);

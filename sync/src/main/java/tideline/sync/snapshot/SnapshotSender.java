@@ -15,7 +15,6 @@ import tideline.sync.stream.TransferNeed;
 import tideline.sync.wire.Message.Chunk;
 import tideline.sync.wire.Message.KeyReached;
 import tideline.sync.wire.Message.Offer;
-import tideline.sync.wire.Message.ReclaimedMap;
 import tideline.sync.wire.Message.Request;
 import tideline.sync.wire.Message.ResumeHints;
 import tideline.sync.wire.Message.SnapshotSent;
@@ -99,14 +98,9 @@ public final class SnapshotSender extends StreamSender<Integer> implements Snaps
 
     @Override
     public void begin(ServedSnapshot chosen) {
-        if (chosen.isWhole() && !peer.canTake(ReclaimedMap.class)) {
-            // The reclaimed map has moved since the verdict. The peer is told what that means when it dials again.
-            peer.drop("it has fallen below the reclaimed map");
-            return;
-        }
         phase = new Serving(chosen, Step.READY);
         confirmations.handedOut().add(confirmations.ownPartOf(chosen.scope().map()));
-        chosen.retain(peer.canTake(KeyReached.class));
+        chosen.retain();
         leasedFrom = firstNeededAfter(chosen);
         noteProgress();
         renewLease();
@@ -235,7 +229,7 @@ public final class SnapshotSender extends StreamSender<Integer> implements Snaps
             window.sent(chunk.bytes().length, env.nowMillis(), nextChunk++);
             peer.send(new Chunk(
                     stream(), snapshot.isComplete() ? snapshot.chunks().count() : 0, chunk.bytes()));
-            if (chunk.completeBefore() instanceof byte[] key && peer.canTake(KeyReached.class)) {
+            if (chunk.completeBefore() instanceof byte[] key) {
                 peer.send(new KeyReached(stream(), key));
             }
             pump();

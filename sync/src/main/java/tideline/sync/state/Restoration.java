@@ -174,28 +174,19 @@ final class Restoration {
         if (!env.isDepot() || !mayHaveLostWrites(around)) {
             return List.of();
         }
-        // A depot of the oldest version hides those behind it, so then only a silent address shows that one is away.
-        boolean isBlind = around.isReachUnknown();
-        if (isBlind && around.unansweredPeers().isEmpty()) {
-            return List.of();
-        }
-        List<String> known = depots.names().stream()
-                .filter(name -> !(isBlind && depots.isHearsay(name)))
-                .toList();
         List<String> inReach = around.depotsInReach();
         // A link that died just before this run began is still being reported.
         boolean trustsReports = env.nowMillis() - startedMillis >= Heartbeat.REPORTED_SILENCE_MILLIS;
-        return around.expectedDepots(known).stream()
+        return around.expectedDepots(depots.names()).stream()
                 .filter(name -> !name.equals(env.name()))
                 .filter(name -> !(trustsReports ? inReach.contains(name) : around.isLinked(name)))
                 .toList();
     }
 
-    /** {@link #depotsOutOfReach}, and any others in its view, unless the oldest version may hide who is in reach. */
+    /** {@link #depotsOutOfReach}, and any others in its view. */
     private List<String> allDepotsOutOfReach(Surroundings around) {
         List<String> inReach = around.depotsInReach();
-        List<String> inView = around.isReachUnknown() ? List.of() : around.depotsInView();
-        return Stream.concat(depots.names().stream(), inView.stream())
+        return Stream.concat(depots.names().stream(), around.depotsInView().stream())
                 .filter(name -> !inReach.contains(name))
                 .distinct()
                 .toList();
@@ -260,15 +251,11 @@ final class Restoration {
         if (mayFound()) {
             return true;
         }
-        // A depot of the oldest version hides those behind it. Its own release would not wait for them either.
-        boolean isBlind = around.isReachUnknown();
-        int inReach = around.depotsInReach().size();
-        return depotsOutOfReach(around).stream().allMatch(name -> isBlind && depots.isHearsay(name))
+        return depotsOutOfReach(around).isEmpty()
                 && (!gaps.mayBeOld()
                         || around.linked().stream()
-                                .anyMatch(peer -> !peer.isDepot()
-                                        && peer.heard().hasGivenWord()
-                                        && (isBlind || !peer.mayKnowMoreDepotsThan(inReach))));
+                                .anyMatch(peer ->
+                                        !peer.isDepot() && peer.heard().hasGivenWord() && peer.hasNamedDepots()));
     }
 
     /**

@@ -26,8 +26,8 @@ public interface Surroundings {
         /** Whether a later link has the same name, so that this one is probably to a run that has ended. */
         boolean isSuperseded();
 
-        /** Whether a train may know of more depots than so many, besides any that it has named. */
-        boolean mayKnowMoreDepotsThan(int count);
+        /** Whether a train has said which depots it knows of. */
+        boolean hasNamedDepots();
 
         /** Whether a depot has said, by way of this neighbour, that it awaits no upload for that asking. */
         boolean hasAnswered(long asking);
@@ -70,9 +70,6 @@ public interface Surroundings {
 
     /** This depot, and those that it is linked to directly or through others. */
     List<String> depotsInReach();
-
-    /** Whether one of those is linked to a depot that passes on no reports, behind which any other may be. */
-    boolean isReachUnknown();
 
     boolean isRetired(String name);
 

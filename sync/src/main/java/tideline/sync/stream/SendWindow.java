@@ -32,7 +32,6 @@ public final class SendWindow<T> {
     private long limitBytes;
     private long unconfirmedBytes;
     private long confirmedMessages;
-    private long confirmedBytes;
     private boolean open;
 
     public SendWindow(long minBytes) {
@@ -70,10 +69,6 @@ public final class SendWindow<T> {
         return waitedMillis > (isBlocked ? PROMPT_MILLIS : LONGEST_ROUND_TRIP_MILLIS);
     }
 
-    public long confirmedBytes() {
-        return confirmedBytes;
-    }
-
     public boolean isEmpty() {
         return unconfirmed.isEmpty();
     }
@@ -93,7 +88,6 @@ public final class SendWindow<T> {
             long growth = spareMillis > 0 ? sent.bytes() * spareMillis / PROMPT_MILLIS : -sent.bytes() / 2;
             limitBytes = Math.clamp(limitBytes + growth, minBytes, MAX_BYTES);
             unconfirmedBytes -= sent.bytes();
-            confirmedBytes += sent.bytes();
             each.accept(sent.note());
         }
     }

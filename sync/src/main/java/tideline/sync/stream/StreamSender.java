@@ -65,11 +65,6 @@ public abstract class StreamSender<T> implements BacklogSender {
     }
 
     @Override
-    public final long confirmedBytes() {
-        return window.confirmedBytes();
-    }
-
-    @Override
     public final boolean isLimitedBySource() {
         return isReading() && window.isEmpty();
     }

@@ -51,7 +51,7 @@ final class DepotSwitch {
     }
 
     void onGreeted(Link link) {
-        if (enquiries.contains(link) && link.canTake(WaitWanted.class) && waitingAt instanceof Session depot) {
+        if (enquiries.contains(link) && waitingAt instanceof Session depot) {
             link.send(new WaitWanted(env.newest(), depot.heard().awaited()));
         }
     }

@@ -135,7 +135,6 @@ final class DistantUploads {
             }
         }
         // A depot that has run before waits for all the others, perhaps for hours, and so asks afresh as each is back.
-        // Only it can tell whether it has, since a run of the oldest version leaves no report.
         long returnedMillis = fleet.lastReturnedMillis();
         waits.values().stream()
                 .filter(wait -> wait.isDepot && wait.askedMillis < returnedMillis)

@@ -16,8 +16,6 @@ import tideline.sync.model.ReplicaState;
 import tideline.sync.state.PeerAnnouncements;
 import tideline.sync.state.ReplicaStateTracker;
 import tideline.sync.state.Surroundings;
-import tideline.sync.wire.Message.AbsentDepots;
-import tideline.sync.wire.Message.DiskDoubted;
 import tideline.sync.wire.Message.PeerStatus;
 import tideline.sync.wire.UpstreamLag;
 
@@ -82,7 +80,7 @@ final class HeartbeatSender {
         List<Owed> owedForTrains = withRestoringFellows(owed, sessions, isInTouch);
         for (Session session : sessions) {
             List<Owed> toTell = withUploadsFor(session, session.isDepot() ? owed : owedForTrains);
-            session.sendHeartbeatIfDue(report, root, lagsFor(session, toTell, report.cutOff(), isInTouch));
+            session.sendHeartbeatIfDue(report, root, lagsFor(session, toTell, isInTouch));
         }
     }
 
@@ -155,7 +153,7 @@ final class HeartbeatSender {
 
     /** A train that lists no depot cannot tell one that its upload is late, so those below it do. */
     private Lags signalsFor(Session peer, boolean isLate) {
-        return isLate && peer.link().canTake(DiskDoubted.class) && NeighbourTree.isChild(peer, env.name())
+        return isLate && NeighbourTree.isChild(peer, env.name())
                 ? new Lags(List.of(UpstreamLag.LATE_ABOVE), List.of(), true)
                 : Lags.NONE;
     }
@@ -242,11 +240,7 @@ final class HeartbeatSender {
      * No peer is told what it owes itself, or two depots would each wait for the other. Lags for absent depots do not
      * hold up a replica that is restoring, so they are told only when they can hide no other.
      */
-    private static Lags lagsFor(Session peer, List<Owed> owed, boolean isCutOff, boolean isInTouch) {
-        if (isCutOff && !peer.isDepot() && !peer.link().canTake(AbsentDepots.class)) {
-            // An older train takes no notice of its depot being offline.
-            return new Lags(List.of(new UpstreamLag(UpstreamLag.UNNAMED, 1)), List.of(), false);
-        }
+    private static Lags lagsFor(Session peer, List<Owed> owed, boolean isInTouch) {
         if (owed.isEmpty() && isInTouch) {
             return Lags.NONE;
         }

@@ -500,10 +500,7 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
     private List<Session> refillers() {
         return table.sessions().stream()
                 .filter(session -> !session.link().isNeighbour()
-                        || (env.settings().peers().isEmpty()
-                                && session.isWanted()
-                                && offersWayToDepot(session)
-                                && session.link().canSwapSnapshots()))
+                        || (env.settings().peers().isEmpty() && session.isWanted() && offersWayToDepot(session)))
                 .toList();
     }
 

@@ -105,11 +105,6 @@ record LinkedSurroundings(
     }
 
     @Override
-    public boolean isReachUnknown() {
-        return fleetTracker != null && fleetTracker.depots().reachesUnreporting();
-    }
-
-    @Override
     public boolean isRetired(String name) {
         return fleetTracker != null && fleetTracker.isRetired(name) && !isLinked(name);
     }

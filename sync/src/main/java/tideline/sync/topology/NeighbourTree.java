@@ -140,10 +140,6 @@ public final class NeighbourTree implements StreamTree {
     }
 
     private List<ParentCandidate> candidatesAmong(List<Session> sessions, boolean hasDepot) {
-        // Such a depot would not tell a follower its map, and would start a stream to it anyway.
-        if (sessions.stream().anyMatch(session -> !session.link().canTake(TreePlace.class))) {
-            return List.of();
-        }
         return ParentCandidate.among(
                         sessions, env.name(), env.settings().peers().isEmpty())
                 .stream()

@@ -32,10 +32,7 @@ record ParentCandidate(Session session, TreePlace place, Upstream upstream) {
             if (session.neighbouring().peerPlace() instanceof TreePlace place
                     && place.offered() instanceof Upstream upstream
                     && session.link().isAnswering()
-                    && (session.allowsDeltas()
-                            || (listsNoDepot
-                                    && upstream.reachesDepot()
-                                    && session.link().canSwapSnapshots()))
+                    && (session.allowsDeltas() || (listsNoDepot && upstream.reachesDepot()))
                     && upstream.path().size() < Upstream.LONGEST_PATH
                     && upstream.path().stream().noneMatch(unusable::contains)) {
                 candidates.add(new ParentCandidate(session, place, upstream));

@@ -8,9 +8,6 @@ public interface BacklogSender {
 
     long stream();
 
-    /** By the stream's own messages, which is all that a peer of version 2 tells. */
-    long confirmedBytes();
-
     /** Roughly. */
     long bytesLeft();
 

@@ -1,7 +1,6 @@
 package tideline.sync.uplink;
 
 import tideline.sync.model.ReplicaStatus;
-import tideline.sync.wire.Message.Arrived;
 import tideline.sync.wire.Message.Queued;
 
 /** One {@link BacklogSender}'s place in the schedule, and how fast its bytes have lately arrived. */
@@ -86,7 +85,7 @@ final class ScheduledBacklog {
      * on a narrow link that is much of it. The peer's reports stop once it has all of that.
      */
     void leave() {
-        isTail = !isUrgent() && sender.peer().canTake(Arrived.class);
+        isTail = !isUrgent();
         run(false);
         setPlace(0, 0);
     }
@@ -206,12 +205,10 @@ final class ScheduledBacklog {
     }
 
     private long deliveredBytes() {
-        return sender.peer().canTake(Arrived.class) ? sender.peer().arrived().bytes() : sender.confirmedBytes();
+        return sender.peer().arrived().bytes();
     }
 
     private void tell(boolean mayLookElsewhere) {
-        if (sender.peer().canTake(Queued.class)) {
-            sender.peer().send(new Queued(sender.stream(), place, startsInMillis, mayLookElsewhere));
-        }
+        sender.peer().send(new Queued(sender.stream(), place, startsInMillis, mayLookElsewhere));
     }
 }

@@ -108,7 +108,7 @@ public final class Codec {
         }
     }
 
-    /** From now on, messages that came with a later version can be neither sent nor received. */
+    /** Called once the greetings have crossed. */
     public void agreeOn(int agreed) {
         version = agreed;
     }
@@ -119,9 +119,6 @@ public final class Codec {
 
     /** The parts of one frame. Blocks and chunks are parts of their own, so they are not copied. */
     public byte[][] encode(Message message) {
-        if (Message.firstVersionWith(message.getClass()) > version) {
-            throw new IllegalStateException("%s on a link of version %d".formatted(message.getClass(), version));
-        }
         ByteWriter out = new ByteWriter();
         List<byte[]> payload = List.of();
         switch (message) {
@@ -312,8 +309,6 @@ public final class Codec {
             default -> throw new MalformedException("unknown kind of message");
         };
         in.expectEnd();
-        MalformedException.unless(
-                Message.firstVersionWith(message.getClass()) <= version, "message from a later version");
         return message;
     }
 

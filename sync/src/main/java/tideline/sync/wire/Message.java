@@ -11,7 +11,6 @@ import tideline.clock.Verdict;
 import tideline.record.Key;
 import tideline.record.block.Block;
 import tideline.sync.model.KeyInterval;
-import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.Role;
 import tideline.sync.model.TransferPlan;
@@ -19,15 +18,10 @@ import tideline.sync.model.TransferPlan;
 /**
  * All that replicas say to each other. docs/protocol.md gives the order.
  *
- * <p>A message's fields never change once it is released. To say more, add a kind and mark it {@link Since}.
+ * <p>A message's fields never change once it is released. To say more, add a kind.
  */
 public sealed interface Message {
     int MAX_FRAME_BYTES = Block.MAX_BYTES + (8 << 20);
-
-    /** The first version of the protocol that has this kind of message. */
-    static int firstVersionWith(Class<? extends Message> kind) {
-        return kind.getAnnotation(Since.class) instanceof Since since ? since.value() : ProtocolVersions.OLDEST;
-    }
 
     /**
      * @param version the newest that the sender speaks, of those that this build knows
@@ -90,7 +84,6 @@ public sealed interface Message {
      *
      * @param isAgreed whether several clocks say so, and more than say anything else
      */
-    @Since(5)
     record FleetClock(long wallMillis, boolean isAgreed) implements Message {}
 
     /**
@@ -117,23 +110,18 @@ public sealed interface Message {
      * What the position in the last heartbeat stood for, or a little more. It goes to a train that is late, and ahead of a
      * burst of writes, and may outlive the link.
      */
-    @Since(4)
     record MapAtHeartbeat(ClockMap map) implements GapNews {}
 
     /** Between depots: the writes that the sender is late for, of which its heartbeats' lags name only a few. */
-    @Since(4)
     record Overdue(ClockMap map) implements GapNews {}
 
     /** From the next heartbeat on, all the sender's lags are for these depots, which are no longer linked, or are restoring. Often empty. */
-    @Since(4)
     record AbsentDepots(List<String> names) implements GapNews {}
 
     /** The depots that the sender knows of. A train keeps its depot's, and gives them to a depot that is restoring. */
-    @Since(4)
     record Fellows(List<String> depots) implements GapNews {}
 
     /** To a depot: the peers whose writes the sender is waiting for, and that it has no link to. */
-    @Since(4)
     record Awaiting(List<Run> runs) implements GapNews {
         public static final int MOST_RUNS = 64;
 
@@ -152,11 +140,9 @@ public sealed interface Message {
     }
 
     /** To a peer that is restoring, as the link comes up: the sender may have lost what it held before this time. */
-    @Since(5)
     record DiskDoubted(long wallMillis) implements GapNews {}
 
     /** That peer is retired, or has come back and owes this depot nothing. */
-    @Since(4)
     record LetOff(Awaiting.Run run) implements GapNews {}
 
     /**
@@ -164,7 +150,6 @@ public sealed interface Message {
      *
      * @param hashes one for each write
      */
-    @Since(5)
     record CompareWrites(long clock, long afterTick, List<Long> hashes) implements Message {
         public static final int MOST_HASHES = 2_048;
 
@@ -181,7 +166,6 @@ public sealed interface Message {
     }
 
     /** Likewise, for a receiver whose log no longer has them, and that must go by its records. The writes have no values. */
-    @Since(5)
     record ProbeWrites(byte[] block) implements Message {}
 
     /**
@@ -190,7 +174,6 @@ public sealed interface Message {
      *
      * @param copies blocks, with what stands of the sender's writes that differ
      */
-    @Since(5)
     record WritesCompared(int same, int different, List<byte[]> copies) implements Message {
         void writeTo(ByteWriter out) {
             out.varLong(same).varLong(different).list(copies, (block, _) -> out.sized(block));
@@ -208,7 +191,6 @@ public sealed interface Message {
     sealed interface DefinitionNews extends Message {}
 
     /** Of the sender's heads. See {@link tideline.clock.Lineage#fingerprintOf}. */
-    @Since(5)
     record Fingerprints(List<Fingerprint> heads) implements DefinitionNews {
         public static final int MOST_HEADS = 200_000;
 
@@ -220,13 +202,11 @@ public sealed interface Message {
      *
      * @param clocks those whose fingerprints differ, for which the receiver answers in kind. Empty in that answer.
      */
-    @Since(5)
     record Ancestors(List<Long> clocks, ClockMap writes) implements DefinitionNews {
         public static final int MOST_WRITES = 20_000;
     }
 
     /** Until it says otherwise, the sender lacks these writes, whatever its maps seem to say. */
-    @Since(5)
     record Lacking(ClockMap writes) implements DefinitionNews {
         public static final int MOST_WRITES = 100;
     }
@@ -235,7 +215,6 @@ public sealed interface Message {
     sealed interface Comparison extends Message {}
 
     /** @param map the writes that the sender showed when it read these keys */
-    @Since(3)
     record CompareRange(KeyInterval keys, ClockMap map) implements Comparison {}
 
     /**
@@ -243,27 +222,21 @@ public sealed interface Message {
      * @param sum of the hashes of the records that no write beyond the request's map has touched
      * @param changed the hashes of the other records' keys
      */
-    @Since(3)
     record RangeDigest(@Nullable Key through, long sum, List<Long> changed) implements Comparison {}
 
     /** In place of a {@link RangeDigest}: the request's map is so old that the sender has reclaimed tombstones beyond it. */
-    @Since(3)
     record RangeDeclined() implements Comparison {}
 
     /** The sender's store is damaged, so it may be unable to make a snapshot. It stands for as long as the link does. */
-    @Since(4)
     record StoreUnsound() implements Comparison {}
 
     /** The sender wants to delete its copy of writes that the receiver holds, so that should read its whole store. */
-    @Since(6)
     record CheckStore() implements Comparison {}
 
     /** Every record of the sender's store has been read or written since the receiver asked, and none was damaged. */
-    @Since(6)
     record StoreChecked() implements Comparison {}
 
     /** The last {@link RangeDigest} did not match. */
-    @Since(3)
     record RangeDiffers() implements Comparison {}
 
     /**
@@ -272,7 +245,6 @@ public sealed interface Message {
      * @param lastBytes the prefix's last eight
      * @param through as in the {@link Writes} that was cut, or 0 if it was a chunk
      */
-    @Since(3)
     record PrefixHeld(int sizeBytes, long lastBytes, String sha256, long through) implements Message {
         ByteWriter writeTo(ByteWriter out) {
             return out.varLong(sizeBytes).fixedLong(lastBytes).string(sha256).varLong(through);
@@ -284,14 +256,12 @@ public sealed interface Message {
     }
 
     /** Stands for the frame that is made of the header, the prefix that the receiver holds, and the rest. */
-    @Since(3)
     record Continuation(PrefixHeld prefix, byte[] header, List<byte[]> rest) implements Message {
         static Continuation readFrom(ByteReader in) {
             return new Continuation(PrefixHeld.readFrom(in), in.sized(), List.of(in.raw(in.remaining())));
         }
     }
     /** From a depot to a train, which answers with a {@link MapAnnouncement} if its map has changed. */
-    @Since(3)
     record ReclaimedMap(ClockMap map) implements Message {}
 
     /**
@@ -299,7 +269,6 @@ public sealed interface Message {
      *
      * @param thousandths for how long, as a share of the depot's own {@code --reclaim-after}
      */
-    @Since(5)
     record HoldReclaiming(ClockMap map, long thousandths) implements Message {}
 
     /**
@@ -307,7 +276,6 @@ public sealed interface Message {
      *
      * @param lists signed by the authority; empty if only the digest is being announced
      */
-    @Since(3)
     record Revoked(long digest, List<byte[]> lists) implements Message {
         void writeTo(ByteWriter out) {
             out.fixedLong(digest).list(lists, (list, _) -> out.sized(list));
@@ -326,7 +294,6 @@ public sealed interface Message {
      * @param children the first {@link #FAN_OUT} of them. Any other should move to a parent that has room.
      * @param followers how many trains get their writes through it
      */
-    @Since(3)
     record TreePlace(
             @Nullable String parent, @Nullable Upstream offered, List<String> children, boolean hasRoom, int followers)
             implements Message {
@@ -358,7 +325,6 @@ public sealed interface Message {
     }
 
     /** Between neighbours: writes that some depot is known to hold, and which no train's log need keep for it. */
-    @Since(3)
     record HeldByDepots(ClockMap map) implements Message {}
 
     /**
@@ -366,14 +332,12 @@ public sealed interface Message {
      *
      * @param askings a random number for each
      */
-    @Since(6)
     record UploadsAwaited(List<Long> askings) implements Message {
         /** Any others are passed on once these are done. */
         public static final int MOST_ASKINGS = 64;
     }
 
     /** Those of the receiver's askings for which a depot awaits no upload. It too replaces the last. */
-    @Since(6)
     record UploadsDelivered(List<Long> askings) implements Message {}
 
     /**
@@ -381,7 +345,6 @@ public sealed interface Message {
      *
      * @param isBusy whether they are coming faster than it can log them, so that no link is what holds it back
      */
-    @Since(3)
     record Arrived(long bytes, boolean isBusy) implements Message {}
 
     /**
@@ -389,34 +352,27 @@ public sealed interface Message {
      *
      * @param awaited what its own depot has announced. Only a depot that holds all of it answers.
      */
-    @Since(3)
     record WaitWanted(ClockMap newest, ClockMap awaited) implements Message {}
 
     /** @param needsSnapshot whether that map is below the sender's cutoff */
-    @Since(3)
     record WaitQuoted(long waitMillis, boolean needsSnapshot) implements Message {}
 
     /** Tells a depot the version of the sender's release, as the link comes up. */
-    @Since(3)
     record RunsRelease(String version) implements Message {}
 
     /** Between depots, for their view of the whole fleet. */
     sealed interface FleetNews extends Message {}
 
     /** The sender's own, unasked, or the answer to a {@link ReportWanted}. */
-    @Since(3)
     record Report(ReportChanges changes) implements FleetNews {}
 
     /** What the sender could pass on from depots that the receiver has no link to. */
-    @Since(3)
     record ReportsHeld(List<ReportChanges.Edition> editions) implements FleetNews {}
 
     /** Asks for the changes that follow the edition that the sender holds. */
-    @Since(3)
     record ReportWanted(ReportChanges.Edition held) implements FleetNews {}
 
-    /** The sender had met an earlier run of the receiver, which left no report, and last heard it so long ago. */
-    @Since(6)
+    /** Only link version 6 says this: the sender had met an earlier run of the receiver, which left no report, so long ago. */
     record EarlierRun(long agoMillis) implements FleetNews {}
 
     /** From the receiving end of a stream. Each {@link Request} numbers a new stream, and ends the one before. */
@@ -436,7 +392,6 @@ public sealed interface Message {
      *
      * @param compacted whether it wants a snapshot even if the log covers its gap
      */
-    @Since(3)
     record Resume(long stream, TransferProgress progress, boolean compacted) implements ToSource {}
 
     /**
@@ -445,13 +400,11 @@ public sealed interface Message {
      * @param knownClocks the requester knows these clocks and their ancestors, from the pieces that it has staged
      * @param needsSmallSteps whether its stays have been too short for a shard of a prepared snapshot
      */
-    @Since(5)
     record ResumeHints(long stream, ClockMap knownClocks, boolean needsSmallSteps) implements ToSource {
         public static final ResumeHints NONE = new ResumeHints(0, ClockMap.EMPTY, false);
     }
 
     /** Asks, in the middle of a delta that seems too slow, whether the rest should come compacted. */
-    @Since(3)
     record EstimateWanted(long stream, ClockMap newest, DeltaCost delta) implements ToSource {}
 
     /** Parents before children, over as many messages as it takes. */
@@ -461,7 +414,6 @@ public sealed interface Message {
     record Ack(long stream, long messages) implements ToSource {}
 
     /** The part of a {@link SalvageOffer} that the requester holds. Its own map may have clocks that the source lacks. */
-    @Since(6)
     record SalvageHeld(long stream, ClockMap part) implements ToSource {}
 
     record Cancel(long stream) implements ToSource {}
@@ -475,7 +427,7 @@ public sealed interface Message {
 
     /**
      * @param relayedWrites how many of the missing writes are not the source's own
-     * @param busy sent a train of version 2 to its next depot. It is now always false, and ignored: see {@link Queued}.
+     * @param busy always false, and ignored: see {@link Queued}.
      */
     record VerdictReply(long stream, Verdict verdict, long relayedWrites, long logEnd, boolean busy)
             implements ToRequester {}
@@ -493,7 +445,6 @@ public sealed interface Message {
     record Chunk(long stream, long total, byte[] bytes) implements ToRequester {}
 
     /** Follows a chunk with which the snapshot is complete for all keys below this one. */
-    @Since(3)
     record KeyReached(long stream, byte[] key) implements ToRequester {}
 
     /**
@@ -502,15 +453,12 @@ public sealed interface Message {
      *
      * @param known all the writes that the set-aside log names
      */
-    @Since(6)
     record SalvageOffer(long stream, ClockMap known) implements ToRequester {}
 
     /** Answers a {@link Resume}, just before the {@link VerdictReply}. */
-    @Since(3)
     record PlanChosen(long stream, TransferPlan plan) implements ToRequester {}
 
     /** The source's decision on an {@link EstimateWanted}. The figures are 0 if it did not get as far as them. */
-    @Since(3)
     record Estimate(long stream, Decision decision, long bytesPerSecond, long deltaMillis, long compactedMillis)
             implements ToRequester {
         public enum Decision {
@@ -527,7 +475,6 @@ public sealed interface Message {
      * @param place from 1, or 0 once the wait is over
      * @param mayLookElsewhere whether it is this train's turn to ask its other depots how long it would wait there
      */
-    @Since(3)
     record Queued(long stream, int place, long startsInMillis, boolean mayLookElsewhere) implements ToRequester {
         /** A move to another depot costs a handshake, and the estimates are rough. */
         public static final long LEAST_GAIN_MILLIS = 3_000;

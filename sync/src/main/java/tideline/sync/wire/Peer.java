@@ -26,12 +26,6 @@ public interface Peer {
     /** The version of the protocol that the two ends agreed on. */
     int version();
 
-    /** Whether this link's version has that kind of message. */
-    default boolean canTake(Class<? extends Message> kind) {
-        return Message.firstVersionWith(kind) <= version();
-    }
-
-    /** @throws IllegalStateException unless the peer {@link #canTake} it */
     void send(Message message);
 
     boolean isWritable();
@@ -66,10 +60,5 @@ public interface Peer {
     /** Whether the peer has gone on talking for long enough to have objected, and still is. Silence is no consent. */
     default boolean hasHadItsSaySince(long millis) {
         return heardMillis() - millis >= SAY_MILLIS && isAnswering();
-    }
-
-    /** Neighbours of older releases exchange only deltas. */
-    default boolean canSwapSnapshots() {
-        return !isNeighbour() || canTake(Message.ResumeHints.class);
     }
 }

@@ -39,7 +39,10 @@ public record Sighting(String name, Presence presence, long heardMillis, Build b
             Role role,
             long instance,
             int linkVersion,
-            @Nullable String release) {}
+            @Nullable String release) {
+        /** In place of the link version of a depot that is known only by its name. */
+        public static final int NEVER_LINKED = 0;
+    }
 
     /** @param follows the neighbour that a train gets its writes from */
     public record Progress(

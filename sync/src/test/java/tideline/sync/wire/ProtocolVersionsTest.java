@@ -12,33 +12,30 @@ import tideline.sync.model.ProtocolVersions;
 
 class ProtocolVersionsTest {
     @Test
-    void whatThisBuildOffersIsStillTheNumberTwoToAPlainReaderOfVarints() {
+    void whatThisBuildOffersIsItsOldestVersionToAPlainReaderOfVarints() {
         ByteWriter out = new ByteWriter();
         ProtocolVersions.write(ProtocolVersions.NEWEST, out);
 
         ByteReader in = new ByteReader(out.toBytes());
-        assertEquals(2, in.varLong());
+        assertEquals(6, in.varLong());
         in.expectEnd();
         assertEquals(ProtocolVersions.NEWEST, ProtocolVersions.read(new ByteReader(out.toBytes())));
     }
 
     @Test
     void theNewestVersionInCommonIsChosen() {
-        assertEquals(2, read("02"));
-        assertEquals(3, read("8200"));
-        assertEquals(4, read("828000"));
-        assertEquals(5, read("82808000"));
-        assertEquals(6, read("8280808000"));
-        assertEquals(6, read("828080808000"), "a later release that speaks 2 to 7");
-        assertEquals(6, read("8600"), "a later release that speaks 6 and 7");
+        assertEquals(6, read("8280808000"), "0.3.0, which speaks 2 to 6");
+        assertEquals(6, read("06"));
+        assertEquals(7, read("8600"));
+        assertEquals(7, read("8700"), "a later release that speaks 7 and 8");
     }
 
     @Test
     void withNoneInCommonBothRangesAreNamed() {
         assertEquals(
-                "versions 7 to 8 of the protocol cannot link with versions 2 to 6",
-                assertThrows(MalformedException.class, () -> read("8700")).getMessage());
-        assertThrows(MalformedException.class, () -> read("01"));
+                "versions 2 to 3 of the protocol cannot link with versions 6 to 7: upgrade the older replica, one release at a time",
+                assertThrows(MalformedException.class, () -> read("8200")).getMessage());
+        assertThrows(MalformedException.class, () -> read("8800"));
     }
 
     private static int read(String hex) {

@@ -26,7 +26,6 @@ import tideline.simulator.world.Socket;
 import tideline.sync.host.Lane;
 import tideline.sync.model.CatchUpMethod;
 import tideline.sync.model.CatchUpMode;
-import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.ReplicaEvent;
 import tideline.sync.model.ReplicaStatus;
 import tideline.sync.model.SyncTuning;
@@ -244,21 +243,6 @@ class CompactionTest extends Script {
 
         assertEquals(1, received().compacted());
         assertEquals(0, snapshotsInstalled());
-    }
-
-    /** Such a depot would take a snapshot from the train at once, and force one on each of its own trains. */
-    @RepeatedTest(SEEDS)
-    void nothingComesCompactedWhileADepotOfTheFirstReleaseIsKnown() {
-        fleet.speak(ProtocolVersions.OLDEST);
-        Machine old = fleet.addDepot("depot-2", "depot-1");
-        fleet.speak(ProtocolVersions.NEWEST);
-        leave();
-        fleet.scrap(old);
-        missRewrites();
-        depot.restartWith(depot.settings());
-        returnOver(RADIO);
-
-        assertEveryWriteArrives();
     }
 
     @RepeatedTest(SEEDS)

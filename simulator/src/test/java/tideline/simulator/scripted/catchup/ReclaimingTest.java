@@ -24,7 +24,6 @@ import tideline.simulator.scripted.Script;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
 import tideline.sync.model.CatchUpMode;
-import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.ReplicaEvent;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.wire.Message;
@@ -95,25 +94,6 @@ class ReclaimingTest extends Script {
         fleet.runUntil(() -> snapshotsInstalled() > 0);
 
         assertEquals(1, fleet.milestones().of(Milestone.TRANSFER_STALE));
-        assertNull(read(train, "deleted"));
-    }
-
-    @RepeatedTest(SEEDS)
-    void anOldReplicaBelowTheReclaimedMapIsToldWhyAndItsWritesStillArrive() {
-        leaveBeforeADelete();
-        train.restartSpeaking(ProtocolVersions.OLDEST);
-        fleet.network().heal();
-        runUntilReceived(
-                train,
-                1,
-                message -> message instanceof Message.Refusal refusal
-                        && refusal.reason().contains("reclaimed"));
-
-        assertTrue(depot.held().containsAll(train.held()));
-        assertEquals(0, snapshotsInstalled());
-        assertFalse(train.state() == ReplicaState.CURRENT);
-        train.restartSpeaking(ProtocolVersions.NEWEST);
-        finish();
         assertNull(read(train, "deleted"));
     }
 

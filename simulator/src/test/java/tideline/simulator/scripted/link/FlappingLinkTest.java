@@ -3,7 +3,6 @@ package tideline.simulator.scripted.link;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.HexFormat;
@@ -20,7 +19,6 @@ import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
 import tideline.simulator.world.Socket;
 import tideline.sync.host.Lane;
-import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.ReplicaEvent;
 import tideline.sync.model.SyncTuning;
 import tideline.sync.wire.Message;
@@ -129,22 +127,6 @@ class FlappingLinkTest extends Script {
 
         assertTrue(train.status().received().bytes() - before < LARGE_VALUE_BYTES / 4);
         finish();
-    }
-
-    @RepeatedTest(1)
-    void anOldPeerIsSentEverythingWhole() {
-        fleet.speak(ProtocolVersions.OLDEST);
-        link();
-        depot.restartSpeaking(ProtocolVersions.NEWEST);
-        whileApart(() -> {
-            saveLargeValues(depot);
-            saveLargeValues(train);
-        });
-        flap();
-        fleet.runFor(ofSeconds(30));
-        finish();
-
-        assertFalse(wasReported(ReplicaEvent.PayloadResumed.class));
     }
 
     private void link() {

@@ -3,7 +3,6 @@ package tideline.simulator.scripted.link;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertNull;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.function.Consumer;
 import org.junit.jupiter.api.RepeatedTest;
@@ -13,12 +12,11 @@ import tideline.record.Op;
 import tideline.simulator.scripted.Script;
 import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Machine;
-import tideline.sync.model.ReplicaEvent;
 import tideline.sync.wire.Message;
 
 /**
- * A train's disk goes back to when an order was unsent, which has since arrived and been deleted. Its depot is of a release
- * that cannot compare writes, and somebody has been revoked, so the train disputes that tag. It must copy nothing before its
+ * A train's disk goes back to when an order was unsent, which has since arrived and been deleted. Somebody has been
+ * revoked, and the depot has cut its log. The train must copy nothing before its
  * snapshot has brought the delete.
  */
 class RollbackAcrossARevocationTest extends Script {
@@ -46,9 +44,7 @@ class RollbackAcrossARevocationTest extends Script {
     }
 
     private void rollBackAndInterrupt(Consumer<Machine> interruption) {
-        fleet.speak(4);
         Machine depot = addDepotWithWitness();
-        fleet.speak(5);
         Machine train = fleet.addTrain("train-1", "depot-1");
         fleet.converge();
         save(train, Op.PUT, Merge.KEEP, "before", Field.of("n", "1"));
@@ -68,7 +64,6 @@ class RollbackAcrossARevocationTest extends Script {
         runUntilReceived(train, 1, Message.Chunk.class::isInstance);
         fleet.network().isolate(train);
         fleet.runFor(ofSeconds(1));
-        assertTrue(wasReported(ReplicaEvent.TagsDisputed.class));
         interruption.accept(train);
         fleet.runFor(ofSeconds(45));
 

@@ -152,17 +152,6 @@ class ScrubTest extends Script {
         assertNotNull(asked.getFirst().after());
     }
 
-    @RepeatedTest(1)
-    void aPeerThatSpeaksTheOldProtocolIsNotAsked() {
-        depot.restartSpeaking(2);
-        fleet.converge();
-        long compared = scrubOf(train).comparedRecords();
-        fleet.runFor(ofSeconds(15));
-
-        assertEquals(compared, scrubOf(train).comparedRecords());
-        assertFalse(wasReported(ReplicaEvent.Diverged.class));
-    }
-
     private void assertBothNameTheQuietRecord() {
         fleet.runUntil(
                 () -> Stream.of(depot, train).allMatch(each -> scrubOf(each).divergences() > 0));

@@ -27,6 +27,7 @@ import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
 import tideline.simulator.world.StoreRunFocus;
 import tideline.sync.host.Lane;
+import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.ReplicaEvent;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.wire.Message;
@@ -189,7 +190,7 @@ class SendingFromSalvageTest extends Script {
     @RepeatedTest(SEEDS)
     void aDepotOfAnOlderReleaseStillGetsThemAll() {
         writeAroundTheDamage(train, 5);
-        depot.restartSpeaking(4);
+        depot.restartSpeaking(ProtocolVersions.OLDEST);
 
         finish();
         assertNotNull(read(depot, "defect"));

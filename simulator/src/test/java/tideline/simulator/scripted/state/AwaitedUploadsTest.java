@@ -250,7 +250,6 @@ class AwaitedUploadsTest extends StateScript {
         anUploadCountsOnceADepotIsBack();
     }
 
-    /** Such a run leaves no report, so the depot whose word is taken cannot tell its successor from a new one. */
     @RepeatedTest(SEEDS)
     void evenIfTheLostDiskRanTheOldestVersion() {
         fleet.speak(ProtocolVersions.OLDEST);

@@ -187,27 +187,6 @@ class RelayedWordTest extends StateScript {
         isRestoredWhole(coach);
     }
 
-    @RepeatedTest(SEEDS)
-    void nobodyWaitsForAnAnswerThatAnOlderDepotCannotGive() {
-        coupleUp();
-        depot.restartSpeaking(5);
-
-        wipe(last);
-
-        become(OFFLINE, last);
-    }
-
-    @RepeatedTest(SEEDS)
-    void orThatAnOlderEngineCannotPassOn() {
-        coupleUp();
-        engine.restartSpeaking(5);
-
-        wipe(coach);
-        wipe(last);
-
-        become(OFFLINE, coach, last);
-    }
-
     private void beginUploadAt(Machine receiver) {
         fleet.neighbours(List.of());
         beginUploadOfANewTrainAt(receiver);

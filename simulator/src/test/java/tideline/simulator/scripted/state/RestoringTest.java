@@ -200,7 +200,6 @@ class RestoringTest extends StateScript {
         finish();
     }
 
-    /** That version passes on no reports, so a spoke can never learn that the other spokes are in reach. */
     @RepeatedTest(SEEDS)
     void spokesOnNewDisksTakeATrainsWordThoughTheirHubSpeaksTheOldestVersion() {
         fleet.speak(ProtocolVersions.OLDEST);

@@ -13,7 +13,6 @@ import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
 import tideline.simulator.world.Machine;
 import tideline.sync.metadata.Memo;
-import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.ReplicaEvent;
 import tideline.sync.model.Wait;
 
@@ -66,28 +65,6 @@ class WaysOutTest extends StateScript {
         assertEquals(RESTORING, hub.state());
 
         finish();
-    }
-
-    /** That version passes on no reports, so the fellow can never be seen to be in reach. */
-    @RepeatedTest(SEEDS)
-    void aWaitForAFellowBehindADepotOfTheOldestVersionEndsByOneCommand() {
-        Machine sound = fleet.addDepot("depot-1", "depot-2");
-        Machine second = fleet.addDepot("depot-2", "depot-3");
-        fleet.speak(ProtocolVersions.OLDEST);
-        Machine old = fleet.addDepot("depot-3", "depot-4");
-        fleet.speak(ProtocolVersions.NEWEST);
-        Machine hidden = fleet.addDepot("depot-4", "depot-1");
-        fleet.converge();
-        save(sound, 5);
-        fleet.converge();
-        fleet.network().separate(sound, hidden);
-        fleet.runFor(ofSeconds(12));
-
-        List.of(second, old, hidden).forEach(this::wipe);
-
-        stay(RESTORING, ofSeconds(30), second);
-        second.acceptLoss();
-        become(CURRENT, sound, second);
     }
 
     @RepeatedTest(SEEDS)

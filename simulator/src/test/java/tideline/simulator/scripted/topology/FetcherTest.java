@@ -19,7 +19,6 @@ import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
 import tideline.sync.host.Lane;
-import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.ReplicaEvent;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.ReplicaStatus;
@@ -241,17 +240,6 @@ class FetcherTest extends Yard {
 
         assertTrue(depots.get(follower).held().containsAll(fleet.clients().saved()));
         assertEquals(0, trains.get(follower).status().unsentWrites());
-        finish();
-    }
-
-    @RepeatedTest(SEEDS)
-    void withADepotOfTheOldestReleaseNobodyFollows() {
-        fleet.speak(ProtocolVersions.OLDEST);
-        depot = fleet.addDepot("depot-1");
-        fleet.speak(ProtocolVersions.NEWEST);
-        List<Machine> trains = addYard(3, "depot-1");
-
-        assertEquals(trains, fetchersAmong(trains));
         finish();
     }
 

@@ -183,23 +183,6 @@ class FleetViewTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
-    void theFirstReleaseIsNamedAndItsDepotsAreBlindSpots() {
-        List<Machine> depots = addDepots(3);
-        Machine train = fleet.addTrain("train-1", "depot-2");
-        fleet.runFor(ofSeconds(1));
-        depots.getFirst().restartSpeaking(2);
-        train.restartSpeaking(2);
-        settle();
-
-        FleetView view = viewAt(depots.getLast());
-        assertEquals(List.of("depot-1"), view.unreportedDepots());
-        for (String name : List.of("depot-1", "train-1")) {
-            assertEquals("0.1.0", member(view, name).version());
-            assertTrue(member(view, name).linked());
-        }
-    }
-
-    @RepeatedTest(SEEDS)
     void aRetiredTrainStaysOffEveryListUntilItLinksAgain() {
         List<Machine> depots = addDepots(2);
         Machine train = fleet.addTrain("train-1", "depot-1");

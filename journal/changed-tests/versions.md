@@ -1,0 +1,26 @@
+# Tests changed with link version 7
+
+## Link versions 2 to 5 were dropped
+
+This build links only with version 6 (release 0.3.0) and version 7. A peer of an earlier version is refused at its greeting, which
+`OldLinksTest.aTrainOfAnEarlierReleaseIsToldToUpgrade` shows with the recorded greetings of 0.1.0 and 0.2.0. That test replaces
+each test below whose subject was a link that can no longer come up.
+
+| old test | what it demanded | what became of it |
+|---|---|---|
+| `OldLinksTest` for 0.1.0 and 0.2.0 | Either end of their recorded links can be played. | The same tests play 0.3.0. The greeting is left out of the byte-for-byte comparison, here and in `NewerFormatsTest`, because it names the sender's versions. `ProtocolVersionsTest` pins those bytes. |
+| `CompactionTest.nothingComesCompactedWhileADepotOfTheFirstReleaseIsKnown` | No compacted transfer beside a depot of version 2. | Removed. |
+| `ReclaimingTest.anOldReplicaBelowTheReclaimedMapIsToldWhyAndItsWritesStillArrive`, `MixedVersionsTest.anOldReplicaIsNeverOfferedAWholeSnapshot` | Version 2 is never sent a whole snapshot, which it would misread. | Removed. Version 6 reads them. |
+| `FlappingLinkTest.anOldPeerIsSentEverythingWhole` | No payload is resumed for version 2. | Removed. |
+| `ScrubTest.aPeerThatSpeaksTheOldProtocolIsNotAsked` | No comparison with version 2. | Removed. |
+| `FetcherTest.withADepotOfTheOldestReleaseNobodyFollows`, and the planted bug `neighbour-old-depot` | No train follows a neighbour at a depot of version 2. | Removed. |
+| `FleetViewTest.theFirstReleaseIsNamedAndItsDepotsAreBlindSpots` | Version 2 is listed as 0.1.0. | Removed. |
+| `RelayedWordTest.nobodyWaitsForAnAnswerThatAnOlderDepotCannotGive`, `orThatAnOlderEngineCannotPassOn` | Nobody waits for an answer from version 5. | Removed. |
+| `WaysOutTest.aWaitForAFellowBehindADepotOfTheOldestVersionEndsByOneCommand`, and the script `depot-waits-for-a-fellow-behind-the-oldest-version` | A wait that a depot of version 2 causes can be ended. | Removed, since every depot now passes reports on. |
+| `GoingBackTest`, and the script `going-back-and-forth-forgets-a-backlog` | A backlog outlasts a stay with an earlier release. | Removed. An upgraded folder cannot go back. |
+| `RollbackAcrossARevocationTest` | A deleted order stays deleted, at a depot of version 4 that cannot compare writes. | It runs on the present version, with the same faults and the same final assertion. It no longer asserts that a dispute was opened, which only the old depot caused. |
+| `SendingFromSalvageTest`, `DisputedTagsTest`, `AwaitedDepotsTest`, `AwaitedUploadsTest`, `RestoringTest`, `MixedVersionsTest` | Various, beside a peer of version 2, 3 or 4. | The same assertions, beside a peer of version 6. |
+| `Forger`, `rogue.py`, `thief.py`, `StandInTrains` | They spoke version 3 or 4. | They speak version 6, and so answer a comparison of writes with "cannot tell". |
+
+Running `MixedVersionsTest` on version 6 found a bug. A train that was refused under `--min-peer-version` never learnt that its writes were
+safe, because the refusal cut off the comparison that versions 5 and later make first. The depot now waits three seconds before it refuses.
