@@ -34,6 +34,7 @@ import tideline.sync.host.Connection;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Host;
 import tideline.sync.host.Storage;
+import tideline.sync.link.LinkFeatureFactory;
 import tideline.sync.link.SessionFactory;
 import tideline.sync.metadata.FleetMembership;
 import tideline.sync.metadata.KnownDepots;
@@ -429,7 +430,12 @@ public final class Replica {
                 confirmations,
                 applier,
                 reclaimer,
-                readable);
+                readable,
+                linkFeatures());
+    }
+
+    private List<LinkFeatureFactory> linkFeatures() {
+        return List.of();
     }
 
     private ReplicaMetadata metadata() {

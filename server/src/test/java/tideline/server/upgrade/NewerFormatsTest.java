@@ -19,6 +19,7 @@ import tideline.server.TestServer;
 import tideline.server.backup.BackupReader;
 import tideline.server.offline.Restore;
 import tideline.sync.wire.Codec;
+import tideline.sync.wire.Family;
 import tideline.sync.wire.Message;
 
 /** This build reads what 0.2.0 was the first to write. */
@@ -115,6 +116,9 @@ class NewerFormatsTest {
     }
 
     private static Stream<Class<?>> kindsOf(Class<?> type) {
+        if (type == Message.Tagged.class) {
+            return Family.ALL.stream().flatMap(family -> kindsOf(family.type()));
+        }
         return type.isSealed()
                 ? Stream.of(type.getPermittedSubclasses()).flatMap(NewerFormatsTest::kindsOf)
                 : Stream.of(type);

@@ -1,5 +1,6 @@
 package tideline.sync.link;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -118,6 +119,7 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
     private final TagWitness witness;
     private final PeerStoreCheck storeCheck;
     private final WriteTally tally = new WriteTally();
+    private final List<LinkFeature> features = new ArrayList<>();
     private final long upMillis;
     private final @Nullable OutdatedPeer outdatedPeer;
 
@@ -179,6 +181,19 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
         if (link.isNeighbour()) {
             told.warnOfSnapshot();
         }
+    }
+
+    void add(LinkFeature feature) {
+        features.add(feature);
+    }
+
+    public <F extends LinkFeature> F feature(Class<F> type) {
+        for (LinkFeature feature : features) {
+            if (type.isInstance(feature)) {
+                return type.cast(feature);
+            }
+        }
+        throw new IllegalStateException("no link has " + type);
     }
 
     public Link link() {
@@ -330,6 +345,9 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
                     env.changed();
                 }
             }
+            case Message.Tagged tagged ->
+                MalformedException.unless(
+                        features.stream().anyMatch(feature -> feature.on(tagged)), "a message out of place");
             case GapNews news -> on(news);
             case DefinitionNews news -> definitions.on(news);
             case FleetNews news -> owner.onFleetNews(this, news);
@@ -346,6 +364,7 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
 
     @Override
     public void onWritable() {
+        features.forEach(LinkFeature::pump);
         outbound.pump();
     }
 
@@ -402,6 +421,7 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
                 confirmations.confirm(link, heldByPeer());
             }
         }
+        features.forEach(LinkFeature::pump);
         revocations.pump();
         definitions.pump();
         tagCheck.pump();
@@ -454,6 +474,7 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
         long undelivered = outbound.missingWrites();
         inbound.onLinkDown();
         outbound.close();
+        features.forEach(LinkFeature::close);
         tagCheck.close();
         witness.close();
         return undelivered;

@@ -1,6 +1,7 @@
 package tideline.sync.link;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
 import tideline.clock.ClockMap;
@@ -25,6 +26,7 @@ public final class SessionFactory {
     private final Reclaimer reclaimer;
     private final TrackedMap logged;
     private final TrackedMap readable;
+    private final List<LinkFeatureFactory> features;
     private final Map<String, ClockMap> holes = new HashMap<>();
 
     public SessionFactory(
@@ -34,7 +36,8 @@ public final class SessionFactory {
             Confirmations confirmations,
             Applier applier,
             Reclaimer reclaimer,
-            TrackedMap readable) {
+            TrackedMap readable,
+            List<LinkFeatureFactory> features) {
         this.env = env;
         this.inbounds = inbounds;
         this.outbounds = outbounds;
@@ -42,12 +45,13 @@ public final class SessionFactory {
         this.applier = applier;
         this.reclaimer = reclaimer;
         this.readable = readable;
+        this.features = features;
         logged = new TrackedMap(env.lineage(), env::newest);
     }
 
     public Session start(Link link, Handshake.Maps maps, Session.Owner owner) {
         Outbound outbound = outbounds.apply(link, maps.common());
-        return new Session(
+        Session session = new Session(
                 env,
                 owner,
                 link,
@@ -59,5 +63,7 @@ public final class SessionFactory {
                 confirmations,
                 applier,
                 reclaimer);
+        features.forEach(feature -> session.add(feature.start(session)));
+        return session;
     }
 }

@@ -239,6 +239,7 @@ public final class Codec {
             case Comparison m -> ComparisonCodec.write(m, sent.last, out.oneByte('x'));
             case GapNews m -> GapCodec.write(m, sent.last, out.oneByte('G'));
             case DefinitionNews m -> DefinitionCodec.write(m, out.oneByte('Y'));
+            case Message.Tagged m -> Family.write(m, sent.last, out.oneByte('#'));
             case End m -> out.oneByte('E').varLong(m.stream());
         }
         List<byte[]> parts = new ArrayList<>(payload);
@@ -305,6 +306,7 @@ public final class Codec {
             case 'x' -> ComparisonCodec.read(in, () -> readMap(received.last, in));
             case 'G' -> GapCodec.read(received.last, in);
             case 'Y' -> DefinitionCodec.read(in);
+            case '#' -> Family.read(received.last, in);
             case 'E' -> new End(count(in));
             default -> throw new MalformedException("unknown kind of message");
         };

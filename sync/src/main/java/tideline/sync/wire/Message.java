@@ -4,6 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
+import tideline.base.bytes.FieldWriter;
 import tideline.clock.Clock;
 import tideline.clock.ClockMap;
 import tideline.clock.Tag;
@@ -18,10 +19,19 @@ import tideline.sync.model.TransferPlan;
 /**
  * All that replicas say to each other. docs/protocol.md gives the order.
  *
- * <p>A message's fields never change once it is released. To say more, add a kind.
+ * <p>The records in this file keep their bytes for ever. New messages are {@link Tagged}.
  */
 public sealed interface Message {
     int MAX_FRAME_BYTES = Block.MAX_BYTES + (8 << 20);
+
+    /** A message with numbered fields, to which a later release may add. Each feature has a family of these. */
+    non-sealed interface Tagged extends Message {
+        /** Tells the messages of one family apart, from 0 to 255. */
+        int kind();
+
+        /** @param base the sender's last newest map on this link, so that a map can be written as its changes */
+        void writeTo(FieldWriter fields, ClockMap base);
+    }
 
     /**
      * @param version the newest that the sender speaks, of those that this build knows
