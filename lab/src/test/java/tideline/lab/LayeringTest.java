@@ -12,6 +12,8 @@ import com.tngtech.archunit.junit.ArchTest;
 import com.tngtech.archunit.lang.ArchRule;
 import com.tngtech.archunit.library.dependencies.SliceAssignment;
 import com.tngtech.archunit.library.dependencies.SliceIdentifier;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -32,6 +34,12 @@ class LayeringTest {
     @ArchTest
     static final ArchRule noPackagesFormACycle =
             slices().matching("tideline.(**)").should().beFreeOfCycles();
+
+    /** The compiler copies a constant into each class that uses it, so only the sources show that dependency. */
+    @ArchTest
+    static void noPackagesImportEachOtherInACycle(JavaClasses unused) throws IOException {
+        assertEquals(List.of(), PackageImports.in(Path.of("..")).cycle());
+    }
 
     @ArchTest
     static final ArchRule noClassesOfTheProtocolFormACycle = slices().assignedFrom(new SliceAssignment() {

@@ -44,6 +44,7 @@ import tideline.server.api.records.RepeatedWrites;
 import tideline.server.http.Handler;
 import tideline.server.http.Problem;
 import tideline.server.http.Quota;
+import tideline.server.http.ReadConditions;
 import tideline.server.http.Request;
 import tideline.server.http.RequestTarget;
 import tideline.server.http.Response;
@@ -143,7 +144,15 @@ public final class HttpApi implements Handler {
         if (route.isRead() && !isReport(route)) {
             request.join(readsUnderWay);
         }
+        boolean isConditional = !route.isOfOneRecord() && ReadConditions.areIn(request);
+        if (isConditional && !route.method().equals("GET")) {
+            throw Problem.badRequest("Only the calls on one record take If-Match or If-None-Match."
+                    + " A batch takes its conditions in its lines, as 'if_match' or 'if_none_match'.");
+        }
         Response response = answer(route, call);
+        if (isConditional && response.status() == 200 && ReadConditions.unmet(request, null) instanceof Problem unmet) {
+            throw unmet;
+        }
         // A write has been saved by now, and a 401 would say that it had not.
         if (route.isRead()) {
             response = authorisation.guard(response);
@@ -163,6 +172,10 @@ public final class HttpApi implements Handler {
             json.writeStringField("detail", problem.detail());
         });
         StateHeader.stamp(response.header("Content-Type", "application/problem+json"), replica.state());
+        if (problem.status() == ReadConditions.NOT_MODIFIED) {
+            // A cache copies these headers onto the answer that it holds.
+            response.headers().remove("Content-Type");
+        }
         problem.headers().forEach(response::header);
         return response;
     }
@@ -230,7 +243,7 @@ public final class HttpApi implements Handler {
                 if (route.method().equals(method)) {
                     return route;
                 }
-                allowed.add(route.method());
+                allowed.add(route.method().equals("GET") ? "GET, HEAD" : route.method());
             }
         }
         if (!allowed.isEmpty()) {

@@ -128,6 +128,7 @@ final class HttpConnection implements Runnable {
         var request = new Request(head, wire, budget, permits);
         Response response;
         try {
+            request.checkHead();
             response = handler.handle(request);
         } catch (RuntimeException | Error e) {
             response = explain(handler, head, e);
@@ -160,8 +161,8 @@ final class HttpConnection implements Runnable {
         handler.addHeaders(head.headers(), response);
         var out = new ResponseStream(wire, response, modern);
         try {
-            if (head.method().equals(HttpMethod.HEAD)) {
-                out.finish();
+            if (head.method().equals(HttpMethod.HEAD) || response.status() == ReadConditions.NOT_MODIFIED) {
+                out.finishWithoutBody();
             } else {
                 write(response, out);
             }

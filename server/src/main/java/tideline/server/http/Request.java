@@ -125,6 +125,7 @@ public final class Request {
 
     /** Reads the whole body, waiting for memory if need be. A body over the limit is refused with this advice. */
     public byte[] body(int maxBytes, String advice) throws IOException {
+        HeadChecks.requireWholePlainBody(head);
         long declared = HttpUtil.getContentLength(head, 0L);
         if (declared > maxBytes) {
             throw Problem.tooLarge(advice);
@@ -162,6 +163,15 @@ public final class Request {
     /** Gives the body's memory back to the budget. */
     public void releaseBody() {
         permits.release(budget.heap());
+    }
+
+    /** Before the handler sees it. */
+    void checkHead() {
+        Progress before = progress;
+        progress = Progress.BROKEN;
+        HeadChecks.requireUnambiguous(head);
+        progress = before;
+        HeadChecks.reduceToPath(head);
     }
 
     /** Whether another request can follow this one on the connection. */

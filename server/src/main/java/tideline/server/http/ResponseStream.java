@@ -2,6 +2,7 @@ package tideline.server.http;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.DateFormatter;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
@@ -9,10 +10,12 @@ import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.Date;
 
 /** Sends one response: a short one whole and with its length, a long or flushed one in chunks. */
 final class ResponseStream extends OutputStream {
@@ -62,7 +65,7 @@ final class ResponseStream extends OutputStream {
                 response.headers().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
                 wire.resetUnlessFinished();
             }
-            wire.send(new DefaultHttpResponse(HttpVersion.HTTP_1_1, status(), response.headers()));
+            wire.send(new DefaultHttpResponse(HttpVersion.HTTP_1_1, status(), datedHeaders()));
         }
         ByteBuf chunk = pending;
         pending = Unpooled.buffer();
@@ -75,9 +78,23 @@ final class ResponseStream extends OutputStream {
             wire.send(new DefaultLastHttpContent(pending));
         } else {
             response.headers().setInt("Content-Length", pending.readableBytes());
-            wire.send(new DefaultFullHttpResponse(
-                    HttpVersion.HTTP_1_1, status(), pending, response.headers(), EmptyHttpHeaders.INSTANCE));
+            sendWhole();
         }
+    }
+
+    /** For a HEAD or a 304. A length here would have to be that of the body which was never made, so there is none. */
+    void finishWithoutBody() throws IOException {
+        sendWhole();
+    }
+
+    private void sendWhole() throws IOException {
+        wire.send(new DefaultFullHttpResponse(
+                HttpVersion.HTTP_1_1, status(), pending, datedHeaders(), EmptyHttpHeaders.INSTANCE));
+    }
+
+    @SuppressWarnings("JavaUtilDate") // Netty's formatter takes nothing else.
+    private HttpHeaders datedHeaders() {
+        return response.headers().set("Date", DateFormatter.format(new Date()));
     }
 
     private HttpResponseStatus status() {

@@ -2,8 +2,8 @@ package tideline.server.api.auth;
 
 import io.netty.handler.codec.http.HttpHeaders;
 import java.io.IOException;
+import tideline.server.api.json.KeysKeptHeader;
 import tideline.server.api.json.StateHeader;
-import tideline.server.api.records.RepeatedWrites;
 import tideline.server.http.Handler;
 import tideline.server.http.Problem;
 import tideline.server.http.Request;
@@ -18,7 +18,7 @@ public record CrossOrigin(Handler api, AllowedOrigins allowed) implements Handle
     private static final String PREFLIGHT_SECONDS = "7200";
 
     private static final String EXPOSED_HEADERS =
-            String.join(", ", "ETag", "Retry-After", StateHeader.NAME, RepeatedWrites.KEPT_HEADER);
+            String.join(", ", "ETag", "Retry-After", StateHeader.NAME, KeysKeptHeader.NAME);
 
     @Override
     public Response handle(Request request) throws IOException {

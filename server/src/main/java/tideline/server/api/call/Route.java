@@ -10,6 +10,8 @@ import tideline.server.http.Response;
 
 /** One call of the API. In its path, {@code *} stands for any one segment. */
 public record Route(String method, List<String> path, Access access, List<String> parameters, Action action) {
+    private static final List<String> ONE_RECORD = List.of("v1", "records", "*", "*");
+
     public interface Action {
         Response answer(Call call) throws IOException;
     }
@@ -36,6 +38,11 @@ public record Route(String method, List<String> path, Access access, List<String
     /** Whether it leaves the data as it is. */
     public boolean isRead() {
         return method.equals("GET") || access == Access.READ;
+    }
+
+    /** Only a record has an ETag, and its calls check their conditions themselves. */
+    public boolean isOfOneRecord() {
+        return path.equals(ONE_RECORD);
     }
 
     /** A ticket opens only the calls that list it. */

@@ -30,6 +30,7 @@ import tideline.server.api.json.RecordWriter;
 import tideline.server.api.json.StateHeader;
 import tideline.server.http.Problem;
 import tideline.server.http.Quota;
+import tideline.server.http.ReadConditions;
 import tideline.server.http.Request;
 import tideline.server.http.Response;
 import tideline.store.api.RecordCursor;
@@ -70,9 +71,10 @@ public final class RecordReads {
             if (view.find(key) instanceof RecordState entries && entries.bytes().length <= MAYBE_SMALL_BYTES) {
                 Merged record = shown(key, entries, state, call);
                 if (isSmall(record)) {
+                    String entityTag = checkedEntityTag(record, state, call);
                     Response response =
                             JsonOutput.object(200, json -> new RecordWriter(json, lineage).writeMembers(record));
-                    return StateHeader.stamp(response.header("ETag", EntityTag.of(record)), state);
+                    return StateHeader.stamp(response.header("ETag", entityTag), state);
                 }
             }
         }
@@ -211,7 +213,7 @@ public final class RecordReads {
         boolean headOnly = request.method().equals("HEAD");
         Reading reading = Reading.ofView((view, out) -> {
             Merged record = shown(key, view.find(key), state, call);
-            headers.set("ETag", EntityTag.of(record));
+            headers.set("ETag", checkedEntityTag(record, state, call));
             if (!headOnly) {
                 JsonOutput.writeObject(out, json -> new RecordWriter(json, lineage).writeMembers(record));
             }
@@ -220,6 +222,15 @@ public final class RecordReads {
             scheduler.run(reading, request, OutputStream.nullOutputStream());
         }
         return new Response(200, headers, out -> scheduler.run(reading, request, out));
+    }
+
+    /** The call's conditions are held against the very version that it would be sent. */
+    private static String checkedEntityTag(Merged record, ReplicaState state, Call call) {
+        String entityTag = EntityTag.of(record);
+        if (ReadConditions.unmet(call.request(), entityTag) instanceof Problem unmet) {
+            throw unmet.withHeader(StateHeader.NAME, state.toString());
+        }
+        return entityTag;
     }
 
     private static boolean isSmall(Merged record) {

@@ -76,9 +76,6 @@ public final class RecordWrites {
     public Response batch(Call call) throws IOException {
         Merge merge = InputChecks.merge(call.parameter("merge"));
         Duration peerTimeout = peerTimeout(call);
-        if (!(call.precondition() instanceof Precondition.None)) {
-            throw Problem.badRequest("A batch takes its conditions in its lines, as 'if_match' or 'if_none_match'.");
-        }
         List<Tag> tags = save(
                 admitted(
                         BatchParser.parse(call.request().body(BatchParser.MAX_BYTES, BatchParser.TOO_LARGE), merge),

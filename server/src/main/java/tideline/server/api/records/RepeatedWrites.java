@@ -23,6 +23,7 @@ import tideline.record.Edit;
 import tideline.record.Field;
 import tideline.record.Precondition;
 import tideline.server.api.call.BlockingReplica;
+import tideline.server.api.json.KeysKeptHeader;
 import tideline.server.http.Problem;
 import tideline.server.http.Request;
 import tideline.server.http.Response;
@@ -40,7 +41,6 @@ import tideline.sync.model.ReplicaState;
  */
 public final class RepeatedWrites {
     private static final String KEY_HEADER = "Idempotency-Key";
-    public static final String KEPT_HEADER = "Tideline-Keys-Kept-Millis";
 
     private static final int MAX_BYTES = 4 << 20;
     private static final int BYTES_PER_KEY = 360;
@@ -144,7 +144,7 @@ public final class RepeatedWrites {
     private Problem withReach(Problem refusal, String keyHash) {
         boolean isCopy = uses.getOrDefault(keyHash, 0) > 1;
         long keptMillis = isCopy ? 0 : TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - keptSinceNanos);
-        return refusal.withHeader(KEPT_HEADER, Long.toString(keptMillis));
+        return refusal.withHeader(KeysKeptHeader.NAME, Long.toString(keptMillis));
     }
 
     private void release(String keyHash) {
