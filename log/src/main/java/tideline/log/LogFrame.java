@@ -18,14 +18,14 @@ import tideline.base.bytes.ByteWriter;
  *
  * @param syncedThrough how much of the file was durable before this frame was written
  */
-record LogFrame(Kind kind, long syncedThrough, byte[] payload) {
-    static final int HEADER_BYTES = 21;
+public record LogFrame(Kind kind, long syncedThrough, byte[] payload) {
+    public static final int HEADER_BYTES = 21;
 
     private static final List<Kind> KINDS = List.of(Kind.values());
 
     record Header(Kind kind, int length, int syncedThrough, long payloadChecksum) {}
 
-    enum Kind {
+    public enum Kind {
         /** Opens a file: the format version, then whatever that kind of file starts with. */
         HEAD,
         DATA,
@@ -41,7 +41,7 @@ record LogFrame(Kind kind, long syncedThrough, byte[] payload) {
     }
 
     /** Adds this frame to bytes that will be written at {@code base}. */
-    void writeTo(ByteWriter out, long salt, long base) {
+    public void writeTo(ByteWriter out, long salt, long base) {
         int at = out.size();
         out.oneByte(kind.code())
                 .fixedInt(payload.length)

@@ -8,7 +8,7 @@ import tideline.base.disk.Disk;
 import tideline.base.disk.ReadRefusedException;
 
 /** Reads a file's frames in order, and checks each. For one thread; the caller closes the file. */
-final class LogFrameReader {
+public final class LogFrameReader {
     static final int VERSION = 1;
 
     private static final int READ_AHEAD_BYTES = 32 << 10;
@@ -19,14 +19,14 @@ final class LogFrameReader {
     private byte[] window = {};
     private long windowOffset;
 
-    LogFrameReader(Disk.File file, long salt, long offset) {
+    public LogFrameReader(Disk.File file, long salt, long offset) {
         this.file = file;
         this.salt = salt;
         this.offset = offset;
     }
 
     /** Where the next frame starts. */
-    long offset() {
+    public long offset() {
         return offset;
     }
 
@@ -46,7 +46,7 @@ final class LogFrameReader {
 
     /** Null, without moving on, if there is no sound frame here. */
     @Nullable
-    LogFrame next() {
+    public LogFrame next() {
         if (!load(offset, LogFrame.HEADER_BYTES)) {
             return null;
         }
@@ -70,7 +70,7 @@ final class LogFrameReader {
 
     /** The next sound frame, however much damage lies before it, or null at the end of the file. */
     @Nullable
-    LogFrame search() {
+    public LogFrame search() {
         for (; load(offset, LogFrame.HEADER_BYTES); offset++) {
             if (next() instanceof LogFrame frame) {
                 return frame;

@@ -9,7 +9,7 @@ import tideline.base.disk.Disk;
 import tideline.base.disk.ReadRefusedException;
 
 /** Reads a file that may be missing or have bad sectors, and gives zeros for those. For one thread. */
-final class TolerantFile implements Disk.File {
+public final class TolerantFile implements Disk.File {
     private static final int SECTOR_BYTES = 4096;
 
     /** A disk takes seconds to give up on a sector, so each is asked for once. */
@@ -18,7 +18,7 @@ final class TolerantFile implements Disk.File {
     private final Supplier<List<CopiedBytes>> copies;
     private Disk.@Nullable File file;
 
-    TolerantFile(Disk disk, String name) {
+    public TolerantFile(Disk disk, String name) {
         this(disk, name, List::of);
     }
 

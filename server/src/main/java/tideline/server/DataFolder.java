@@ -38,7 +38,7 @@ import tideline.store.rocks.RocksPaths;
  * runs                 where in the log each recent start began, for the change feed
  * revoked.pem          every revocation that it has learnt, if there are any
  * reserve              room for the next start, should the disk fill
- * log/  store/
+ * log/  outbox/  store/
  * indexes/             only if there are any; derived from the store, so it may be deleted while the replica is stopped
  * salvage/             only after damage: what was set aside
  * </pre>
@@ -122,6 +122,10 @@ public final class DataFolder implements Closeable {
         return path.resolve("log");
     }
 
+    public Path outbox() {
+        return path.resolve("outbox");
+    }
+
     public Path store() {
         return path.resolve("store");
     }
@@ -139,6 +143,7 @@ public final class DataFolder implements Closeable {
         for (Path part : List.of(
                 store(),
                 log(),
+                outbox(),
                 path.resolve(FolderIdentity.FILE),
                 path.resolve(FolderIdentity.COPY),
                 path.resolve("lock"))) {

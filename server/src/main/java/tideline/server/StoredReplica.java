@@ -19,6 +19,7 @@ import tideline.log.Log;
 import tideline.log.LogDamagedException;
 import tideline.log.LogInspection;
 import tideline.log.LogLimits;
+import tideline.log.outbox.Outbox;
 import tideline.server.disk.CopyDetector;
 import tideline.server.disk.Quarantine;
 import tideline.server.disk.SetAsideStamps;
@@ -95,6 +96,7 @@ record StoredReplica(
     public void close() {
         try (var closing = new ResourceStack()) {
             closing.add(setAside);
+            closing.add(storage.outbox());
             closing.add(storage.log());
             closing.add(lineageCopy);
             closing.add(storage.store());
@@ -146,7 +148,9 @@ record StoredReplica(
             var setAside = opened.add(new SetAsideStamps(
                     quarantine, lineage, store.applied(), host.loop().wallMillis()));
             store.outrank(setAside);
-            var storage = new Storage(disk, lineage, log, store, quarantine.logs());
+            Outbox outbox = opened.add(Outbox.open(
+                    new FileDisk(folder.outbox()), lineage, log.limits().segmentBytes()));
+            var storage = new Storage(disk, lineage, log, outbox, store, quarantine.logs());
             var stored = new StoredReplica(
                     Replica.open(settingsFor(config, folder), host, storage), storage, store, lineageCopy, setAside);
             Consumer<StoreDamagedException> note = found -> {

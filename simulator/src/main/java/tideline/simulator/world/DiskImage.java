@@ -21,10 +21,17 @@ import tideline.testkit.MemoryDisk;
  */
 public record DiskImage(
         MemoryDisk disk, StoreImage store, List<MemoryDisk> setAside, WriteSet held, boolean neverRestored) {
+    /** Begins the names of the outbox's files. */
+    public static final String OUTBOX = "outbox/";
+
     private static final int ZEROED_BYTES = 16;
 
     public static DiskImage blank() {
         return new DiskImage(new MemoryDisk(), new StoreImage.Blank(), List.of(), WriteSet.EMPTY, true);
+    }
+
+    public Disk outboxFolder() {
+        return new Subfolder(disk, OUTBOX);
     }
 
     DiskImage copy() {

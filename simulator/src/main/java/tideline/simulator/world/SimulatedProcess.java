@@ -8,6 +8,7 @@ import tideline.base.disk.DiskFullException;
 import tideline.clock.Lineage;
 import tideline.log.Log;
 import tideline.log.SalvagedLog;
+import tideline.log.outbox.Outbox;
 import tideline.simulator.audit.AuditedStore;
 import tideline.simulator.audit.PeerClaims;
 import tideline.simulator.audit.StateAudit;
@@ -69,7 +70,10 @@ public final class SimulatedProcess {
                 this::note);
         List<SalvagedLog> salvage =
                 atStart.setAside().stream().map(SalvagedLog::new).toList();
-        replica = Replica.open(machine.settings(), host, new Storage(atStart.disk(), lineage, log, store, salvage));
+        Outbox outbox =
+                Outbox.open(atStart.outboxFolder(), lineage, machine.limits().segmentBytes());
+        replica = Replica.open(
+                machine.settings(), host, new Storage(atStart.disk(), lineage, log, outbox, store, salvage));
         storageAudit.check();
         fleet.ledger().requireWithin(held(), store.shown().writes(), "saved writes are not shown after a restart");
         store.startIndexes(log);

@@ -10,6 +10,7 @@ import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.log.Log;
+import tideline.log.outbox.Outbox;
 import tideline.store.api.Store;
 import tideline.store.api.StoreDamagedException;
 import tideline.sync.model.LinkCounters;
@@ -95,6 +96,10 @@ public record Environment(
 
     public Log log() {
         return storage.log();
+    }
+
+    public Outbox outbox() {
+        return storage.outbox();
     }
 
     public Store store() {

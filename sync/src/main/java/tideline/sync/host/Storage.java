@@ -5,6 +5,7 @@ import tideline.base.disk.Disk;
 import tideline.clock.Lineage;
 import tideline.log.Log;
 import tideline.log.SalvagedLog;
+import tideline.log.outbox.Outbox;
 import tideline.store.api.Store;
 
 /**
@@ -13,4 +14,4 @@ import tideline.store.api.Store;
  * @param disk for the replica's own few files; it may be the log's
  * @param salvage earlier logs that were set aside after damage, oldest first
  */
-public record Storage(Disk disk, Lineage lineage, Log log, Store store, List<SalvagedLog> salvage) {}
+public record Storage(Disk disk, Lineage lineage, Log log, Outbox outbox, Store store, List<SalvagedLog> salvage) {}

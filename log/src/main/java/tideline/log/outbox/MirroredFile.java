@@ -1,0 +1,250 @@
+package tideline.log.outbox;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.IntSupplier;
+import tideline.base.bytes.ByteWriter;
+import tideline.base.disk.Disk;
+import tideline.base.disk.DiskFullException;
+import tideline.log.LogFrame;
+import tideline.log.LogFrameReader;
+import tideline.log.TolerantFile;
+
+/**
+ * A file of frames that is kept in two identical copies. A frame is synced in one copy before the other is touched, so
+ * whatever a power cut destroys, old frames in the same sector included, the other copy still has. Zeros follow the last
+ * frame, because a sync that changes no file size costs half as much. One thread at a time may append.
+ */
+final class MirroredFile implements AutoCloseable {
+    record Frame(long offset, byte[] payload) {
+        long end() {
+            return offset + LogFrame.HEADER_BYTES + payload.length;
+        }
+
+        byte[] toBytes(long salt) {
+            var out = new ByteWriter(LogFrame.HEADER_BYTES + payload.length);
+            new LogFrame(LogFrame.Kind.DATA, offset, payload).writeTo(out, salt, offset);
+            return out.buffer();
+        }
+    }
+
+    /**
+     * @param frames those that are sound in either copy
+     * @param damaged the copies that lack one of them
+     */
+    record Contents(List<Frame> frames, Set<Copy> damaged) {
+        long end() {
+            return frames.isEmpty() ? 0 : frames.getLast().end();
+        }
+
+        /** Without any frame beyond the known end, which was refused. */
+        Contents upTo(long knownEnd) {
+            return new Contents(
+                    frames.stream().filter(frame -> frame.end() <= knownEnd).toList(), damaged);
+        }
+
+        boolean isWholeUpTo(long knownEnd) {
+            return frames.stream()
+                            .mapToLong(frame -> frame.end() - frame.offset)
+                            .sum()
+                    == knownEnd;
+        }
+    }
+
+    private final long salt;
+    private final int sectorBytes;
+    private final List<Disk.File> copies = new ArrayList<>();
+    private long end;
+
+    /** Both copies are at least this long. */
+    private long paddedEnd;
+
+    private MirroredFile(Disk disk, long number, long end) {
+        this.salt = number;
+        this.sectorBytes = disk.sectorBytes();
+        this.end = end;
+        for (Copy copy : Copy.values()) {
+            copies.add(disk.open(copy.of(nameOf(number))));
+        }
+        paddedEnd = copies.stream().mapToLong(Disk.File::size).min().orElseThrow();
+    }
+
+    static String nameOf(long number) {
+        return "%012d".formatted(number);
+    }
+
+    /** The numbers of those that have at least one copy, in ascending order. */
+    static List<Long> numbersOn(Disk disk) {
+        return disk.list().stream()
+                .filter(name -> name.matches("[0-9]{12}\\.[ab]"))
+                .map(name -> Long.parseLong(name.substring(0, name.indexOf('.'))))
+                .distinct()
+                .toList();
+    }
+
+    static MirroredFile create(Disk disk, long number, byte[] head) {
+        try {
+            for (Copy copy : Copy.values()) {
+                disk.reserve(copy.of(nameOf(number)), LogFrame.HEADER_BYTES + head.length);
+            }
+        } catch (DiskFullException full) {
+            delete(disk, number);
+            throw full;
+        }
+        return new MirroredFile(disk, number, 0).startingWith(head);
+    }
+
+    /**
+     * Goes on after the last frame. It writes that frame again, since after a failed fsync Linux goes on showing pages
+     * that it will never write.
+     *
+     * @param last whole in both copies, as are all before it
+     */
+    static MirroredFile resume(Disk disk, long number, Frame last) {
+        // The process may have been killed as it renamed a mended copy.
+        disk.syncFolder();
+        return new MirroredFile(disk, number, last.offset()).startingWith(last.payload());
+    }
+
+    static void delete(Disk disk, long number) {
+        for (Copy copy : Copy.values()) {
+            disk.delete(copy.of(nameOf(number)));
+        }
+    }
+
+    /** Reads both copies through. A sector that the disk refuses counts as damaged. */
+    static Contents readAll(Disk disk, long number) {
+        try (var a = new TolerantFile(disk, Copy.A.of(nameOf(number)));
+                var b = new TolerantFile(disk, Copy.B.of(nameOf(number)))) {
+            List<Frame> inA = framesOf(a, number);
+            List<Frame> inB = framesOf(b, number);
+            List<Frame> frames = merge(inA, inB);
+            Set<Copy> damaged = EnumSet.noneOf(Copy.class);
+            if (!areSame(frames, inA)) {
+                damaged.add(Copy.A);
+            }
+            if (!areSame(frames, inB)) {
+                damaged.add(Copy.B);
+            }
+            return new Contents(frames, damaged);
+        }
+    }
+
+    /** Gives each damaged copy all the frames, atomically, and in a new file that leaves any bad sector behind. */
+    static void mend(Disk disk, long number, Contents contents) {
+        byte[] image = new byte[Math.toIntExact(contents.end())];
+        for (Frame frame : contents.frames) {
+            byte[] bytes = frame.toBytes(number);
+            System.arraycopy(bytes, 0, image, (int) frame.offset, bytes.length);
+        }
+        contents.damaged.forEach(copy -> disk.replace(copy.of(nameOf(number)), image));
+    }
+
+    long end() {
+        return end;
+    }
+
+    /**
+     * Makes sure that a frame will fit in both copies.
+     *
+     * @param paddingBytes how much more to take if the files must grow
+     * @throws DiskFullException with the files as they were
+     */
+    void reserve(int payloadBytes, IntSupplier paddingBytes) {
+        long needed = end + LogFrame.HEADER_BYTES + payloadBytes;
+        if (needed <= paddedEnd) {
+            return;
+        }
+        long grownEnd = Math.ceilDiv(needed + paddingBytes.getAsInt(), sectorBytes) * sectorBytes;
+        byte[] zeros = new byte[Math.toIntExact(grownEnd - paddedEnd)];
+        try {
+            changeEnds(copy -> copy.write(paddedEnd, zeros));
+        } catch (DiskFullException full) {
+            changeEnds(copy -> copy.truncate(paddedEnd));
+            throw full;
+        }
+        paddedEnd = grownEnd;
+    }
+
+    /** Durable in both copies on return. If it throws, a restart may still find the frame, unless another replaces it. */
+    Frame append(byte[] payload) {
+        var frame = new Frame(end, payload);
+        byte[] bytes = frame.toBytes(salt);
+        for (Disk.File copy : copies) {
+            copy.write(end, bytes);
+            copy.sync();
+        }
+        end = frame.end();
+        paddedEnd = Math.max(paddedEnd, end);
+        return frame;
+    }
+
+    @Override
+    public void close() {
+        copies.forEach(Disk.File::close);
+    }
+
+    /** A sector that has frames in it must not have unsynced changes in both copies at once. */
+    private void changeEnds(Consumer<Disk.File> change) {
+        for (Disk.File copy : copies) {
+            try {
+                change.accept(copy);
+            } finally {
+                if (paddedEnd % sectorBytes != 0) {
+                    copy.sync();
+                }
+            }
+        }
+    }
+
+    private MirroredFile startingWith(byte[] payload) {
+        try {
+            append(payload);
+            return this;
+        } catch (RuntimeException failure) {
+            close();
+            throw failure;
+        }
+    }
+
+    private static List<Frame> framesOf(Disk.File file, long salt) {
+        List<Frame> frames = new ArrayList<>();
+        var reader = new LogFrameReader(file, salt, 0);
+        while (reader.search() instanceof LogFrame found) {
+            frames.add(new Frame(found.syncedThrough(), found.payload()));
+        }
+        return frames;
+    }
+
+    /** Where the copies disagree the first is right, because it is written first. */
+    private static List<Frame> merge(List<Frame> first, List<Frame> second) {
+        List<Frame> merged = new ArrayList<>();
+        int next = 0;
+        for (Frame frame : first) {
+            for (; next < second.size() && second.get(next).offset < frame.end(); next++) {
+                if (second.get(next).end() <= frame.offset) {
+                    merged.add(second.get(next));
+                }
+            }
+            merged.add(frame);
+        }
+        merged.addAll(second.subList(next, second.size()));
+        return merged;
+    }
+
+    private static boolean areSame(List<Frame> all, List<Frame> some) {
+        if (all.size() != some.size()) {
+            return false;
+        }
+        for (int i = 0; i < all.size(); i++) {
+            if (!Arrays.equals(all.get(i).payload, some.get(i).payload)) {
+                return false;
+            }
+        }
+        return true;
+    }
+}

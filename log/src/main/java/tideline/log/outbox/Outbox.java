@@ -1,0 +1,246 @@
+package tideline.log.outbox;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import tideline.base.disk.Disk;
+import tideline.base.disk.DiskFullException;
+import tideline.clock.CausalContext;
+import tideline.clock.ClockMap;
+import tideline.clock.Lineage;
+import tideline.log.UnknownFormatException;
+import tideline.record.block.Blocks;
+
+/**
+ * Keeps two copies of what no peer could give back: the writes that are not yet safe elsewhere, as {@link Parcel}s; the
+ * <em>shown map</em>, which covers all that this replica has shown to readers or announced to peers; and its {@link
+ * Root}. The log and the store can be rebuilt from these and a peer.
+ *
+ * <p>It has no threads and no clock. One thread at a time may call the methods that change parcels or the shown map, and
+ * any thread the rest. A change is durable in both copies on return. A {@link DiskFullException} means that it must be
+ * tried again. After any other failure of the disk, the outbox takes no more parcels until it is reopened.
+ */
+public final class Outbox implements AutoCloseable {
+    private static final int MOST_SEGMENT_BYTES = 1 << 20;
+
+    /** Room in the root for three more maps, which a replica may have to remember when its disk is full. */
+    private static final int SPARE_ROOT_BYTES_A_HEAD = 3 * 12;
+
+    /** @param position rises from parcel to parcel, and never changes */
+    public record Entry(long position, Parcel parcel) {}
+
+    /** @param next where to read on */
+    public record Read(List<Entry> entries, long next) {}
+
+    /** A change for which room has been reserved. No other change may come between. */
+    public interface Prepared {
+        /** @throws DiskFullException only on a file system that needs room to overwrite */
+        void save();
+    }
+
+    private final Disk disk;
+    private final Lineage lineage;
+    private final Root root;
+    private final Journal journal;
+    private final Segments segments;
+    private final List<Consumer<Entry>> listeners = new CopyOnWriteArrayList<>();
+    private final List<String> losses = new ArrayList<>();
+    private final boolean isNew;
+
+    private Outbox(Disk disk, Lineage lineage, int segmentBytes) {
+        this.disk = disk;
+        this.lineage = lineage;
+        root = new Root(disk, () -> SPARE_ROOT_BYTES_A_HEAD * shown().size());
+        var scan = new JournalScan(disk, Catalog.in(root));
+        segments = scan.segments;
+        journal = new Journal(disk, root, scan, Math.min(segmentBytes, MOST_SEGMENT_BYTES));
+        if (root.wasLost() || (!root.exists() && segments.end() > 0)) {
+            losses.add(Root.NAME);
+        }
+        scan.incomplete.forEach(number -> losses.add(MirroredFile.nameOf(number)));
+        isNew = !root.exists() && losses.isEmpty();
+    }
+
+    /**
+     * Reads both copies through, and changes nothing, so it opens on a full disk. An empty folder is an empty outbox.
+     *
+     * @param segmentBytes at most how much is deleted at a time. A small log wants a small outbox.
+     * @throws UnknownFormatException if a later release wrote it
+     */
+    public static Outbox open(Disk disk, Lineage lineage, int segmentBytes) {
+        return new Outbox(disk, lineage, segmentBytes);
+    }
+
+    /** Whether it had never saved anything when it was opened. */
+    public boolean isNew() {
+        return isNew;
+    }
+
+    /** The files that lacked something in both copies at the start. The replica may then have forgotten anything. */
+    public List<String> losses() {
+        return List.copyOf(losses);
+    }
+
+    public Root root() {
+        return root;
+    }
+
+    /** It may name clocks that the lineage has lost. Does no IO. */
+    public ClockMap shown() {
+        return journal.shown();
+    }
+
+    /** Of the writes in the shown map. Does no IO. */
+    public long highestStamp() {
+        return journal.highestStamp();
+    }
+
+    /** Beyond every parcel's position. Does no IO. */
+    public long end() {
+        return segments.end();
+    }
+
+    /** Whether the parcel at a position has been neither released nor discarded. Does no IO. */
+    public boolean holds(long position) {
+        return segments.holds(position);
+    }
+
+    /** The last write of each clock that has a parcel here. Does no IO. */
+    public ClockMap lastTags() {
+        return segments.lastTags().values().stream().reduce(ClockMap.EMPTY, ClockMap::union);
+    }
+
+    /** Roughly what the parcels take in each copy. Does no IO. */
+    public long sizeBytes() {
+        return segments.sizeBytes();
+    }
+
+    /** Saves parcels, and shows nothing. */
+    public void keep(List<Parcel> parcels) {
+        prepare(parcels, ClockMap.EMPTY, 0).save();
+    }
+
+    /** Joins these writes into the shown map. */
+    public void show(ClockMap held, long highestStamp) {
+        prepare(List.of(), held, highestStamp).save();
+    }
+
+    /**
+     * As {@link #keep} and {@link #show} at one instant. Whatever is staged in the root is saved first.
+     *
+     * @throws DiskFullException with nothing saved
+     */
+    public Prepared prepare(List<Parcel> parcels, ClockMap held, long highestStamp) {
+        root.save();
+        ClockMap before = shown();
+        // Nearly always the log's map just moves on, and that needs no look at the lineage.
+        ClockMap after =
+                held.isEmpty() ? before : before.notPlainlyIn(held).isEmpty() ? held : before.join(held, lineage);
+        return journal.prepare(
+                parcels,
+                after,
+                Math.max(highestStamp, highestStamp()),
+                entry -> listeners.forEach(listener -> listener.accept(entry)));
+    }
+
+    /** Gives the listener every parcel that is here, and from then on each new one as soon as it is saved. */
+    public void listen(Consumer<Entry> listener) {
+        forEach(listener);
+        listeners.add(listener);
+    }
+
+    /** In order of position. */
+    public void forEach(Consumer<Entry> action) {
+        for (long position = 0; position < end(); ) {
+            Read read = read(position, MOST_SEGMENT_BYTES);
+            read.entries().forEach(action);
+            position = read.next();
+        }
+    }
+
+    /**
+     * The parcels from a position on, in the order in which they were saved. It stops after about {@code maxBytes}, and
+     * always gets further unless it is at the end. It steps over a parcel that has become unreadable in both copies.
+     */
+    public Read read(long position, int maxBytes) {
+        List<Entry> entries = new ArrayList<>();
+        long end = end();
+        long at = segments.nextParcel(position);
+        try (var reader = new ParcelReader(disk, journal::suspect)) {
+            for (long bytes = 0;
+                    at < end && (entries.isEmpty() || bytes < maxBytes);
+                    at = segments.nextParcel(at + 1)) {
+                if (reader.read(at) instanceof Parcel parcel) {
+                    entries.add(new Entry(at, parcel));
+                    bytes += Blocks.sizeBytes(parcel.blocks());
+                }
+            }
+        }
+        return new Read(entries, at);
+    }
+
+    /** Drops the parcels of each segment in which a map covers them all, be it the open one. Others stay a while. */
+    public void release(ClockMap safe) {
+        var covered = new CausalContext(lineage, safe);
+        segments.lastTags().forEach((number, lastTags) -> {
+            if (covered.covers(lastTags)) {
+                segments.release(number);
+                journal.noteRemoval();
+            }
+        });
+        journal.saveCatalog();
+    }
+
+    /** Drops exactly these parcels. It reads them all, so it is for rare events. */
+    public void discard(Predicate<Parcel> isDiscarded) {
+        Set<Long> positions = new HashSet<>();
+        Map<Long, ClockMap> others = new HashMap<>();
+        forEach(entry -> {
+            if (isDiscarded.test(entry.parcel)) {
+                positions.add(entry.position);
+            } else {
+                others.merge(Position.segment(entry.position), entry.parcel.lastTags(), ClockMap::union);
+            }
+        });
+        positions.stream().map(Position::segment).distinct().forEach(number -> {
+            segments.discard(number, positions::contains, others.getOrDefault(number, ClockMap.EMPTY));
+            journal.noteRemoval();
+        });
+        journal.saveCatalog();
+    }
+
+    /** Drops every parcel that has a later tick of a clock. */
+    public void discard(long clock, long afterTick) {
+        discard(parcel -> parcel.lastTags().headTick(clock) > afterTick);
+    }
+
+    /** Reads the root and the next segment in turn, so that rot in one copy is found while the other is sound. */
+    public void checkNext() {
+        root.check();
+        journal.checkNext();
+    }
+
+    /** The files that are known to lack something that their other copy has. Does no IO. */
+    public List<String> unmended() {
+        List<String> files = new ArrayList<>(root.needsMending() ? List.of(Root.NAME) : List.of());
+        journal.unmended().forEach(number -> files.add(MirroredFile.nameOf(number)));
+        return files;
+    }
+
+    /** Mends those from their other copies, and deletes what a crash left behind. */
+    public void mend() {
+        root.save();
+        journal.mend();
+    }
+
+    @Override
+    public void close() {
+        journal.close();
+    }
+}
