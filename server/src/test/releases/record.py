@@ -7,7 +7,7 @@ The archive holds two meetings of a depot and a train, `delta/` and `snapshot/`.
 were beforehand, with their exports and digests; `link`, the frames that crossed; and the export that both ended with.
 `backup` is of the depot after the second meeting.
 
-Since 0.2.0 there is more. `aged/` has a depot with a blob, a reclaimed map and an index, and its backup. `staged/` has
+Since 0.2.0 there is more. `aged/` has a depot with an overflow, a reclaimed map and an index, and its backup. `staged/` has
 a train that was killed with most of that depot's snapshot. `messages` has a frame of every kind, from
 MessageSpecimens, and `COMMIT` says what was recorded.
 

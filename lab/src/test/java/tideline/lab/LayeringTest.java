@@ -88,7 +88,7 @@ class LayeringTest {
             .that()
             .resideOutsideOfPackages("tideline.record..", "tideline.simulator..", "tideline.lab..")
             .and()
-            .haveNameNotMatching(".*\\.(OperandList|BlobCompactor|MergeOperator)\\b.*")
+            .haveNameNotMatching(".*\\.(OperandList|OverflowCompactor|MergeOperator)\\b.*")
             .should()
             .dependOnClassesThat()
             .resideInAPackage("tideline.record.large..");

@@ -55,8 +55,8 @@ import tideline.store.snapshot.prepared.SnapshotPreparer;
 import tideline.store.snapshot.write.SnapshotCostEstimator;
 import tideline.store.snapshot.write.SnapshotCostEstimator.Estimate;
 import tideline.store.snapshot.write.SnapshotScanner;
-import tideline.store.tombstone.BlobCompactor;
 import tideline.store.tombstone.DeletionCompactor;
+import tideline.store.tombstone.OverflowCompactor;
 import tideline.store.tombstone.TombstoneSweeper;
 import tideline.store.work.BackgroundTask;
 import tideline.store.work.StoreHost;
@@ -81,7 +81,7 @@ public final class RocksStore implements Store {
     private final RocksDatabase database;
     private final MemtableSet memtables;
     private final BackgroundTask flusher;
-    private final BlobCompactor blobs;
+    private final OverflowCompactor overflows;
     private final TombstoneSweeper sweeper;
     private final DeletionCompactor deletionCompactor;
     private final Path preparedFolder;
@@ -108,8 +108,8 @@ public final class RocksStore implements Store {
         this.database = WorkerPool.await(workers.supply(() -> RocksDatabase.open(folder, host)));
         this.memtables = new MemtableSet(database, lineage, workers, host);
         this.deletionCompactor = new DeletionCompactor(memtables, host);
-        this.blobs = new BlobCompactor(memtables, deletionCompactor, host);
-        this.sweeper = new TombstoneSweeper(memtables, lineage, blobs, deletionCompactor, host);
+        this.overflows = new OverflowCompactor(memtables, deletionCompactor, host);
+        this.sweeper = new TombstoneSweeper(memtables, lineage, overflows, deletionCompactor, host);
         this.flusher = new BackgroundTask(host, "store-flush", this::flush);
     }
 
@@ -225,7 +225,7 @@ public final class RocksStore implements Store {
     @Override
     public void flush() {
         memtables.flush();
-        blobs.request();
+        overflows.request();
         if (preparation instanceof PreparationTask started) {
             started.request();
         }
@@ -397,7 +397,7 @@ public final class RocksStore implements Store {
         }
         flusher.close();
         sweeper.close();
-        blobs.close();
+        overflows.close();
         deletionCompactor.close();
         memtables.close();
         workers.close();

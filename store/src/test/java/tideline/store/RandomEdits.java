@@ -53,7 +53,7 @@ public final class RandomEdits {
         return new Edit(op, random.nextInt(5) == 0 ? Merge.LATEST : Merge.KEEP, key, fields, resolves);
     }
 
-    /** Makes some values so long that a few of them need a blob, and a few more make a large record. */
+    /** Makes some values so long that a few of them need an overflow, and a few more make a large record. */
     static Edit inflate(Edit edit, Random random) {
         List<Field> fields = edit.fields().stream()
                 .map(field -> field.json() == null || field.name().startsWith("wide") || random.nextBoolean()

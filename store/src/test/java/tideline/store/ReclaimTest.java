@@ -102,7 +102,7 @@ class ReclaimTest {
         assertEquals(1 + written, export(depot.store).getFirst().body().size());
     }
 
-    /** Whether the sweeper comes to them first, or the flush of the deletes has the blobs rewritten. */
+    /** Whether the sweeper comes to them first, or the flush of the deletes has the overflows rewritten. */
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     @Timeout(60)

@@ -40,12 +40,12 @@ class StoreModelTest {
     }
 
     @Property(tries = 1, shrinking = ShrinkingMode.OFF)
-    void soItDoesWhenRecordsGoInAndOutOfBlobs(@ForAll Random random) throws IOException {
+    void soItDoesWhenRecordsGoInAndOutOfOverflows(@ForAll Random random) throws IOException {
         run(random, edit -> RandomEdits.inflate(edit, random), new MemtableBudget(1 << 30, 1 << 30, 300 << 10), false);
     }
 
     @Property(tries = 1, shrinking = ShrinkingMode.OFF)
-    void soItDoesWhenRecordsInBlobsAreReclaimed(@ForAll Random random) throws IOException {
+    void soItDoesWhenRecordsInOverflowsAreReclaimed(@ForAll Random random) throws IOException {
         run(random, edit -> RandomEdits.inflate(edit, random), new MemtableBudget(1 << 30, 1 << 30, 300 << 10), true);
     }
 

@@ -1,7 +1,7 @@
 package tideline.base.budget;
 
 /**
- * The sizes at which the store changes its ways: where a row becomes a blob, a page ends, or a file is begun. The
+ * The sizes at which the store changes its ways: where a row becomes an overflow, a page ends, or a file is begun. The
  * simulator shrinks them all, so that a few hundred small writes reach every path.
  *
  * <p>They are constants, since hot loops test them, and so are chosen once for the whole process.

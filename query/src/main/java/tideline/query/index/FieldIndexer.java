@@ -11,7 +11,7 @@ import tideline.query.segment.BlockTableReader;
 import tideline.query.segment.LevelsEdit;
 import tideline.query.segment.RowFinder;
 import tideline.query.segment.SegmentBuilder;
-import tideline.record.subset.FieldSubset;
+import tideline.record.projection.FieldProjection;
 import tideline.store.row.KeyRange;
 import tideline.store.row.RowCursor;
 
@@ -25,12 +25,12 @@ final class FieldIndexer implements Indexer {
 
     private final KeyRange keys;
     private final List<FieldPath> columns;
-    private final FieldSubset fields;
+    private final FieldProjection fields;
 
     FieldIndexer(IndexDefinition definition) {
         keys = KeyRange.ofCollection(definition.collection());
         columns = definition.columns();
-        fields = new FieldSubset(columns.stream().map(FieldPath::field).toList());
+        fields = new FieldProjection(columns.stream().map(FieldPath::field).toList());
     }
 
     FieldRow newRow() {

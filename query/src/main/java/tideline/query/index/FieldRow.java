@@ -8,9 +8,9 @@ import tideline.query.FieldPath;
 import tideline.query.segment.BlockTableReader;
 import tideline.query.segment.IndexSegment;
 import tideline.query.segment.SegmentBuilder;
-import tideline.record.subset.FieldSubset;
-import tideline.record.subset.SubsetState;
-import tideline.record.subset.SubsetVersion;
+import tideline.record.projection.FieldProjection;
+import tideline.record.projection.ProjectionState;
+import tideline.record.projection.ProjectionVersion;
 
 /**
  * What an index knows of one record: the versions that survive in its <em>columns</em>, which are the indexed paths. One
@@ -33,16 +33,16 @@ final class FieldRow {
     private static final int DICTIONARY_SIZE = 1_024;
 
     private final IndexedValues values;
-    private final SubsetState state;
+    private final ProjectionState state;
     private final int[] shown;
 
-    FieldRow(List<FieldPath> columns, FieldSubset fields) {
+    FieldRow(List<FieldPath> columns, FieldProjection fields) {
         values = new IndexedValues(columns);
-        state = new SubsetState(fields, values);
+        state = new ProjectionState(fields, values);
         shown = new int[columns.size()];
     }
 
-    SubsetState state() {
+    ProjectionState state() {
         return state;
     }
 
@@ -59,7 +59,7 @@ final class FieldRow {
     void read(BlockTableReader row) {
         IndexSegment segment = row.segment();
         for (ByteReader in = row.value(); in.remaining() > 0; ) {
-            SubsetVersion version = state.addOldVersion();
+            ProjectionVersion version = state.addOldVersion();
             int head = (int) in.varLong();
             version.kind = head & KIND_MASK;
             version.valued = head >>> VALUED_SHIFT;
@@ -83,7 +83,7 @@ final class FieldRow {
     void writeTo(ByteWriter out, SegmentBuilder segment) {
         byte[] bytes = values.bytes().buffer();
         for (int i = 0; i < state.size(); i++) {
-            SubsetVersion version = state.version(i);
+            ProjectionVersion version = state.version(i);
             out.varLong((long) version.valued << VALUED_SHIFT | (version.blank == 0 ? 0 : HAS_BLANKS) | version.kind);
             if (version.blank != 0) {
                 out.oneByte(version.blank);
@@ -110,7 +110,7 @@ final class FieldRow {
         Arrays.fill(shown, NO_VALUE);
         int unseen = (1 << shown.length) - 1;
         for (int i = 0; i < state.size() && unseen != 0; i++) {
-            SubsetVersion version = state.version(i);
+            ProjectionVersion version = state.version(i);
             for (int left = version.valued & unseen; left != 0; left &= left - 1) {
                 int column = Integer.numberOfTrailingZeros(left);
                 shown[column] = version.values[column];

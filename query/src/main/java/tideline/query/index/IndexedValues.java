@@ -11,7 +11,7 @@ import tideline.base.bytes.ByteWriter;
 import tideline.query.Collation;
 import tideline.query.FieldPath;
 import tideline.query.JsonValue;
-import tideline.record.subset.SubsetState;
+import tideline.record.projection.ProjectionState;
 
 /**
  * One record's indexed values, by number. Each is kept as no more than its entries need.
@@ -22,7 +22,7 @@ import tideline.record.subset.SubsetState;
  * too many         UNLISTED, as is anything within a very large array or object
  * </pre>
  */
-final class IndexedValues implements SubsetState.ValueKeeper {
+final class IndexedValues implements ProjectionState.ValueKeeper {
     private static final int MAX_SCALARS = 256;
 
     /** Parsed, an array or an object can take thirty times the size of its text, and every worker may have one. */

@@ -20,7 +20,7 @@ import tideline.record.Op;
 import tideline.record.Write;
 import tideline.record.entry.EntrySlice;
 import tideline.record.merge.RecordState;
-import tideline.record.subset.FieldOutline;
+import tideline.record.projection.FieldOutline;
 
 class WriteRemainsTest {
     private static final Key KEY = new Key("notes", "a");

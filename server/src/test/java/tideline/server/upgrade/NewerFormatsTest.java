@@ -32,7 +32,7 @@ class NewerFormatsTest {
     }
 
     @Test
-    void aFolderKeepsItsBlobAndItsReclaimedMap() throws Exception {
+    void aFolderKeepsItsOverflowAndItsReclaimedMap() throws Exception {
         try (var depot = release.serve("aged/depot-1")) {
             assertIsTheAgedDepot(depot);
             assertFalse(Files.exists(release.root().resolve("aged/depot-1/salvage")));

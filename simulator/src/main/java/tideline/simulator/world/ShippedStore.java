@@ -52,7 +52,7 @@ final class ShippedStore implements AuditedStore {
     private static final int LONGEST_GAP_MILLIS = 20_000;
 
     private static final String SWEEPING = "store-sweep";
-    private static final List<String> TASKS = List.of(SWEEPING, "store-blobs", "store-compact", "indexes", "");
+    private static final List<String> TASKS = List.of(SWEEPING, "store-overflows", "store-compact", "indexes", "");
 
     private final Path folder;
     private final Fleet fleet;

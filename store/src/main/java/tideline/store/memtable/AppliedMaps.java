@@ -16,14 +16,14 @@ import tideline.clock.TickRanges;
 public record AppliedMaps(ClockMap map, long highestStamp, ReclaimProgress reclaimProgress) {
     private static final int FORMAT = 1;
 
-    /** A store has this from its first blob on, and until then versions that know no blobs can still open it. */
-    private static final int FORMAT_WITH_BLOBS = 2;
+    /** A store has this from its first overflow on, and until then versions that know no overflows can still open it. */
+    private static final int FORMAT_WITH_OVERFLOWS = 2;
 
     /** And this from its first reclaimed tombstone on, which an older version would go on to send trimmed snapshots without. */
     private static final int FORMAT_WITH_RECLAMATION = 3;
 
-    static boolean allowsBlobs(byte @Nullable [] label) {
-        return label != null && label[0] >= FORMAT_WITH_BLOBS;
+    static boolean allowsOverflows(byte @Nullable [] label) {
+        return label != null && label[0] >= FORMAT_WITH_OVERFLOWS;
     }
 
     public static AppliedMaps fromLabel(byte @Nullable [] label) {
@@ -42,10 +42,10 @@ public record AppliedMaps(ClockMap map, long highestStamp, ReclaimProgress recla
                 format == FORMAT_WITH_RECLAMATION ? ReclaimProgress.readFrom(in) : ReclaimProgress.NONE);
     }
 
-    byte[] toLabel(boolean hasBlobs) {
+    byte[] toLabel(boolean hasOverflows) {
         boolean reclaims = !reclaimProgress.map().isEmpty();
-        ByteWriter out =
-                new ByteWriter().oneByte(reclaims ? FORMAT_WITH_RECLAMATION : hasBlobs ? FORMAT_WITH_BLOBS : FORMAT);
+        ByteWriter out = new ByteWriter()
+                .oneByte(reclaims ? FORMAT_WITH_RECLAMATION : hasOverflows ? FORMAT_WITH_OVERFLOWS : FORMAT);
         map.writeTo(out);
         out.fixedLong(highestStamp);
         if (reclaims) {

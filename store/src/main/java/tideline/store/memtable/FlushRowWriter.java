@@ -76,6 +76,6 @@ final class FlushRowWriter {
         OperandList both = new OperandList();
         both.add(EntrySource.of(row.bytes(), row.stateFrom(), row.stateSize()));
         both.add(EntrySource.of(older.entries()));
-        out.put(key, older.blobs(), both.toRecord());
+        out.put(key, older.overflows(), both.toRecord());
     }
 }

@@ -54,7 +54,7 @@ public final class MemtableSet implements AutoCloseable {
     private volatile StoreState contents;
     private final Lock ingesting;
     private volatile long backlogUntilNanos;
-    private volatile boolean hasBlobs;
+    private volatile boolean hasOverflows;
 
     private volatile boolean closed;
     private volatile StoreListener listener = StoreListener.NONE;
@@ -71,7 +71,7 @@ public final class MemtableSet implements AutoCloseable {
         DiskView disk = database.diskView();
         try {
             contents = StoreState.of(disk);
-            hasBlobs = AppliedMaps.allowsBlobs(disk.label());
+            hasOverflows = AppliedMaps.allowsOverflows(disk.label());
         } catch (RuntimeException e) {
             disk.release();
             database.close();
@@ -216,8 +216,8 @@ public final class MemtableSet implements AutoCloseable {
     }
 
     /** Whether the disk has ever had one. */
-    public boolean hasBlobs() {
-        return hasBlobs;
+    public boolean hasOverflows() {
+        return hasOverflows;
     }
 
     /** Ingests rows that mean the same as those that they replace, which no flush changes meanwhile. */
@@ -319,8 +319,8 @@ public final class MemtableSet implements AutoCloseable {
 
     private void ingest(StagedFiles staging, AppliedMaps label, BiFunction<StoreState, DiskView, StoreState> change) {
         beforeIngest.run();
-        hasBlobs = hasBlobs || staging.hasBlobs();
-        database.ingest(staging, label.toLabel(hasBlobs));
+        hasOverflows = hasOverflows || staging.hasOverflows();
+        database.ingest(staging, label.toLabel(hasOverflows));
         replaceDisk(change);
     }
 

@@ -24,7 +24,7 @@ public final class DiskCursor extends RowCursor implements AutoCloseable {
     private byte[] row = new byte[4 * RowKeys.MAX_BYTES];
     private boolean started;
     private boolean ended;
-    private boolean hasBlobs;
+    private boolean hasOverflows;
 
     /** Takes over once the iterator has met damage. */
     private @Nullable TableKeys detour;
@@ -60,9 +60,9 @@ public final class DiskCursor extends RowCursor implements AutoCloseable {
         }
     }
 
-    /** Whether some of the row's entries lie in blobs, even if they were few enough to be shown in an array. */
-    public boolean hasBlobs() {
-        return hasBlobs;
+    /** Whether some of the row's entries lie in overflows, even if they were few enough to be shown in an array. */
+    public boolean hasOverflows() {
+        return hasOverflows;
     }
 
     @Override
@@ -101,10 +101,10 @@ public final class DiskCursor extends RowCursor implements AutoCloseable {
     }
 
     private void copyRow() {
-        hasBlobs = false;
+        hasOverflows = false;
         int keySize = iterator.key(row, 0, RowKeys.MAX_BYTES);
         int size = iterator.value(row, keySize, row.length - keySize);
-        if (size < 0 || size > StoredRecord.LARGE_BYTES || (size > 0 && row[keySize] == BlobRef.KIND)) {
+        if (size < 0 || size > StoredRecord.LARGE_BYTES || (size > 0 && row[keySize] == OverflowRef.KIND)) {
             joinRow(Arrays.copyOf(row, keySize), size);
             return;
         }
@@ -129,7 +129,7 @@ public final class DiskCursor extends RowCursor implements AutoCloseable {
 
     private void showRow(byte[] key, StoredRow stored) {
         OperandList operands = new OperandList();
-        hasBlobs = !stored.blobs().isEmpty();
+        hasOverflows = !stored.overflows().isEmpty();
         stored.sources(key, diskView).forEach(operands::add);
         if (operands.large() instanceof StoredRecord large) {
             showLarge(key, large);

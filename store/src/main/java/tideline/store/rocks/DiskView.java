@@ -76,8 +76,8 @@ public final class DiskView {
     }
 
     /** Must be closed before the share is released. */
-    public BlobKeys blobKeys() {
-        return new BlobKeys(db, scans, reports);
+    public OverflowKeys overflowKeys() {
+        return new OverflowKeys(db, scans, reports);
     }
 
     /** Ascending keys with roughly this many bytes of files between each and the next. */
@@ -87,12 +87,12 @@ public final class DiskView {
 
     /** Roughly, of the files as they are now. */
     public long bytesIn(KeyRange range) {
-        return KeyPartitioner.bytesIn(range, db) + KeyPartitioner.bytesIn(BlobRef.chunksOf(range), db);
+        return KeyPartitioner.bytesIn(range, db) + KeyPartitioner.bytesIn(OverflowRef.chunksOf(range), db);
     }
 
     /** Roughly, as {@link #bytesIn}. */
-    public long blobBytes() {
-        return KeyPartitioner.bytesIn(BlobRef.chunksOf(new KeyRange(RowKeys.first(), null)), db);
+    public long overflowBytes() {
+        return KeyPartitioner.bytesIn(OverflowRef.chunksOf(new KeyRange(RowKeys.first(), null)), db);
     }
 
     /** Must be closed before the share is released. */

@@ -39,9 +39,9 @@ final class KeyPartitioner {
     static List<byte[]> every(long partBytes, RocksDB db) {
         KeyPartitioner finder = new KeyPartitioner(db, partBytes);
         finder.walk(LOWEST, HIGHEST);
-        // A cut among the blobs stands for one before the record that they belong to.
+        // A cut among the overflows stands for one before the record that they belong to.
         return finder.cuts.stream()
-                .map(cut -> cut[0] == 0 ? BlobRef.recordKeyOf(cut) : cut)
+                .map(cut -> cut[0] == 0 ? OverflowRef.recordKeyOf(cut) : cut)
                 .sorted(Arrays::compareUnsigned)
                 .toList();
     }

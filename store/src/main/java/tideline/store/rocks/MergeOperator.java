@@ -89,7 +89,7 @@ final class MergeOperator {
             MEMORY.set(JAVA_LONG, resultSize, 0);
             return 0;
         }
-        // References to blobs lead each operand, and must lead the result.
+        // References to overflows lead each operand, and must lead the result.
         long refsSize = refsSize(base, baseSize);
         for (int i = 0; i < count; i++) {
             refsSize += refsSize(word(operands, i), word(sizes, i));
@@ -116,8 +116,8 @@ final class MergeOperator {
 
     private static long refsSize(long operand, long size) {
         long refs = 0;
-        while (refs + BlobRef.BYTES <= size && MEMORY.get(JAVA_BYTE, operand + refs) == BlobRef.KIND) {
-            refs += BlobRef.BYTES;
+        while (refs + OverflowRef.BYTES <= size && MEMORY.get(JAVA_BYTE, operand + refs) == OverflowRef.KIND) {
+            refs += OverflowRef.BYTES;
         }
         return refs;
     }

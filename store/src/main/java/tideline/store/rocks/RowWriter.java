@@ -19,18 +19,18 @@ import tideline.record.entry.StoredRecord;
 import tideline.record.merge.RecordState;
 import tideline.store.row.RowCursor;
 
-/** Stages rows in ascending order of key, on one thread. Entries that are too long for a row go to a blob. */
+/** Stages rows in ascending order of key, on one thread. Entries that are too long for a row go to an overflow. */
 public final class RowWriter implements AutoCloseable {
     /** Enough for a record that thousands of writers contend for, which is read too often to pay for a second look-up. */
     private static final int MAX_INLINE_BYTES = Thresholds.of(256 << 10, 300);
 
-    private final LongSupplier newBlobId;
+    private final LongSupplier newOverflowId;
     private final TableWriter rows;
     private final TableWriter chunks;
     private final TableWriter deletedChunks;
 
-    RowWriter(Options options, Supplier<Path> newFile, LongSupplier newBlobId) {
-        this.newBlobId = newBlobId;
+    RowWriter(Options options, Supplier<Path> newFile, LongSupplier newOverflowId) {
+        this.newOverflowId = newOverflowId;
         rows = new TableWriter(options, newFile);
         chunks = new TableWriter(options, newFile);
         deletedChunks = new TableWriter(options, newFile);
@@ -48,15 +48,15 @@ public final class RowWriter implements AutoCloseable {
         StoredRow stored = large.sources().size() == 1
                 ? store(key, large.sources().getFirst())
                 : store(key, large.reduceQuickly());
-        ByteWriter out = keyAndValue(key, stored.blobs(), stored.entries());
+        ByteWriter out = keyAndValue(key, stored.overflows(), stored.entries());
         rows.merge(out.buffer(), 0, key.length, out.size() - key.length);
     }
 
-    /** Replaces a row with references to some blobs, and more entries besides. */
-    public void put(byte[] key, List<BlobRef> blobs, StoredRecord entries) {
+    /** Replaces a row with references to some overflows, and more entries besides. */
+    public void put(byte[] key, List<OverflowRef> overflows, StoredRecord entries) {
         StoredRow stored = store(key, entries.reduceQuickly());
-        List<BlobRef> all = new ArrayList<>(blobs);
-        all.addAll(stored.blobs());
+        List<OverflowRef> all = new ArrayList<>(overflows);
+        all.addAll(stored.overflows());
         ByteWriter out = keyAndValue(key, all, stored.entries());
         if (out.size() == key.length) {
             rows.delete(key);
@@ -65,7 +65,7 @@ public final class RowWriter implements AutoCloseable {
         }
     }
 
-    /** Replaces a row that has no blobs, or deletes it if no entries are left. The key and the entries lie side by side. */
+    /** Replaces a row that has no overflows, or deletes it if no entries are left. The key and the entries lie side by side. */
     public void replace(byte[] row, int keySize, int entriesSize) {
         if (entriesSize == 0) {
             rows.delete(Arrays.copyOf(row, keySize));
@@ -79,18 +79,18 @@ public final class RowWriter implements AutoCloseable {
         }
     }
 
-    /** Returns the entries as a row would hold them, having written a blob if they need one. Writes no row. */
+    /** Returns the entries as a row would hold them, having written an overflow if they need one. Writes no row. */
     public StoredRow store(byte[] key, Reduction entries) {
         return store(key, out -> entries.appendSome(MAX_INLINE_BYTES, out));
     }
 
     /** At most once for a record, and only together with a {@link #put} that no longer refers to them. */
-    public void deleteBlobs(byte[] key, List<BlobRef> blobs) {
-        for (BlobRef blob : blobs.stream()
-                .sorted(Comparator.comparing(BlobRef::id, Long::compareUnsigned))
+    public void deleteOverflows(byte[] key, List<OverflowRef> overflows) {
+        for (OverflowRef overflow : overflows.stream()
+                .sorted(Comparator.comparing(OverflowRef::id, Long::compareUnsigned))
                 .toList()) {
-            for (long chunk = 0; chunk < blob.chunks(); chunk++) {
-                deletedChunks.delete(BlobRef.chunkKey(key, blob.id(), chunk));
+            for (long chunk = 0; chunk < overflow.chunks(); chunk++) {
+                deletedChunks.delete(OverflowRef.chunkKey(key, overflow.id(), chunk));
             }
         }
     }
@@ -107,7 +107,7 @@ public final class RowWriter implements AutoCloseable {
         return tables().flatMap(table -> table.release().stream()).toList();
     }
 
-    boolean hasBlobs() {
+    boolean hasOverflows() {
         return !chunks.isEmpty();
     }
 
@@ -137,11 +137,11 @@ public final class RowWriter implements AutoCloseable {
     /** @param appendMore returns false at the end */
     private StoredRow store(byte[] key, Predicate<ByteWriter> appendMore) {
         ByteWriter pending = new ByteWriter();
-        long id = newBlobId.getAsLong();
+        long id = newOverflowId.getAsLong();
         long writtenBytes = 0;
         while (appendMore.test(pending)) {
             if (pending.size() > MAX_INLINE_BYTES) {
-                int whole = pending.size() - pending.size() % BlobRef.CHUNK_BYTES;
+                int whole = pending.size() - pending.size() % OverflowRef.CHUNK_BYTES;
                 writeChunks(key, id, writtenBytes, pending.buffer(), whole);
                 writtenBytes += whole;
                 byte[] rest = Arrays.copyOfRange(pending.buffer(), whole, pending.size());
@@ -153,21 +153,22 @@ public final class RowWriter implements AutoCloseable {
             return new StoredRow(List.of(), ByteBuffer.wrap(pending.toBytes()));
         }
         writeChunks(key, id, writtenBytes, pending.buffer(), pending.size());
-        return new StoredRow(List.of(new BlobRef(id, writtenBytes + pending.size())), ByteBuffer.allocate(0));
+        return new StoredRow(List.of(new OverflowRef(id, writtenBytes + pending.size())), ByteBuffer.allocate(0));
     }
 
     private void writeChunks(byte[] key, long id, long position, byte[] bytes, int size) {
-        for (int from = 0; from < size; from += BlobRef.CHUNK_BYTES) {
-            byte[] chunkKey = BlobRef.chunkKey(key, id, (position + from) / BlobRef.CHUNK_BYTES);
-            int chunkSize = Math.min(BlobRef.CHUNK_BYTES, size - from);
+        for (int from = 0; from < size; from += OverflowRef.CHUNK_BYTES) {
+            byte[] chunkKey = OverflowRef.chunkKey(key, id, (position + from) / OverflowRef.CHUNK_BYTES);
+            int chunkSize = Math.min(OverflowRef.CHUNK_BYTES, size - from);
             ByteWriter chunk = new ByteWriter(chunkKey.length + chunkSize);
             chunks.put(chunk.raw(chunkKey).raw(bytes, from, chunkSize).buffer(), 0, chunkKey.length, chunkSize);
         }
     }
 
-    private static ByteWriter keyAndValue(byte[] key, List<BlobRef> blobs, ByteBuffer entries) {
-        ByteWriter out = new ByteWriter(key.length + BlobRef.BYTES * blobs.size() + entries.remaining()).raw(key);
-        blobs.forEach(blob -> blob.writeTo(out));
+    private static ByteWriter keyAndValue(byte[] key, List<OverflowRef> overflows, ByteBuffer entries) {
+        ByteWriter out =
+                new ByteWriter(key.length + OverflowRef.BYTES * overflows.size() + entries.remaining()).raw(key);
+        overflows.forEach(overflow -> overflow.writeTo(out));
         return out.raw(entries.duplicate());
     }
 }

@@ -23,18 +23,22 @@ import tideline.store.row.RowCursor;
 public final class StagedFiles implements AutoCloseable {
     private final Options options;
     private final Supplier<Path> newFile;
-    private final LongSupplier newBlobId;
+    private final LongSupplier newOverflowId;
     private final Path cacheFolder;
     private final RefCounted database;
     private final Queue<Path> files = new ConcurrentLinkedQueue<>();
     private final Set<SpillFile> spills = ConcurrentHashMap.newKeySet();
-    private volatile boolean hasBlobs;
+    private volatile boolean hasOverflows;
 
     StagedFiles(
-            Options options, Supplier<Path> newFile, LongSupplier newBlobId, Path cacheFolder, RefCounted database) {
+            Options options,
+            Supplier<Path> newFile,
+            LongSupplier newOverflowId,
+            Path cacheFolder,
+            RefCounted database) {
         this.options = options;
         this.newFile = newFile;
-        this.newBlobId = newBlobId;
+        this.newOverflowId = newOverflowId;
         this.cacheFolder = cacheFolder;
         this.database = database;
     }
@@ -46,7 +50,7 @@ public final class StagedFiles implements AutoCloseable {
 
     /** Lends a writer. If that fails, nothing that it was given is kept. */
     public void write(Consumer<RowWriter> contents) {
-        try (RowWriter out = new RowWriter(options, newFile, newBlobId)) {
+        try (RowWriter out = new RowWriter(options, newFile, newOverflowId)) {
             contents.accept(out);
             keep(out);
         }
@@ -65,10 +69,10 @@ public final class StagedFiles implements AutoCloseable {
             return true;
         }
         discard(cached);
-        try (RowWriter out = new RowWriter(options, newFile, newBlobId)) {
+        try (RowWriter out = new RowWriter(options, newFile, newOverflowId)) {
             mergeAll(source.get(), out);
-            // Rows and their blobs are two files, of which a crash could leave one, so they are never cached.
-            if (out.hasBlobs()) {
+            // Rows and their overflows are two files, of which a crash could leave one, so they are never cached.
+            if (out.hasOverflows()) {
                 keep(out);
                 return false;
             }
@@ -103,8 +107,8 @@ public final class StagedFiles implements AutoCloseable {
         return files.isEmpty();
     }
 
-    public boolean hasBlobs() {
-        return hasBlobs;
+    public boolean hasOverflows() {
+        return hasOverflows;
     }
 
     public void clearCache() {
@@ -167,8 +171,8 @@ public final class StagedFiles implements AutoCloseable {
 
     private void keep(RowWriter out) {
         files.addAll(out.finish());
-        if (out.hasBlobs()) {
-            hasBlobs = true;
+        if (out.hasOverflows()) {
+            hasOverflows = true;
         }
     }
 }

@@ -202,13 +202,13 @@ public final class TableRemains implements AutoCloseable {
     private StoredRecord recordOf(byte[] rowKey, StoredRow stored) {
         OperandList operands = new OperandList();
         operands.add(EntrySource.of(stored.entries()));
-        for (BlobRef ref : stored.blobs()) {
-            Blob blob = new Blob(this::chunk, rowKey, ref);
+        for (OverflowRef ref : stored.overflows()) {
+            Overflow overflow = new Overflow(this::chunk, rowKey, ref);
             try {
-                for (long position = 0; position < blob.sizeBytes(); ) {
-                    position += blob.from(position).remaining();
+                for (long position = 0; position < overflow.sizeBytes(); ) {
+                    position += overflow.from(position).remaining();
                 }
-                operands.add(blob);
+                operands.add(overflow);
             } catch (StoreDamagedException _) {
                 gaps++;
             }

@@ -8,8 +8,8 @@ import java.util.concurrent.locks.Lock;
 import org.jspecify.annotations.Nullable;
 import tideline.base.budget.Thresholds;
 import tideline.store.memtable.MemtableSet;
-import tideline.store.rocks.BlobRef;
 import tideline.store.rocks.DiskView;
+import tideline.store.rocks.OverflowRef;
 import tideline.store.rocks.RangeCompaction;
 import tideline.store.row.KeyRange;
 import tideline.store.row.RowKeys;
@@ -30,8 +30,8 @@ public final class DeletionCompactor implements AutoCloseable {
     /** A scan must step over deleted rows until they are compacted away, so more than this are not left to chance. */
     private static final long MOST_DELETED_ROWS = Thresholds.of(1_000, 3);
 
-    private static final long LEAST_BLOB_BYTES = Thresholds.of(16 << 20, 4_000);
-    private static final KeyRange ALL_CHUNKS = BlobRef.chunksOf(new KeyRange(RowKeys.first(), null));
+    private static final long LEAST_OVERFLOW_BYTES = Thresholds.of(16 << 20, 4_000);
+    private static final KeyRange ALL_CHUNKS = OverflowRef.chunksOf(new KeyRange(RowKeys.first(), null));
 
     /** What a sweep has done to the rows of some neighbouring ranges of keys. */
     static final class Stretch {
@@ -55,7 +55,7 @@ public final class DeletionCompactor implements AutoCloseable {
     private final Lock running;
     private final BackgroundTask task;
     private final Queue<RangeCompaction> planned = new ConcurrentLinkedQueue<>();
-    private final AtomicLong deletedBlobBytes = new AtomicLong();
+    private final AtomicLong deletedOverflowBytes = new AtomicLong();
     private final AtomicBoolean hasJustCompacted = new AtomicBoolean();
     private volatile boolean closed;
 
@@ -72,10 +72,11 @@ public final class DeletionCompactor implements AutoCloseable {
     }
 
     /** Their chunks lie apart from the rows. For one thread at a time. */
-    void noteDeletedBlobs(long bytes) {
-        long deleted = deletedBlobBytes.addAndGet(bytes);
-        if (deleted >= LEAST_BLOB_BYTES && LEAST_SHARE_FREED * deleted > memtables.readDisk(DiskView::blobBytes)) {
-            deletedBlobBytes.set(0);
+    void noteDeletedOverflows(long bytes) {
+        long deleted = deletedOverflowBytes.addAndGet(bytes);
+        if (deleted >= LEAST_OVERFLOW_BYTES
+                && LEAST_SHARE_FREED * deleted > memtables.readDisk(DiskView::overflowBytes)) {
+            deletedOverflowBytes.set(0);
             plan(ALL_CHUNKS);
         }
     }

@@ -35,7 +35,7 @@ public final class TombstoneSweeper implements AutoCloseable {
 
     private final MemtableSet memtables;
     private final Lineage lineage;
-    private final BlobCompactor blobs;
+    private final OverflowCompactor overflows;
     private final DeletionCompactor deletionCompactor;
     private final BackgroundTask task;
 
@@ -44,13 +44,13 @@ public final class TombstoneSweeper implements AutoCloseable {
     public TombstoneSweeper(
             MemtableSet memtables,
             Lineage lineage,
-            BlobCompactor blobs,
+            OverflowCompactor overflows,
             DeletionCompactor deletionCompactor,
             StoreHost host) {
         this.deletionCompactor = deletionCompactor;
         this.memtables = memtables;
         this.lineage = lineage;
-        this.blobs = blobs;
+        this.overflows = overflows;
         this.task = new BackgroundTask(host, "store-sweep", this::sweep);
     }
 
@@ -124,7 +124,7 @@ public final class TombstoneSweeper implements AutoCloseable {
                 }
             });
         }
-        large.stream().takeWhile(_ -> !closed).forEach(key -> blobs.reclaim(key, reclaimed, lineage));
+        large.stream().takeWhile(_ -> !closed).forEach(key -> overflows.reclaim(key, reclaimed, lineage));
     }
 
     private static void sweepRow(
@@ -148,7 +148,7 @@ public final class TombstoneSweeper implements AutoCloseable {
     }
 
     private static boolean isLarge(DiskCursor row) {
-        return !row.isInline() || row.hasBlobs();
+        return !row.isInline() || row.hasOverflows();
     }
 
     private static boolean hasReclaimed(DiskCursor row, CachedCausalContext reclaimed) {

@@ -52,10 +52,10 @@ class JoinSeamsTest {
             reclaimAll(depot);
 
             // The train's sweep reads the record, and then waits for its turn to ingest behind the install.
-            BlobCompactor blobs = field(train.store, "blobs", BlobCompactor.class);
+            OverflowCompactor overflows = field(train.store, "overflows", OverflowCompactor.class);
             ReentrantLock ingesting =
                     field(field(train.store, "memtables", MemtableSet.class), "ingesting", ReentrantLock.class);
-            Thread sweep = new Thread(() -> blobs.reclaim(RowKeys.of(key("large")), swept, train.lineage));
+            Thread sweep = new Thread(() -> overflows.reclaim(RowKeys.of(key("large")), swept, train.lineage));
             ingesting.lock();
             try {
                 sweep.start();

@@ -19,7 +19,7 @@ import tideline.record.Write;
 import tideline.record.entry.EntrySlice;
 import tideline.record.entry.StoredRecord;
 import tideline.record.merge.RecordState;
-import tideline.record.subset.FieldOutline;
+import tideline.record.projection.FieldOutline;
 import tideline.store.api.View;
 
 /**

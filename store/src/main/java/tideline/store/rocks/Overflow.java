@@ -5,8 +5,8 @@ import org.jspecify.annotations.Nullable;
 import tideline.record.entry.EntrySource;
 import tideline.store.api.StoreDamagedException;
 
-/** Reads a blob a chunk at a time, for as long as somebody retains the disk view. */
-final class Blob implements EntrySource {
+/** Reads an overflow a chunk at a time, for as long as somebody retains the disk view. */
+final class Overflow implements EntrySource {
     /** Gives the value of a chunk's key, or null. */
     interface Chunks {
         byte @Nullable [] get(byte[] key);
@@ -14,9 +14,9 @@ final class Blob implements EntrySource {
 
     private final Chunks chunks;
     private final byte[] recordKey;
-    private final BlobRef ref;
+    private final OverflowRef ref;
 
-    Blob(Chunks chunks, byte[] recordKey, BlobRef ref) {
+    Overflow(Chunks chunks, byte[] recordKey, OverflowRef ref) {
         this.chunks = chunks;
         this.recordKey = recordKey;
         this.ref = ref;
@@ -29,8 +29,8 @@ final class Blob implements EntrySource {
 
     @Override
     public ByteBuffer from(long position) {
-        byte[] chunk = chunks.get(BlobRef.chunkKey(recordKey, ref.id(), position / BlobRef.CHUNK_BYTES));
-        int offset = (int) (position % BlobRef.CHUNK_BYTES);
+        byte[] chunk = chunks.get(OverflowRef.chunkKey(recordKey, ref.id(), position / OverflowRef.CHUNK_BYTES));
+        int offset = (int) (position % OverflowRef.CHUNK_BYTES);
         if (chunk == null || offset >= chunk.length) {
             throw new StoreDamagedException("the store is damaged: part of a large record is missing");
         }

@@ -7,7 +7,7 @@ import tideline.store.row.KeyRange;
 import tideline.store.row.RowKeys;
 
 /**
- * Points from a row to a <em>blob</em>: a string of the record's entries that was too long for the row, and lies in
+ * Points from a row to an <em>overflow</em>: a string of the record's entries that was too long for the row, and lies in
  * chunks under keys of their own. RocksDB holds a whole value in memory, once for each file that a reader or a
  * compaction has open, so no value may be long.
  *
@@ -18,16 +18,16 @@ import tideline.store.row.RowKeys;
  *
  * @param id random
  */
-public record BlobRef(long id, long sizeBytes) {
+public record OverflowRef(long id, long sizeBytes) {
     /** No entry starts with this. */
     static final byte KIND = 4;
 
     static final int BYTES = 17;
     static final int CHUNK_BYTES = Thresholds.of(32 << 10, 256);
 
-    static BlobRef readFrom(ByteBuffer in) {
+    static OverflowRef readFrom(ByteBuffer in) {
         in.get();
-        return new BlobRef(in.getLong(), in.getLong());
+        return new OverflowRef(in.getLong(), in.getLong());
     }
 
     /** Where a record's chunks start. UTF-8 has no byte so high that adding one would overflow, though a range's bound may. */

@@ -8,14 +8,14 @@ import org.rocksdb.Slice;
 import tideline.base.bytes.ByteWriter;
 import tideline.store.row.RowKeys;
 
-/** Finds the records that have blobs, by skipping from one's chunks to the next one's. */
-public final class BlobKeys implements AutoCloseable {
+/** Finds the records that have overflows, by skipping from one's chunks to the next one's. */
+public final class OverflowKeys implements AutoCloseable {
     private final Slice end = new Slice(RowKeys.first());
     private final ReadOptions options;
     private final RocksIterator iterator;
     private final DamageReports reports;
 
-    BlobKeys(RocksDB db, ReadOptions scans, DamageReports reports) {
+    OverflowKeys(RocksDB db, ReadOptions scans, DamageReports reports) {
         this.reports = reports;
         options = new ReadOptions(scans).setIterateUpperBound(end);
         iterator = db.newIterator(options);
@@ -23,7 +23,7 @@ public final class BlobKeys implements AutoCloseable {
 
     /** The lowest such record's key above a given one, if any. */
     public byte @Nullable [] after(byte[] recordKey) {
-        ByteWriter beyond = BlobRef.prefixOf(recordKey);
+        ByteWriter beyond = OverflowRef.prefixOf(recordKey);
         beyond.truncate(beyond.size() - 1);
         iterator.seek(beyond.oneByte(1).toBytes());
         if (!iterator.isValid()) {
@@ -34,7 +34,7 @@ public final class BlobKeys implements AutoCloseable {
             }
             return null;
         }
-        return BlobRef.recordKeyOf(iterator.key());
+        return OverflowRef.recordKeyOf(iterator.key());
     }
 
     @Override

@@ -1,4 +1,4 @@
-package tideline.record.subset;
+package tideline.record.projection;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -32,9 +32,9 @@ import tideline.record.merge.RandomHistory;
  * Holds the state of two fields, which forgets tombstones, against the whole record's through random histories. Each
  * tempting shortcut must be caught by the same histories, which shows both that it is wrong and that they are thorough.
  */
-class SubsetStateTest {
+class ProjectionStateTest {
     private static final List<String> FIELDS = List.of("a", "b");
-    private static final FieldSubset SUBSET = new FieldSubset(FIELDS);
+    private static final FieldProjection PROJECTION = new FieldProjection(FIELDS);
     private static final int HISTORIES = Integer.getInteger("histories", 1_500);
 
     enum Shortcut {
@@ -84,8 +84,8 @@ class SubsetStateTest {
 
         private final Shortcut shortcut;
         private final Random random;
-        private final SubsetState state = new SubsetState(
-                SUBSET, (_, json, from, to) -> Integer.parseInt(new String(json, from, to - from, UTF_8)));
+        private final ProjectionState state = new ProjectionState(
+                PROJECTION, (_, json, from, to) -> Integer.parseInt(new String(json, from, to - from, UTF_8)));
         private List<Kept> kept = List.of();
         private boolean wasWrong;
 
@@ -120,9 +120,10 @@ class SubsetStateTest {
         private byte[] sifted(byte[] step) {
             ByteWriter out = new ByteWriter();
             switch (shortcut == Shortcut.NONE ? random.nextInt(3) : 0) {
-                case 0 -> SUBSET.appendEntries(step, 0, step.length, out);
+                case 0 -> PROJECTION.appendEntries(step, 0, step.length, out);
                 case 1 ->
-                    SUBSET.appendEntries(new LargeRecord(List.of(EntrySource.of(step, 0, step.length))), 1 << 20, out);
+                    PROJECTION.appendEntries(
+                            new LargeRecord(List.of(EntrySource.of(step, 0, step.length))), 1 << 20, out);
                 default -> out.raw(step);
             }
             return out.toBytes();
@@ -145,7 +146,7 @@ class SubsetStateTest {
         }
 
         private void restore(Kept old) {
-            SubsetVersion version = state.addOldVersion();
+            ProjectionVersion version = state.addOldVersion();
             version.kind = old.kind();
             version.stamp = old.stamp();
             version.clock = old.clock();
@@ -159,7 +160,7 @@ class SubsetStateTest {
             List<Kept> survivors = new ArrayList<>();
             int won = 0;
             for (int i = 0; i < state.size(); i++) {
-                SubsetVersion each = state.version(i);
+                ProjectionVersion each = state.version(i);
                 int valued = shortcut == Shortcut.KEEPING_ONLY_WINNERS ? each.valued & ~won : each.valued;
                 int blank = shortcut == Shortcut.DROPPING_BLANKS ? 0 : each.blank;
                 won |= valued;

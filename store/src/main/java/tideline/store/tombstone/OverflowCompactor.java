@@ -16,9 +16,9 @@ import tideline.record.large.StreamedReduction;
 import tideline.record.merge.RecordState;
 import tideline.store.memtable.MemtableSet;
 import tideline.store.memtable.StoreState;
-import tideline.store.rocks.BlobKeys;
-import tideline.store.rocks.BlobRef;
 import tideline.store.rocks.DiskView;
+import tideline.store.rocks.OverflowKeys;
+import tideline.store.rocks.OverflowRef;
 import tideline.store.rocks.RowBuffers;
 import tideline.store.rocks.RowWriter;
 import tideline.store.rocks.StagedFiles;
@@ -29,15 +29,15 @@ import tideline.store.work.BackgroundTask;
 import tideline.store.work.StoreHost;
 
 /**
- * Does for blobs what RocksDB's compaction does for rows. Flushes and installs only ever add blobs, so this goes round
- * the records that have any, and rewrites one when that frees half of its bytes or merges blobs of like size. A byte is
- * thus rewritten a logarithmic number of times. Nothing else deletes a blob.
+ * Does for overflows what RocksDB's compaction does for rows. Flushes and installs only ever add overflows, so this goes round
+ * the records that have any, and rewrites one when that frees half of its bytes or merges overflows of like size. A byte is
+ * thus rewritten a logarithmic number of times. Nothing else deletes an overflow.
  */
-public final class BlobCompactor implements AutoCloseable {
+public final class OverflowCompactor implements AutoCloseable {
     private static final int ROUND_RECORDS = Thresholds.of(4_096, 4);
     private static final long ROUND_READ_BYTES = 256 << 20;
 
-    /** What a record shrinks to is held until the round ends, if it is small enough to need no blob. */
+    /** What a record shrinks to is held until the round ends, if it is small enough to need no overflow. */
     private static final long ROUND_HELD_BYTES = 4 << 20;
 
     /** After a round that gets nothing done it rests for so many times as long, since the next would fare the same. */
@@ -62,17 +62,17 @@ public final class BlobCompactor implements AutoCloseable {
     private byte[] lastKey = RowKeys.first();
     private long restUntilNanos;
 
-    public BlobCompactor(MemtableSet memtables, DeletionCompactor deletionCompactor, StoreHost host) {
+    public OverflowCompactor(MemtableSet memtables, DeletionCompactor deletionCompactor, StoreHost host) {
         this.deletionCompactor = deletionCompactor;
         this.host = host;
         this.rewriting = host.newLock();
         this.restUntilNanos = host.nanoTime();
         this.memtables = memtables;
-        this.task = new BackgroundTask(host, "store-blobs", this::takeRound);
+        this.task = new BackgroundTask(host, "store-overflows", this::takeRound);
     }
 
     public void request() {
-        if (memtables.hasBlobs()) {
+        if (memtables.hasOverflows()) {
             task.request();
         }
     }
@@ -127,7 +127,7 @@ public final class BlobCompactor implements AutoCloseable {
                 }
                 swapReclaimed(key, read, result.getFirst(), now.row(key), wasRead, out);
             });
-            deletionCompactor.noteDeletedBlobs(read.blobBytes());
+            deletionCompactor.noteDeletedOverflows(read.overflowBytes());
         } catch (RowBuffers.TooLargeException | ChangedMeanwhile _) {
             // It keeps its tombstones until the next sweep.
         } finally {
@@ -138,7 +138,7 @@ public final class BlobCompactor implements AutoCloseable {
     /** Goes on from where the last round ended. */
     private void runRound() {
         long startNanos = host.nanoTime();
-        if (!memtables.hasBlobs() || restUntilNanos - startNanos > 0) {
+        if (!memtables.hasOverflows() || restUntilNanos - startNanos > 0) {
             return;
         }
         DiskView before = memtables.retain().disk().rows();
@@ -150,8 +150,8 @@ public final class BlobCompactor implements AutoCloseable {
                 return;
             }
             memtables.replaceRows(staging, (now, out) -> rewrites.forEach(rewrite -> swap(rewrite, before, now, out)));
-            deletionCompactor.noteDeletedBlobs(rewrites.stream()
-                    .mapToLong(rewrite -> before.row(rewrite.key()).blobBytes())
+            deletionCompactor.noteDeletedOverflows(rewrites.stream()
+                    .mapToLong(rewrite -> before.row(rewrite.key()).overflowBytes())
                     .sum());
             task.request();
         } catch (RowBuffers.TooLargeException _) {
@@ -172,7 +172,7 @@ public final class BlobCompactor implements AutoCloseable {
     private void rewriteSome(DiskView disk, RowWriter out, List<Rewrite> rewrites) {
         long readBytes = 0;
         long heldBytes = 0;
-        try (BlobKeys keys = disk.blobKeys()) {
+        try (OverflowKeys keys = disk.overflowKeys()) {
             if (keys.after(lastKey) == null) {
                 lastKey = RowKeys.first();
             }
@@ -196,7 +196,7 @@ public final class BlobCompactor implements AutoCloseable {
         }
     }
 
-    /** Whether no blob has much more than half of the bytes. */
+    /** Whether no overflow has much more than half of the bytes. */
     private static boolean isFragmented(LargeRecord record) {
         return record.sources().stream().allMatch(source -> 3 * source.sizeBytes() <= 2 * record.sizeBytes());
     }
@@ -209,7 +209,7 @@ public final class BlobCompactor implements AutoCloseable {
             StoredRow current,
             CachedCausalContext wasRead,
             RowWriter out) {
-        if (!new HashSet<>(current.blobs()).equals(new HashSet<>(read.blobs()))) {
+        if (!new HashSet<>(current.overflows()).equals(new HashSet<>(read.overflows()))) {
             throw new ChangedMeanwhile();
         }
         ByteWriter entries = new ByteWriter().raw(result.entries().duplicate());
@@ -218,23 +218,23 @@ public final class BlobCompactor implements AutoCloseable {
                     .reduceLacking(wasRead)
                     .appendAll(entries);
         }
-        out.put(key, result.blobs(), new RecordState(entries.toBytes()));
-        out.deleteBlobs(key, read.blobs());
+        out.put(key, result.overflows(), new RecordState(entries.toBytes()));
+        out.deleteOverflows(key, read.overflows());
     }
 
     /** Puts the result in the place of what it was made from, and keeps all that the row has gained since. */
     private static void swap(Rewrite rewrite, DiskView before, DiskView now, RowWriter out) {
         StoredRow read = before.row(rewrite.key());
         StoredRow current = now.row(rewrite.key());
-        List<BlobRef> blobs = new ArrayList<>(current.blobs());
-        blobs.removeAll(new HashSet<>(read.blobs()));
-        blobs.addAll(rewrite.result().blobs());
+        List<OverflowRef> overflows = new ArrayList<>(current.overflows());
+        overflows.removeAll(new HashSet<>(read.overflows()));
+        overflows.addAll(rewrite.result().overflows());
         OperandList entries = new OperandList();
         entries.add(EntrySource.of(rewrite.result().entries()));
         if (!current.entries().equals(read.entries())) {
             entries.add(EntrySource.of(current.entries()));
         }
-        out.put(rewrite.key(), blobs, entries.toRecord());
-        out.deleteBlobs(rewrite.key(), read.blobs());
+        out.put(rewrite.key(), overflows, entries.toRecord());
+        out.deleteOverflows(rewrite.key(), read.overflows());
     }
 }

@@ -1,12 +1,12 @@
-package tideline.record.subset;
+package tideline.record.projection;
 
 /**
- * What is left of one write in a {@link FieldSubset}. It belongs to a {@link SubsetState}, which uses it again for the
+ * What is left of one write in a {@link FieldProjection}. It belongs to a {@link ProjectionState}, which uses it again for the
  * next record. Sorts highest stamp first, as a {@code RecordVersion} does.
  */
-public final class SubsetVersion implements Comparable<SubsetVersion> {
+public final class ProjectionVersion implements Comparable<ProjectionVersion> {
     /** For each place in {@link #valued}, whatever number the caller knows its value by. */
-    public final int[] values = new int[FieldSubset.MAX_PLACES];
+    public final int[] values = new int[FieldProjection.MAX_PLACES];
 
     /** How it merges, in two bits. */
     public int kind;
@@ -24,10 +24,10 @@ public final class SubsetVersion implements Comparable<SubsetVersion> {
     /** Whether it was part of the record's state before this merge. */
     boolean isOld;
 
-    SubsetVersion() {}
+    ProjectionVersion() {}
 
     @Override
-    public int compareTo(SubsetVersion other) {
+    public int compareTo(ProjectionVersion other) {
         if (stamp != other.stamp) {
             return Long.compare(other.stamp, stamp);
         }

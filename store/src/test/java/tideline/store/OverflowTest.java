@@ -20,18 +20,18 @@ import tideline.record.Merged;
 import tideline.record.Op;
 import tideline.record.large.LargeRecord;
 import tideline.store.api.View;
-import tideline.store.rocks.BlobKeys;
 import tideline.store.rocks.DiskView;
+import tideline.store.rocks.OverflowKeys;
 import tideline.store.rocks.RocksDatabase;
 import tideline.store.row.RowKeys;
 import tideline.store.work.SystemHost;
 
-class BlobTest {
+class OverflowTest {
     @TempDir
     Path folder;
 
     @Test
-    void aRowThatGrowsALittleInEveryFlushMovesToBlobs() {
+    void aRowThatGrowsALittleInEveryFlushMovesToOverflows() {
         try (TestReplica replica = new TestReplica("ann", folder, TestReplica.ORDINARY)) {
             for (int i = 0; i < 100; i++) {
                 patch(replica, "f" + i, 120_000);
@@ -39,12 +39,12 @@ class BlobTest {
             assertEquals(
                     100, TestReplica.export(replica.store).getFirst().body().size());
         }
-        inspect(disk -> assertFalse(disk.row(RowKeys.of(key("r"))).blobs().isEmpty()));
+        inspect(disk -> assertFalse(disk.row(RowKeys.of(key("r"))).overflows().isEmpty()));
     }
 
     @Test
     @Timeout(60)
-    void aDeletedRecordsBlobsAreFreedButNotUnderAViewThatShowsIt() throws InterruptedException {
+    void aDeletedRecordsOverflowsAreFreedButNotUnderAViewThatShowsIt() throws InterruptedException {
         try (TestReplica replica = new TestReplica("ann", folder, TestReplica.ORDINARY)) {
             patch(replica, "a", 900_000);
             patch(replica, "b", 900_000);
@@ -62,14 +62,14 @@ class BlobTest {
             assertThrows(IllegalStateException.class, () -> List.copyOf(streamed.body()));
         }
         inspect(disk -> {
-            try (BlobKeys keys = disk.blobKeys()) {
+            try (OverflowKeys keys = disk.overflowKeys()) {
                 assertNull(keys.after(RowKeys.first()));
             }
         });
     }
 
     @Test
-    void aStoreKeepsTheOlderFormatUntilItsFirstBlob() {
+    void aStoreKeepsTheOlderFormatUntilItsFirstOverflow() {
         try (TestReplica replica = new TestReplica("ann", folder, TestReplica.ORDINARY)) {
             for (List<Integer> sizeAndFormat : List.of(List.of(100_000, 1), List.of(300_000, 2), List.of(1, 2))) {
                 patch(replica, "a", sizeAndFormat.getFirst());

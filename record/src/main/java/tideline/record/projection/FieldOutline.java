@@ -1,4 +1,4 @@
-package tideline.record.subset;
+package tideline.record.projection;
 
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,4 +1,4 @@
-package tideline.record.subset;
+package tideline.record.projection;
 
 import java.util.Arrays;
 import java.util.List;
@@ -19,7 +19,7 @@ import tideline.record.large.LargeRecord;
  *
  * <p>The fields are numbered by their places in a list, and a set of places is a bit mask. A field may have several.
  */
-public final class FieldSubset {
+public final class FieldProjection {
     public static final int MAX_PLACES = Byte.SIZE;
 
     private static final int MAX_REMEMBERED_BYTES = 4 << 10;
@@ -36,7 +36,7 @@ public final class FieldSubset {
     /** Threads may race on it, since a layout never changes. */
     private final @Nullable Layout[] recent = new Layout[64];
 
-    public FieldSubset(List<String> fields) {
+    public FieldProjection(List<String> fields) {
         if (fields.size() > MAX_PLACES) {
             throw new IllegalArgumentException(fields.size() + " fields are too many");
         }

@@ -1,4 +1,4 @@
-package tideline.record.subset;
+package tideline.record.projection;
 
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -10,12 +10,12 @@ import tideline.record.entry.EntrySlice;
 import tideline.record.entry.RecordVersion;
 
 /**
- * The merge state of a {@link FieldSubset} of one record, for an index, which must learn what a patch does to those
+ * The merge state of a {@link FieldProjection} of one record, for an index, which must learn what a patch does to those
  * fields without reading the record. It follows the {@code EntryReducer}'s rules, on bit masks. One thread uses it for one
  * record after another.
  *
  * <p>Unlike the store, it forgets a tombstone as soon as it has applied it. That is safe on three conditions, and
- * {@code SubsetStateTest} shows what happens without each:
+ * {@code ProjectionStateTest} shows what happens without each:
  *
  * <ul>
  *   <li>No tombstone comes in an earlier step than a value that it removes. Causal order sees to that, except for a forged
@@ -24,27 +24,27 @@ import tideline.record.entry.RecordVersion;
  *   <li>No version is taken twice, though a snapshot may bring it again.
  * </ul>
  */
-public final class SubsetState {
+public final class ProjectionState {
     /** Turns a field's JSON into whatever the caller keeps of it. */
     public interface ValueKeeper {
         int keep(int place, byte[] json, int from, int to);
     }
 
-    private final FieldSubset fields;
+    private final FieldProjection fields;
     private final ValueKeeper keeper;
     private final LongTable reach = new LongTable(0);
-    private SubsetVersion[] versions = {};
+    private ProjectionVersion[] versions = {};
     private int size;
 
     /** For each clock that has been met, one more than where its ticks lie in {@link #goneThrough}. */
     private @Nullable LongTable clocks;
 
     /** For each such clock and each place, the last tick whose value there is gone. */
-    private long[] goneThrough = new long[4 * FieldSubset.MAX_PLACES];
+    private long[] goneThrough = new long[4 * FieldProjection.MAX_PLACES];
 
     private int goneThroughSize;
 
-    public SubsetState(FieldSubset fields, ValueKeeper keeper) {
+    public ProjectionState(FieldProjection fields, ValueKeeper keeper) {
         this.fields = fields;
         this.keeper = keeper;
     }
@@ -88,8 +88,8 @@ public final class SubsetState {
     }
 
     /** A version that an earlier merge left, for the caller to fill in. */
-    public SubsetVersion addOldVersion() {
-        SubsetVersion version = nextVersion();
+    public ProjectionVersion addOldVersion() {
+        ProjectionVersion version = nextVersion();
         version.isOld = true;
         size++;
         return version;
@@ -105,9 +105,9 @@ public final class SubsetState {
         int survivors = 0;
         int hidden = 0;
         boolean isAllHidden = false;
-        SubsetVersion previous = null;
+        ProjectionVersion previous = null;
         for (int i = 0; i < size; i++) {
-            SubsetVersion version = versions[i];
+            ProjectionVersion version = versions[i];
             int valued = version.valued;
             int blank = version.blank;
             boolean survives = !isAllHidden && (previous == null || previous.compareTo(version) != 0);
@@ -132,12 +132,12 @@ public final class SubsetState {
     }
 
     /** Once it is reduced, the first version with a value in some place is the one shown, and the rest are conflicts. */
-    public SubsetVersion version(int index) {
+    public ProjectionVersion version(int index) {
         return versions[index];
     }
 
     /** Takes out of a version what newer ones have done away with. Returns the places in which older ones are hidden. */
-    private int reduce(SubsetVersion version, int hidden) {
+    private int reduce(ProjectionVersion version, int hidden) {
         int named = (version.valued | version.blank) & ~hidden;
         int ticksFrom = ticksOf(version.clock);
         version.valued &= named;
@@ -155,7 +155,7 @@ public final class SubsetState {
     }
 
     private void addVersion(EntryScanner entry) {
-        SubsetVersion version = nextVersion();
+        ProjectionVersion version = nextVersion();
         version.valued = 0;
         version.blank = 0;
         byte[] bytes = entry.bytes;
@@ -185,11 +185,11 @@ public final class SubsetState {
         }
     }
 
-    private SubsetVersion nextVersion() {
+    private ProjectionVersion nextVersion() {
         if (size == versions.length) {
             versions = Arrays.copyOf(versions, 2 * size + 2);
             for (int i = size; i < versions.length; i++) {
-                versions[i] = new SubsetVersion();
+                versions[i] = new ProjectionVersion();
             }
         }
         return versions[size];
