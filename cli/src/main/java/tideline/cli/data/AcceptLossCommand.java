@@ -15,7 +15,7 @@ public final class AcceptLossCommand extends DataCommand {
     /**
      * Saves running salvage first, a gain that was not measured. Off because writes that could still be entered again
      * would be given up unread. Turn it on only if nobody wants them. See
-     * journal/bugs/L2-synced-while-only-copies-wait-in-salvage.md.
+     * journal/off-by-default.md.
      */
     @Option(
             names = "--force",

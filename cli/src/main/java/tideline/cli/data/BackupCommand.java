@@ -22,7 +22,7 @@ public final class BackupCommand extends DataCommand {
     /**
      * Lets a scheduled job use one name, a gain that has no figure. Off because the file may be the only copy of older
      * data. Turn it on if the last backup is kept elsewhere or not needed. See
-     * journal/bugs/L18-overlapping-backups-leave-an-empty-file.md.
+     * journal/off-by-default.md.
      */
     @Option(names = "--overwrite", description = "Replace FILE if it exists.")
     private boolean overwrite;

@@ -25,7 +25,7 @@ public final class ExportCommand extends ReadCommand {
     /**
      * Lets a scheduled job use one name, a gain that has no figure. Off because the file may be the only copy of older
      * data. Turn it on if the last export is kept elsewhere or not needed. See
-     * journal/bugs/L15-export-is-renamed-before-it-is-on-disk.md.
+     * journal/off-by-default.md.
      */
     @Option(names = "--overwrite", description = "Replace FILE if it exists.")
     private boolean overwrite;

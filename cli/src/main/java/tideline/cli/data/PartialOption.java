@@ -8,7 +8,7 @@ final class PartialOption {
     /**
      * Gives an answer where a restoring replica would give 503, a gain that was not measured. Off because "no such
      * record" may then be wrong. Turn it on where part of the data is better than none, as for a crew with a new disk
-     * in a tunnel. See journal/bugs/L6-restoring-replica-answers-with-nothing.md.
+     * in a tunnel. See journal/off-by-default.md.
      */
     @Option(
             names = "--allow-partial",

@@ -89,7 +89,7 @@ public final class ServeCommand implements Callable<Integer> {
     /**
      * Keeps two fleets that can reach each other from merging their data, a gain that has no figure. Off because only
      * the operator knows the name. Give it to every replica if a test fleet shares a network or a certificate
-     * authority with the real one. See journal/bugs/S10-stolen-train-names-depots-apart.md.
+     * authority with the real one. See journal/off-by-default.md.
      */
     @Option(names = "--fleet", paramLabel = "NAME", description = "Refuses the replicas of any other fleet.")
     @Nullable
@@ -98,7 +98,7 @@ public final class ServeCommand implements Callable<Integer> {
     /**
      * Lets an empty depot answer without catching up first, a gain that has no figure. Off because a depot cannot tell
      * a new fleet from a lost disk, and would deny records that others hold. Turn it on for the first start of a
-     * fleet's first depot. See journal/bugs/W6-empty-depot-founds-a-fleet-beside-the-data.md.
+     * fleet's first depot. See journal/off-by-default.md.
      */
     @Option(
             names = NEW_FLEET,
@@ -177,7 +177,7 @@ public final class ServeCommand implements Callable<Integer> {
     /**
      * Keeps tokens and records from crossing the network in the clear. Neither that gain nor its cost was measured.
      * Off because every client must then trust the fleet's authority. Turn it on if clients are on other machines. See
-     * journal/bugs/S11-revoked-key-collects-admin-token.md.
+     * journal/off-by-default.md.
      */
     @Option(names = "--http-tls", description = "Serves clients by HTTPS, with the same certificate.")
     boolean httpTls;
@@ -225,7 +225,7 @@ public final class ServeCommand implements Callable<Integer> {
     /**
      * Keeps an old backup as it was, where the other depots would dial in and bring it up to date. That gain has no
      * figure. Off because such a replica never converges. Turn it on only for a copy from which records are to be
-     * recovered. See journal/bugs.md, under this flag's name.
+     * recovered. See journal/off-by-default.md.
      */
     @Option(names = "--isolated", description = "Neither dials nor accepts links, as for reading an old backup.")
     boolean isolated;
