@@ -143,6 +143,27 @@ class OperatorIT {
     }
 
     @Test
+    void aTrainFindsItsDepotAtTheLastOfItsNamesAddresses() throws Exception {
+        CertificateAuthority.open(dir.resolve("certs")).issue("depot-1", List.of(), Duration.ofDays(1));
+        try (var mute = new ServerSocket(0, 50, InetAddress.getByName("127.0.0.3"))) {
+            int port = mute.getLocalPort();
+            serve(
+                    "--name=depot-1",
+                    "--role=depot",
+                    "--new-fleet",
+                    "--data=depot",
+                    "--tls=certs/depot-1",
+                    "--listen=127.0.0.4:" + port);
+            Files.writeString(
+                    dir.resolve("hosts"), "127.0.0.2 depot.test\n127.0.0.3 depot.test\n127.0.0.4 depot.test\n");
+            javaOptions = "-Djdk.net.hosts.file=hosts";
+            configure(serve("--peer=depot.test:" + port));
+
+            run(0, "export", "--wait-for=current", "--timeout=60s");
+        }
+    }
+
+    @Test
     void aWriteThatMustWaitIsNotReportedAsSaved() throws Exception {
         configure(serve());
 

@@ -3,6 +3,8 @@ package tideline.server.net;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.util.Arrays;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -21,6 +23,14 @@ public record Address(String host, int port) {
     /** May block on DNS. */
     public InetSocketAddress resolve() throws UnknownHostException {
         return new InetSocketAddress(InetAddress.getByName(host), port);
+    }
+
+    /** Every address that the name has, in the resolver's order. May block on DNS. */
+    List<InetSocketAddress> resolveAll() throws UnknownHostException {
+        return Arrays.stream(InetAddress.getAllByName(host))
+                .map(address -> new InetSocketAddress(address, port))
+                .distinct()
+                .toList();
     }
 
     /** May block on DNS. */

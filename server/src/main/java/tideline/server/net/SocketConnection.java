@@ -49,6 +49,7 @@ final class SocketConnection implements Connection {
     private String certificate = "";
     private @Nullable FrameWriter writer;
     private volatile boolean closed;
+    private volatile Runnable stopConnecting = () -> {};
 
     SocketConnection(Executor loop, LinkMemory memory) {
         this.loop = loop;
@@ -108,6 +109,7 @@ final class SocketConnection implements Connection {
         closed = true;
         listener = null;
         early.clear();
+        stopConnecting.run();
         if (channel != null) {
             channel.close();
         }
@@ -118,6 +120,14 @@ final class SocketConnection implements Connection {
     /** From any thread. */
     boolean isClosed() {
         return closed;
+    }
+
+    /** For sockets that have yet to connect. From any thread, and it may be run twice. */
+    void whenClosed(Runnable stop) {
+        stopConnecting = stop;
+        if (closed) {
+            stop.run();
+        }
     }
 
     LinkMemory memory() {

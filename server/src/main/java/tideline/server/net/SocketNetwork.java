@@ -9,8 +9,10 @@ import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -44,6 +46,7 @@ public final class SocketNetwork implements Network, AutoCloseable {
     private final ExecutorService resolver = ThreadedLoop.pool("resolver", 4);
     private final Map<Channel, LinkChannelHandler> links = new ConcurrentHashMap<>();
     private final Strangers<Channel> strangers = new Strangers<>(Math.min(MAX_STRANGERS, Descriptors.limit() / 8));
+    private final DialHistory history = new DialHistory();
     private long refusals;
     private long revokedRefusals;
     private long lastComplaintNanos = System.nanoTime() - COMPLAINT_INTERVAL_NANOS;
@@ -61,7 +64,12 @@ public final class SocketNetwork implements Network, AutoCloseable {
         return sockets.bind(address, channel -> {
             var connection = new SocketConnection(loop, memory);
             meetStranger(channel);
-            setUp(channel, connection, Credentials::accepting, () -> connection.reportTo(acceptor.apply(connection)));
+            setUp(
+                    channel,
+                    connection,
+                    Credentials::accepting,
+                    () -> connection.reportTo(acceptor.apply(connection)),
+                    () -> strangers.remove(channel));
             HandshakeRecords.guard(channel);
         });
     }
@@ -73,7 +81,7 @@ public final class SocketNetwork implements Network, AutoCloseable {
         resolver.execute(() -> {
             try {
                 if (!connection.isClosed()) {
-                    connect(Address.parse(address).resolve(), connection);
+                    connect(address, Address.parse(address).resolveAll(), connection);
                 }
             } catch (UnknownHostException | IllegalArgumentException e) {
                 loop.execute(() -> connection.lost("cannot resolve " + address));
@@ -115,21 +123,42 @@ public final class SocketNetwork implements Network, AutoCloseable {
         sockets.close();
     }
 
-    private void connect(InetSocketAddress address, SocketConnection connection) {
-        if (loopbackOnly && !address.getAddress().isLoopbackAddress()) {
-            loop.execute(() -> connection.lost(address + " is beyond loopback, which needs --tls or --insecure"));
+    private void connect(String peer, List<InetSocketAddress> resolved, SocketConnection connection) {
+        List<InetSocketAddress> allowed = resolved.stream()
+                .filter(address -> !loopbackOnly || address.getAddress().isLoopbackAddress())
+                .toList();
+        if (allowed.isEmpty()) {
+            loop.execute(() ->
+                    connection.lost(resolved.getFirst() + " is beyond loopback, which needs --tls or --insecure"));
             return;
         }
-        sockets.connect(address, channel -> setUp(channel, connection, Credentials::dialling, () -> {}))
-                .addListener(connected -> {
-                    if (!connected.isSuccess()) {
-                        loop.execute(() -> connection.lost(LinkChannelHandler.describe(connected.cause())));
+        history.withTimeout(peer, timeout -> {
+                    var race = new AddressRace(sockets, history.inOrder(peer, allowed), timeout, (winner, channel) -> {
+                        history.onAccepted(peer, allowed, winner);
+                        setUp(
+                                channel,
+                                connection,
+                                Credentials::dialling,
+                                () -> {},
+                                () -> history.onFirstFrame(peer, winner));
+                    });
+                    connection.whenClosed(race::abandon);
+                    return race.start();
+                })
+                .whenComplete((_, failure) -> {
+                    if (failure != null) {
+                        Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+                        loop.execute(() -> connection.lost(LinkChannelHandler.describe(Objects.requireNonNull(cause))));
                     }
                 });
     }
 
     private void setUp(
-            Channel channel, SocketConnection connection, Function<Credentials, SslContext> side, Runnable onAdmitted) {
+            Channel channel,
+            SocketConnection connection,
+            Function<Credentials, SslContext> side,
+            Runnable onAdmitted,
+            Runnable onFirstFrame) {
         if (credentials != null) {
             channel.pipeline().addLast(side.apply(credentials.get()).newHandler(channel.alloc()));
         }
@@ -142,7 +171,7 @@ public final class SocketNetwork implements Network, AutoCloseable {
 
                     @Override
                     public void firstFrameCame() {
-                        strangers.remove(channel);
+                        onFirstFrame.run();
                     }
 
                     @Override

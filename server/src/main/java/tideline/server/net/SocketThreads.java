@@ -21,14 +21,12 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.channel.unix.IntegerUnixChannelOption;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** A few threads that serve any number of sockets. */
 public final class SocketThreads implements AutoCloseable {
-    /** TCP doubles its wait after each lost SYN. Giving up and dialling again finds a restored link sooner. */
-    private static final int CONNECT_TIMEOUT_MILLIS = 2_500;
-
     /** Left alone, the kernel queues megabytes, and on a slow link an acknowledgement waits seconds behind them. */
     private static final long MAX_UNSENT_KERNEL_BYTES = 128 * 1024;
 
@@ -94,11 +92,11 @@ public final class SocketThreads implements AutoCloseable {
         return bound.channel();
     }
 
-    ChannelFuture connect(InetSocketAddress address, Consumer<Channel> setUp) {
+    ChannelFuture connect(InetSocketAddress address, Duration timeout, Consumer<Channel> setUp) {
         return new Bootstrap()
                 .group(threads)
                 .channelFactory(() -> epoll ? new EpollSocketChannel() : new NioSocketChannel())
-                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) timeout.toMillis())
                 .handler(initializer(setUp))
                 .connect(address);
     }

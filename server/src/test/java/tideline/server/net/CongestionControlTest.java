@@ -63,7 +63,7 @@ class CongestionControlTest {
             var accepted = new CompletableFuture<Channel>();
             Channel port = sockets.bind(TestServer.ANY_PORT, accepted::complete);
             port.config().setAutoRead(true);
-            Channel dialled = sockets.connect((InetSocketAddress) port.localAddress(), _ -> {})
+            Channel dialled = sockets.connect((InetSocketAddress) port.localAddress(), DialHistory.QUICK, _ -> {})
                     .syncUninterruptibly()
                     .channel();
             return List.of(setting.apply(dialled), setting.apply(accepted.join()));
