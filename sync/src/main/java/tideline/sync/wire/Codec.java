@@ -8,6 +8,7 @@ import static tideline.sync.wire.WireFields.readUpTo;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tideline.base.Invariant;
 import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
 import tideline.base.bytes.MalformedException;
@@ -239,7 +240,11 @@ public final class Codec {
             case Comparison m -> ComparisonCodec.write(m, sent.last, out.oneByte('x'));
             case GapNews m -> GapCodec.write(m, sent.last, out.oneByte('G'));
             case DefinitionNews m -> DefinitionCodec.write(m, out.oneByte('Y'));
-            case Message.Tagged m -> Family.write(m, sent.last, out.oneByte('#'));
+            case Message.Tagged m -> {
+                Invariant.require(
+                        version > ProtocolVersions.OLDEST, "a tagged message on a link of version %d", version);
+                Family.write(m, sent.last, out.oneByte('#'));
+            }
             case End m -> out.oneByte('E').varLong(m.stream());
         }
         List<byte[]> parts = new ArrayList<>(payload);
@@ -306,7 +311,10 @@ public final class Codec {
             case 'x' -> ComparisonCodec.read(in, () -> readMap(received.last, in));
             case 'G' -> GapCodec.read(received.last, in);
             case 'Y' -> DefinitionCodec.read(in);
-            case '#' -> Family.read(received.last, in);
+            case '#' -> {
+                MalformedException.unless(version > ProtocolVersions.OLDEST, "message from a later version");
+                yield Family.read(received.last, in);
+            }
             case 'E' -> new End(count(in));
             default -> throw new MalformedException("unknown kind of message");
         };

@@ -1,0 +1,31 @@
+package tideline.sync.previous;
+
+import tideline.sync.link.LinkFeature;
+import tideline.sync.link.LinkFeatureFactory;
+import tideline.sync.model.ProtocolVersions;
+import tideline.sync.wire.Peer;
+
+/**
+ * Lets replicas be upgraded in any order, by speaking link version 6 with those of release 0.3.0.
+ *
+ * <p>That version has no tagged messages. So each {@link LinkFeature} has a stand-in in this package, which does the same
+ * job with the messages of version 6. This class chooses between the two for each link, and no other code asks for a
+ * link's version.
+ */
+public final class PreviousVersion {
+    private PreviousVersion() {}
+
+    /** Both factories must make features of the type by which other code finds them. */
+    static LinkFeatureFactory either(LinkFeatureFactory current, LinkFeatureFactory previous) {
+        return session -> (isSpokenBy(session.link()) ? previous : current).start(session);
+    }
+
+    /** For a feature that has nothing to say to the previous release, and that no other code looks for. */
+    public static LinkFeatureFactory unlessPrevious(LinkFeatureFactory current) {
+        return either(current, _ -> _ -> false);
+    }
+
+    static boolean isSpokenBy(Peer peer) {
+        return peer.version() == ProtocolVersions.OLDEST;
+    }
+}
