@@ -1,25 +1,28 @@
 import { conflictTags, hasNull, wouldReplaceUnseen } from "./conflicts.js";
 import { isRefusal, Refused } from "./errors.js";
 import { follow } from "./events.js";
-import { allowing, answerTo, type Http, paged, requireKnown, waiting } from "./http.js";
+import { answerTo, type Http, paged, requireKnown, waiting } from "./http.js";
 import { queryAsJson } from "./json.js";
-import type { Page, Path, Query, Selector } from "./query.js";
-import type { components } from "./schema.js";
+import type { MatchOptions, Page, Path, Query, Selector } from "./query.js";
+import type { components, operations } from "./schema.js";
 import type { OpenStream } from "./streams.js";
 import type {
   StreamOptions,
   BatchLine,
-  BatchOptions,
   Body,
-  PartialOptions,
+  MergeOptions,
   Patch,
   ReadOptions,
   Saved,
+  SaveOptions,
   ScanOptions,
   Stored,
   WriteOptions,
 } from "./types.js";
-import { BATCH_OPTIONS, save } from "./writes.js";
+import { isOnPeer, MERGE_OPTIONS, save, SAVE_OPTIONS, waitingToWrite } from "./writes.js";
+
+type Count = components["schemas"]["QueryCount"];
+type IndexRequest = { params: operations["putIndex"]["parameters"]; signal?: AbortSignal };
 
 const PAGE_RECORDS = 1000;
 
@@ -51,7 +54,7 @@ export class Collection<T extends object = Body> {
         signal,
       );
       // A proxy that compresses marks it as weak, and it would then match nothing.
-      return { ...(data as Stored<T>), etag: response.headers.get("ETag")?.replace(/^W\//, "")! };
+      return { ...(data as Stored<T>), etag: response.headers.get("ETag")?.replace(/^W\//, "") as string };
     } catch (error) {
       // A proxy that changes the path gets a 404 too, which says nothing of the record.
       if (isRefusal(error, 404) && !(error as Refused).message.startsWith("There is no such call")) return undefined;
@@ -77,28 +80,34 @@ export class Collection<T extends object = Body> {
     return (await this.#ask(query, options)) as Page<T>;
   }
 
-  async count(selector: Selector<T> = {}, options: ReadOptions = {}): Promise<number> {
-    return ((await this.#ask({ selector, count: true }, options)) as components["schemas"]["QueryCount"]).count;
+  async count(selector: Selector<T> = {}, options: ReadOptions & MatchOptions = {}): Promise<number> {
+    const { conflicts, ...others } = options;
+    return ((await this.#ask({ selector, conflicts, count: true }, others)) as Count).count;
   }
 
   /** A query's page as it is now, and again whenever it changes or a lost connection is back. */
-  async *live(query: Query<T>, options: StreamOptions & PartialOptions = {}): AsyncGenerator<Page<T>, void> {
-    requireKnown(options, ["allowPartial", "signal", "onDisconnect"]);
-    const q = queryAsJson({ ...query, collection: this.name });
-    const open = (_: unknown, signal: AbortSignal) =>
-      this.#openStream({ path: "/v1/query/live", query: { q, ...allowing(options) } }, signal);
-    for await (const { data } of follow(open, LIVE_SILENCE_MILLIS, options)) yield JSON.parse(data);
+  live(query: Query<T>, options: StreamOptions & ReadOptions = {}): AsyncGenerator<Page<T>, void> {
+    return this.#follow(query, options);
+  }
+
+  /** As `live`, for the number of matches. */
+  async *liveCount(
+    selector: Selector<T> = {},
+    options: StreamOptions & ReadOptions & MatchOptions = {},
+  ): AsyncGenerator<number, void> {
+    const { conflicts, ...others } = options;
+    for await (const { count } of this.#follow<Count>({ selector, conflicts, count: true }, others)) yield count;
   }
 
   /** Defines an index for the whole fleet. Queries give the same answers before it is built, only later. */
-  async putIndex(name: string, fields: readonly Path<T>[]): Promise<void> {
-    const params = { path: { collection: this.name, name } };
-    await answerTo(this.#http.PUT("/v1/indexes/{collection}/{name}", { params, body: { fields: [...fields] } }));
+  putIndex(name: string, fields: readonly Path<T>[], options: SaveOptions = {}): Promise<Saved> {
+    return this.#changeIndex(name, options, (request) =>
+      this.#http.PUT("/v1/indexes/{collection}/{name}", { ...request, body: { fields: [...fields] } }),
+    );
   }
 
-  async deleteIndex(name: string): Promise<void> {
-    const params = { path: { collection: this.name, name } };
-    await answerTo(this.#http.DELETE("/v1/indexes/{collection}/{name}", { params }));
+  deleteIndex(name: string, options: SaveOptions = {}): Promise<Saved> {
+    return this.#changeIndex(name, options, (request) => this.#http.DELETE("/v1/indexes/{collection}/{name}", request));
   }
 
   /** Sets these fields, and removes the record's others. */
@@ -123,9 +132,9 @@ export class Collection<T extends object = Body> {
   async update(
     id: string,
     change: (body: Partial<T> | undefined) => Patch<T> | Promise<Patch<T>>,
-    options: BatchOptions = {},
+    options: MergeOptions = {},
   ): Promise<Saved> {
-    requireKnown(options, BATCH_OPTIONS);
+    requireKnown(options, MERGE_OPTIONS);
     for (;;) {
       const record = await this.get(id, { signal: options.signal, allowPartial: options.allowPartial });
       const fields = await change(record?.body);
@@ -149,9 +158,9 @@ export class Collection<T extends object = Body> {
     record: Stored<T>,
     field: Field,
     value: T[Field],
-    options: BatchOptions = {},
+    options: MergeOptions = {},
   ): Promise<Saved> {
-    requireKnown(options, BATCH_OPTIONS);
+    requireKnown(options, MERGE_OPTIONS);
     const { signal, allowPartial } = options;
     const resolves = conflictTags(record, field);
     for (;;) {
@@ -177,6 +186,28 @@ export class Collection<T extends object = Body> {
     const params = { query: waiting(options) };
     const call = this.#http.POST("/v1/query", { params, body, bodySerializer: () => text, signal });
     return (await answerTo(call, signal)).data;
+  }
+
+  async *#follow<Result>(
+    query: Query<T> & { count?: boolean },
+    options: StreamOptions & ReadOptions,
+  ): AsyncGenerator<Result, void> {
+    const parameters = { q: queryAsJson({ ...query, collection: this.name }), ...waiting(options, "onDisconnect") };
+    const open = (_: unknown, signal: AbortSignal) =>
+      this.#openStream({ path: "/v1/query/live", query: parameters }, signal);
+    for await (const { data } of follow(open, LIVE_SILENCE_MILLIS, options)) yield JSON.parse(data);
+  }
+
+  async #changeIndex(
+    name: string,
+    options: SaveOptions,
+    send: (request: IndexRequest) => Promise<{ data?: components["schemas"]["Written"]; response: Response }>,
+  ): Promise<Saved> {
+    requireKnown(options, SAVE_OPTIONS);
+    const { signal } = options;
+    const params = { path: { collection: this.name, name }, query: waitingToWrite(options) };
+    const { data, response } = await answerTo(send({ params, signal }), signal);
+    return { tag: data.tag, onPeer: isOnPeer(options, response) };
   }
 
   /** As a batch of one, in which no id can be mistaken for part of a path. */

@@ -19,7 +19,7 @@ export class NoAnswer extends Error {
   override readonly name: string = "NoAnswer";
 
   constructor(cause: unknown) {
-    super(`The replica did not answer: ${cause instanceof Error ? cause.message : cause}`, { cause });
+    super(`The replica did not answer: ${cause instanceof Error ? cause.message : String(cause)}`, { cause });
   }
 }
 

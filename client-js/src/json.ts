@@ -10,9 +10,9 @@ export function queryAsJson(query: { collection: string; selector?: unknown }): 
 }
 
 function stringify(whole: unknown, done: string, needsEveryMember: boolean): string {
-  return JSON.stringify(whole, function (this: Record<string, unknown>, name, value) {
+  return JSON.stringify(whole, function (this: Record<string, unknown>, name, value: unknown) {
     const refuse = (what: unknown) => {
-      throw new TypeError(`Nothing was ${done}, because "${name}" is ${what}, which JSON cannot hold.`);
+      throw new TypeError(`Nothing was ${done}, because "${name}" is ${String(what)}, which JSON cannot hold.`);
     };
     if (typeof value === "number" && !Number.isFinite(value)) refuse(value);
     if (value === null && this[name] !== null) refuse("an invalid date, or the like");

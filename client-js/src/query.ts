@@ -49,14 +49,17 @@ export type Selector<T> = { [Field in keyof T]?: Equal<T[Field]> | Operators<T[F
   $nor?: readonly Selector<T>[];
 };
 
-export interface Query<T> extends Pick<Schemas["Query"], "limit" | "bookmark"> {
+export interface MatchOptions {
+  /** Each field's conditions may be met by the value shown, or by any one that conflicts with it. */
+  conflicts?: "any";
+}
+
+export interface Query<T> extends MatchOptions, Pick<Schemas["Query"], "limit" | "bookmark"> {
   selector?: Selector<T>;
   /** One field to an element, as in `[{ severity: "desc" }]`. Ties are in order of id. */
   sort?: readonly { [Field in Path<T>]?: "asc" | "desc" }[];
   /** The only parts of each body to return. */
   fields?: readonly Path<T>[];
-  /** Each field's conditions may be met by the value shown, or by any one that conflicts with it. */
-  conflicts?: "any";
 }
 
 export interface Page<T> extends Omit<Schemas["QueryPage"], "records"> {

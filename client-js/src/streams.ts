@@ -1,4 +1,4 @@
-// The two ways to open an event stream. Both give the same bytes.
+// Answers that are read as they come. An event stream can be opened in two ways, which give the same bytes.
 
 import { createQuerySerializer } from "openapi-fetch";
 import { NoAnswer, Refused } from "./errors.js";
@@ -33,6 +33,29 @@ export const overWebSocket =
     return bytesOf(new WebSocket(url), signal);
   };
 
+/** The lines of an answer in which every line ends with a line feed. */
+export async function* linesOf(bytes: Bytes, signal?: AbortSignal): AsyncGenerator<string, void> {
+  const text = bytes.pipeThrough(new TextDecoderStream(), { signal }).getReader();
+  const read = () =>
+    text.read().catch((cause: unknown) => {
+      signal?.throwIfAborted();
+      throw new NoAnswer(cause);
+    });
+  let partial = "";
+  try {
+    for (let piece = await read(); !piece.done; piece = await read()) {
+      const lines = piece.value.split("\n");
+      lines[0] = partial + lines[0];
+      partial = lines.pop()!;
+      yield* lines;
+    }
+  } finally {
+    // This fails only if the reading has, which is reported already.
+    await text.cancel().catch(() => {});
+  }
+  if (partial) throw new NoAnswer("the answer was cut short");
+}
+
 function bytesOf(socket: WebSocket, signal: AbortSignal): Bytes {
   const close = () => {
     socket.onmessage = socket.onclose = socket.onerror = null;
@@ -48,7 +71,7 @@ function bytesOf(socket: WebSocket, signal: AbortSignal): Bytes {
     };
     socket.onmessage = ({ data }) => {
       if (typeof data === "string") {
-        const { status, detail } = JSON.parse(data);
+        const { status, detail } = JSON.parse(data) as { status: number; detail: string };
         close();
         // A ticket lapses with a restart, or any change of the tokens. A token that is withdrawn gets no new one.
         stream.error(status === 401 ? new NoAnswer(detail) : new Refused(status, detail));

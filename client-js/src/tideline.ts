@@ -2,11 +2,13 @@ import { Collection } from "./collection.js";
 import { follow } from "./events.js";
 import { answerTo, connect, type Connection, type Http, paged, requireKnown, waiting } from "./http.js";
 import type { Index } from "./query.js";
-import { type OpenStream, overFetch, overWebSocket } from "./streams.js";
+import { type Bytes, linesOf, type OpenStream, overFetch, overWebSocket } from "./streams.js";
 import type {
+  Answer,
   BatchLine,
   BatchOptions,
   Body,
+  ExportedRecord,
   FeedEvent,
   Fleet,
   LocatedRecord,
@@ -20,11 +22,13 @@ import { save } from "./writes.js";
 /** A feed says something every five seconds. */
 const FEED_SILENCE_MILLIS = 15_000;
 
-export interface FeedOptions extends StreamOptions {
+export interface FeedOptions extends StreamOptions, ReadOptions {
   collection?: string;
   /** `"now"`, which is the default, `"oldest"`, or the `eventId` of the last event that was handled. */
   from?: string;
 }
+
+const reading = (options: ReadOptions) => ({ params: { query: waiting(options) }, signal: options.signal });
 
 /** One replica, usually the one beside the application. It holds nothing open, so there is nothing to close. */
 export class Tideline {
@@ -57,25 +61,57 @@ export class Tideline {
     });
   }
 
+  /** The names of the collections that have records, in order. */
+  async collections(options: ReadOptions = {}): Promise<string[]> {
+    return (await answerTo(this.#http.GET("/v1/collections", reading(options)), options.signal)).data.collections;
+  }
+
   /** The fleet's indexes, and how far each is built on this replica. */
   async indexes(options: ReadOptions = {}): Promise<Index[]> {
-    const { signal } = options;
-    const call = this.#http.GET("/v1/indexes", { params: { query: waiting(options) }, signal });
-    return (await answerTo(call, signal)).data.indexes;
+    return (await answerTo(this.#http.GET("/v1/indexes", reading(options)), options.signal)).data.indexes;
+  }
+
+  /** Every record as of one instant. An export that is cut short throws `NoAnswer`, rather than ending. */
+  async *export(options: ReadOptions = {}): AsyncGenerator<ExportedRecord, void> {
+    const call = this.#http.GET("/v1/export", { ...reading(options), parseAs: "stream" });
+    const { data } = await answerTo(call, options.signal);
+    for await (const line of linesOf(data!, options.signal)) yield JSON.parse(line);
+  }
+
+  /** The bytes of a backup as of one instant, for `tideline restore`. Needs admin access. */
+  async backup(options: ReadOptions = {}): Promise<Bytes> {
+    const call = this.#http.GET("/v1/backup", { ...reading(options), parseAs: "stream" });
+    return (await answerTo(call, options.signal)).data!;
+  }
+
+  /** The same on replicas that hold the same data. */
+  async digest(options: ReadOptions = {}): Promise<Answer<"getDigest">> {
+    return (await answerTo(this.#http.GET("/v1/digest", reading(options)), options.signal)).data;
+  }
+
+  /** The replica's clock maps, each as the tags of its heads. */
+  async clocks(options: ReadOptions = {}): Promise<Answer<"getClocks">> {
+    return (await answerTo(this.#http.GET("/v1/clocks", reading(options)), options.signal)).data;
   }
 
   async status(options: ReadOptions = {}): Promise<Status> {
-    const { signal } = options;
-    const { data } = await answerTo(
-      this.#http.GET("/v1/status", { params: { query: waiting(options) }, signal }),
-      signal,
-    );
-    return data;
+    return (await answerTo(this.#http.GET("/v1/status", reading(options)), options.signal)).data;
   }
 
   /** Every replica that any depot has met. Only a depot answers. */
-  async fleet(): Promise<Fleet> {
-    return (await answerTo(this.#http.GET("/v1/fleet"))).data;
+  async fleet(options: ReadOptions = {}): Promise<Fleet> {
+    return (await answerTo(this.#http.GET("/v1/fleet", reading(options)), options.signal)).data;
+  }
+
+  /** Takes a scrapped replica off every depot's `fleet`. False if it was not there. Needs admin access. */
+  async retire(name: string): Promise<boolean> {
+    return (await answerTo(this.#http.DELETE("/v1/fleet/{name}", { params: { path: { name } } }))).data.retired;
+  }
+
+  /** Ends the replica's wait for writes that are gone, and says what it gave up. Needs admin access. */
+  async acceptLoss(options: { force?: boolean } = {}): Promise<Answer<"acceptLoss">> {
+    requireKnown(options, ["force"]);
+    return (await answerTo(this.#http.POST("/v1/accept-loss", { params: { query: options } }))).data;
   }
 
   /**
@@ -83,10 +119,10 @@ export class Tideline {
    * opens with a `ready`. After a `reset`, some writes could not be shown: read your records again.
    */
   async *changes(options: FeedOptions = {}): AsyncGenerator<FeedEvent, void> {
-    requireKnown(options, ["collection", "from", "signal", "onDisconnect"]);
+    const wait = waiting(options, "collection", "from", "onDisconnect");
     const { collection, from } = options;
     const open = (lastEventId: string | undefined, signal: AbortSignal) => {
-      const query = { collection, from: lastEventId ?? from };
+      const query = { collection, from: lastEventId ?? from, ...wait };
       return this.#openStream({ path: "/v1/changes", query }, signal);
     };
     for await (const { name, id, data } of follow(open, FEED_SILENCE_MILLIS, options)) {

@@ -10,6 +10,11 @@ export type Fleet = Schemas["Fleet"];
 export type Merge = Schemas["Merge"];
 export type Body = Schemas["Body"];
 export type LocatedRecord = Schemas["LocatedRecord"];
+export type ExportedRecord = Schemas["ExportedRecord"];
+
+/** The JSON that a call answers with. */
+export type Answer<Call extends "getDigest" | "getClocks" | "acceptLoss"> =
+  operations[Call]["responses"][200]["content"]["application/json"];
 
 /** One write of a batch. Its body is any `object`, because an interface is not assignable to `Body`. */
 export interface BatchLine extends Omit<Schemas["BatchLine"], "body" | "resolves"> {
@@ -32,25 +37,36 @@ export interface PartialOptions {
   /**
    * A restoring replica may lack any record, so it refuses most reads, and writes that have a condition, with 503. With
    * this it goes by what it holds. It is off because "no such record" may then be wrong. Use it where part of the data
-   * is better than none, a gain that was not measured. See journal/bugs/L6-restoring-replica-answers-with-nothing.md.
+   * is better than none, a gain that was not measured. See journal/off-by-default.md.
    */
   allowPartial?: boolean;
 }
 
 export interface ReadOptions extends PartialOptions {
-  /** Answer only once the replica shows this write, or has caught up. */
-  waitFor?: Tag | "current";
+  /** Answer only once the replica shows this write or, for `"current"`, has caught up. */
+  waitFor?: Tag;
   /** How long `waitFor` may take, such as `"500ms"`. The default is 10 s. */
   timeout?: string;
   signal?: AbortSignal;
 }
 
-export interface BatchOptions extends PartialOptions {
-  merge?: Merge;
+export interface SaveOptions extends PartialOptions {
   /** Answer only once a second replica has the write on its disk, or `timeout` has passed. */
   waitFor?: "peer";
   timeout?: string;
   signal?: AbortSignal;
+}
+
+export interface MergeOptions extends SaveOptions {
+  merge?: Merge;
+}
+
+export interface BatchOptions extends MergeOptions {
+  /**
+   * Makes it safe to call again after a `NoAnswer`. If the replica has saved the same writes under this key, it answers
+   * with their tags and saves nothing more. It remembers its latest 10,000 keys or so. Use random ASCII text, such as a UUID.
+   */
+  idempotencyKey?: string;
 }
 
 export interface WriteOptions extends BatchOptions {

@@ -2,9 +2,18 @@ import { NoAnswer, Refused } from "./errors.js";
 import { allowing, answerTo, type Http, requireKnown } from "./http.js";
 import { writesAsJson } from "./json.js";
 import type { components } from "./schema.js";
-import type { BatchLine, BatchOptions, Tag } from "./types.js";
+import type { BatchLine, BatchOptions, SaveOptions, Tag } from "./types.js";
 
-export const BATCH_OPTIONS = ["merge", "waitFor", "timeout", "allowPartial", "signal"];
+export const SAVE_OPTIONS = ["waitFor", "timeout", "allowPartial", "signal"];
+export const MERGE_OPTIONS = [...SAVE_OPTIONS, "merge"];
+
+export const waitingToWrite = (options: SaveOptions) => ({
+  wait_for: options.waitFor,
+  timeout: options.timeout,
+  ...allowing(options),
+});
+
+export const isOnPeer = ({ waitFor }: SaveOptions, { status }: Response) => waitFor === "peer" && status === 200;
 
 /**
  * Never sent twice: a second copy would be a new write, and could replace somebody's newer value. But a browser resends
@@ -15,12 +24,12 @@ export async function save(
   lines: readonly BatchLine[],
   options: BatchOptions,
 ): Promise<{ tags: Tag[]; onPeer: boolean }> {
-  requireKnown(options, BATCH_OPTIONS);
-  const { merge, waitFor, timeout, signal } = options;
-  const query = { merge, wait_for: waitFor, timeout, ...allowing(options) };
+  requireKnown(options, [...MERGE_OPTIONS, "idempotencyKey"]);
+  const { merge, signal } = options;
+  const query = { merge, ...waitingToWrite(options) };
   const body = lines as components["schemas"]["BatchLine"][];
   const text = asJson(lines);
-  const params = { query, header: { "Idempotency-Key": crypto.getRandomValues(new Uint32Array(4)).join("-") } };
+  const params = { query, header: { "Idempotency-Key": keyOf(options) } };
   const sentMillis = Date.now();
   const call = http.POST("/v1/batch", { params, body, bodySerializer: () => text, signal });
   const { data, response } = await answerTo(call, signal).catch(async (error) => {
@@ -28,7 +37,15 @@ export async function save(
       throw new NoAnswer(`it cannot tell whether it had saved this before. It now says: ${error.message}`);
     throw error;
   });
-  return { tags: data.tags, onPeer: waitFor === "peer" && response.status === 200 };
+  return { tags: data.tags, onPeer: isOnPeer(options, response) };
+}
+
+/** A replica takes an empty key for none, and a header cannot carry every character. */
+function keyOf({ idempotencyKey }: BatchOptions): string {
+  if (idempotencyKey === undefined) return crypto.getRandomValues(new Uint32Array(4)).join("-");
+  if (typeof idempotencyKey !== "string" || !/^[!-~]{1,255}$/.test(idempotencyKey))
+    throw new TypeError("Nothing was sent, because an idempotencyKey is 1 to 255 ASCII characters, without spaces.");
+  return idempotencyKey;
 }
 
 /** Whether the replica has started again, or dropped keys, since the request was first sent, or has seen its key before. */

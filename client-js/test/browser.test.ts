@@ -101,7 +101,8 @@ test("a page hears why a stream is refused, and a slow reader misses nothing", {
   const ids = Array.from({ length: 60 }, (_, i) => `N${i}`);
   for (const id of ids) await replica.client.collection("notes").put(id, { text: "é😀".repeat(100_000) });
   const read = await tab.evaluate(async (count) => {
-    const { promise: dropped, resolve } = (Promise as any).withResolvers();
+    let resolve = () => {};
+    const dropped = new Promise<void>((done) => (resolve = done));
     const close = WebSocket.prototype.close;
     WebSocket.prototype.close = function () {
       close.call(this);

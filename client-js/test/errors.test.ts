@@ -73,7 +73,7 @@ test(
   async (t) => {
     const depot = await new Replica("depot-1").start();
     t.after(() => depot.remove());
-    let meanwhile = async (_copy: Request) => {};
+    let meanwhile: (copy: Request) => Promise<unknown> = async () => {};
     const twice = async (request: Request) => {
       await (await fetch(request.clone())).text();
       if (request.method === "POST") await meanwhile(request);
@@ -106,7 +106,7 @@ test("no read is answered from a browser's cache, whatever an older replica allo
 
 test("a value that JSON would change is neither saved nor asked for", async () => {
   const fetch = async () => Response.json({ tags: [], count: 0 }, { headers: { "Tideline-State": "current" } });
-  const notes = new Tideline({ url: "http://replica", fetch }).collection<Record<string, any>>("notes");
+  const notes = new Tideline({ url: "http://replica", fetch }).collection("notes");
   for (const value of [new Date("31/01/2026"), { toJSON: () => null }, new Set([1]), new Map([[1, 2]]), [undefined]])
     await assert.rejects(notes.patch("N1", { value }), TypeError);
   for (const line of [undefined, NaN, /x/, () => 1, Symbol(), { $gt: undefined }]) {
@@ -122,14 +122,14 @@ test("a read whose wait is misspelt is not answered without it", async () => {
   const fetch = async () => Response.json({ records: [], next: null }, { headers: { "Tideline-State": "current" } });
   const replica = new Tideline({ url: "http://replica", fetch });
   const notes = replica.collection("notes");
-  const misspelt = { wait_for: "current" } as {};
+  const misspelt = { wait_for: "current" } as object;
 
   await assert.rejects(notes.get("N1", misspelt), TypeError);
   await assert.rejects(notes.count({}, misspelt), TypeError);
   await assert.rejects(notes.scan(misspelt).next(), TypeError);
   await assert.rejects(replica.conflicts(misspelt).next(), TypeError);
-  await assert.rejects(notes.live({}, { waitFor: "current" } as {}).next(), TypeError);
-  await assert.rejects(replica.changes({ since: "oldest" } as {}).next(), TypeError);
+  await assert.rejects(notes.live({}, misspelt).next(), TypeError);
+  await assert.rejects(replica.changes({ since: "oldest" } as object).next(), TypeError);
 
   await notes.scan({ prefix: "N", after: "N1", waitFor: "current" }).next();
   await replica.conflicts({ collection: "notes", timeout: "1s" }).next();

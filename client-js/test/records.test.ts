@@ -54,9 +54,9 @@ test("concurrent updates lose no increment, and a stale condition is refused", a
 test("a write that would lose its condition or a value on the way is not sent", async () => {
   const line = { op: "put", collection: "defects", id: "D9", body: {} } as const;
   await assert.rejects(defects.patch("D9", {}, { ifMatch: undefined }), TypeError);
-  await assert.rejects(defects.patch("D9", {}, { if_match: "*" } as {}), TypeError);
+  await assert.rejects(defects.patch("D9", {}, { if_match: "*" } as object), TypeError);
   await assert.rejects(depot.client.batch([{ ...line, if_match: undefined }]), TypeError);
-  await assert.rejects(depot.client.batch([line], { ifMatch: "*" } as {}), TypeError);
+  await assert.rejects(depot.client.batch([line], { ifMatch: "*" } as object), TypeError);
   await assert.rejects(defects.patch("D9", { severity: NaN }), TypeError);
   assert.equal(await defects.get("D9"), undefined);
 });
@@ -72,6 +72,30 @@ test("a replica with a new disk lists its records only if a partial list will do
   await notes.put("N1", {}, { ifNoneMatch: "*", allowPartial: true });
   assert.equal(await notes.count({}, { allowPartial: true }), 1);
   for await (const page of notes.live({}, { allowPartial: true })) return assert.equal(page.records.length, 1);
+});
+
+test("a write that is repeated under its own key replaces no later value", async () => {
+  const once = { idempotencyKey: crypto.randomUUID() };
+  const first = await defects.put("D7", { kind: "crack", severity: 1 }, once);
+  await defects.patch("D7", { severity: 5 });
+
+  assert.deepEqual(await defects.put("D7", { kind: "crack", severity: 1 }, once), first);
+  assert.equal((await defects.get("D7"))?.body.severity, 5);
+  await assert.rejects(defects.delete("D7", { idempotencyKey: "" }), TypeError);
+  await assert.rejects(
+    defects.update("D7", () => ({}), once as object),
+    TypeError,
+  );
+});
+
+test("an export has every record that the digest counts, and throws if it is cut short", async () => {
+  const { records } = await depot.client.digest();
+  const exported = await all(depot.client.export());
+  assert.equal(exported.length, records);
+  assert.deepEqual([...new Set(exported.map(({ collection }) => collection))], await depot.client.collections());
+
+  const fetch = async () => new Response('{"id":"1"}\n{"id', { headers: { "Tideline-State": "current" } });
+  await assert.rejects(all(new Tideline({ url: "http://127.0.0.1:2", fetch }).export()), NoAnswer);
 });
 
 test("a refusal, no answer and an abort can be told apart", async () => {
@@ -113,6 +137,11 @@ test("edits made in a tunnel give a choice where they differ, and it is resolved
     listed.map(({ id }) => id),
     ["D1"],
   );
+  const ratedFive = { _id: "D1", severity: 5 };
+  assert.deepEqual([await defects.count(ratedFive), await defects.count(ratedFive, { conflicts: "any" })], [0, 1]);
+  const counts = defects.liveCount(ratedFive, { conflicts: "any", waitFor: tag });
+  assert.equal((await counts.next()).value, 1);
+  await counts.return();
   const record = (await defects.get("D1"))!;
   assert.deepEqual(choices(record), new Map([["severity", [3, 5]]]));
   const [shown, lost] = [record.winners!.severity!, record.conflicts.severity![0]!];

@@ -3,12 +3,17 @@
 import json
 import sys
 from pathlib import Path
+from uuid import uuid4
 
 from openapi_client import ApiClient, ApiException, BatchLine, Configuration, DefaultApi, IndexDefinition, Query
 
 url, token, backup_file = sys.argv[1:]
-# Left to itself, urllib3 sends a PUT or a DELETE again when an answer is lost, and the write is then saved twice.
-api = DefaultApi(ApiClient(Configuration(host=url, access_token=token, retries=0)))
+api = DefaultApi(ApiClient(Configuration(host=url, access_token=token)))
+
+
+def new_key() -> str:
+    """urllib3 sends a PUT or a DELETE again when an answer is lost. The replica knows the copy by this key."""
+    return str(uuid4())
 
 
 def status_of(call):
@@ -18,16 +23,16 @@ def status_of(call):
         return refusal.status
 
 
-api.put_record("py", "D/1 ü", {"severity": 1, "kind": "crack"})
-api.patch_record("py", "D/1 ü", {"kind": None})
+api.put_record("py", "D/1 ü", new_key(), {"severity": 1, "kind": "crack"})
+api.patch_record("py", "D/1 ü", new_key(), {"kind": None})
 answer = api.get_record_with_http_info("py", "D/1 ü")
 assert answer.data.body == {"severity": 1}
-api.delete_record("py", "D/1 ü", if_match=answer.headers["ETag"])
+api.delete_record("py", "D/1 ü", new_key(), if_match=answer.headers["ETag"])
 assert status_of(lambda: api.get_record("py", "D/1 ü")) == 404
 
 lines = [BatchLine(op="put", collection="py", id=f"D{n}", body={"severity": n, "kind": "ü"}) for n in range(5)]
 lines.append(BatchLine(op="patch", collection="py", id="D0", body={"kind": None}))
-assert len(api.write_batch(lines).tags) == 6
+assert len(api.write_batch(new_key(), lines).tags) == 6
 assert [record.body for record in api.scan_records("py", limit=1).records] == [{"severity": 0}]
 
 api.put_index("py", "by-severity", IndexDefinition(fields=["severity"]))
@@ -53,7 +58,7 @@ assert api.get_health().healthy and api.get_digest().records and api.get_clocks(
 assert api.issue_ticket().ticket and "tideline_" in api.get_metrics()
 
 # A line that names no rule must take the batch's, and not a default of the client's own.
-api.write_batch([BatchLine(op="put", collection="py-sensors", id="S1", body={"celsius": 4})], merge="latest")
+api.write_batch(new_key(), [BatchLine(op="put", collection="py-sensors", id="S1", body={"celsius": 4})], merge="latest")
 
 # A stream never ends, so ask for the response itself, and read its lines as they come.
 feed = api.follow_changes_without_preload_content(collection="py-sensors", var_from="oldest")

@@ -7,18 +7,19 @@ import { type BatchLine, Configuration, DefaultApi, type Query, type QueryPage, 
 const [basePath, accessToken, backupFile] = process.argv.slice(2);
 const api = new DefaultApi(new Configuration({ basePath, accessToken }));
 const collection = "ts";
+const once = () => ({ idempotencyKey: crypto.randomUUID() });
 
 async function main() {
   const key = { collection, id: "D/1 ü" };
-  await api.putRecord({ ...key, requestBody: { severity: 1, kind: "crack" } });
-  await api.patchRecord({ ...key, requestBody: { kind: null } });
+  await api.putRecord({ ...key, ...once(), requestBody: { severity: 1, kind: "crack" } });
+  await api.patchRecord({ ...key, ...once(), requestBody: { kind: null } });
   const answer = await api.getRecordRaw(key);
   assert.deepEqual((await answer.value()).body, { severity: 1 });
-  await api.deleteRecord({ ...key, ifMatch: answer.raw.headers.get("ETag")! });
+  await api.deleteRecord({ ...key, ...once(), ifMatch: answer.raw.headers.get("ETag")! });
   await assert.rejects(api.getRecord(key), (error: ResponseError) => error.response.status === 404);
 
   const lines = [0, 1, 2, 3, 4].map((n): BatchLine => ({ op: "put", collection, id: `D${n}`, body: { severity: n } }));
-  assert.equal((await api.writeBatch({ batchLine: lines })).tags.length, 5);
+  assert.equal((await api.writeBatch({ ...once(), batchLine: lines })).tags.length, 5);
   assert.equal((await api.scanRecords({ collection, limit: 1 })).next, "D0");
 
   await api.putIndex({ collection, name: "by-severity", indexDefinition: { fields: ["severity"] } });

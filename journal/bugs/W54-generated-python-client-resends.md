@@ -1,6 +1,6 @@
 # W54. The generated Python client sends a write again, unseen
 
-Status: partly mended
+Status: mended for generated clients. For a caller who sends no key it cannot be.
 
 Found by: the tester of the clients and the API.
 
@@ -17,14 +17,14 @@ urllib3 takes `PUT` and `DELETE` for safe to repeat, and sends them up to three 
 
 ## Mend
 
-The project ships no Python client, only an example and instructions. Both now set `retries=0`, with which the tester's script passes.
+At first the example and the instructions set `retries=0`, which helped only those who read them. Now the OpenAPI file marks `Idempotency-Key` as required, so a generated client cannot be called without one. The server does not demand it.
 
-**What is left.** A caller who does neither still meets it, and no replica can help. Take a resend, and a second caller who means to make the very same write. The replica gets the same bytes at the same time in both runs.
+**What is left.** A caller who sends no key, through a library that resends, still meets it, and no replica can help. Take a resend, and a second caller who means to make the very same write. The replica gets the same bytes at the same time in both runs.
 In the second it must save the write, or give 412 for its condition, so it does in the first. Only a key tells them apart, and refusing writes that have none would break promise 5 for every `curl`.
 
 ## Test
 
-The script here resends by hand, and is expected to fail. No test of the suite runs the example, which needs Python's packages.
+The script sends a key only if the OpenAPI file requires one, and resends by hand. It fails on 0.3.0 and passes now. `OpenApiIT` checks that each write requires the key in the file, and is saved without it.
 
 ## Cost
 

@@ -16,6 +16,9 @@ import tideline.client.TidelineException.Refused;
  * own restart, store {@link #cursor()} with your work. One thread reads, and any may close.
  */
 public final class ChangeFeed implements AutoCloseable {
+    /** The cursor from which a feed gives every write that is still in the replica's log. */
+    public static final String OLDEST = "oldest";
+
     private static final Duration REDIAL_PAUSE = Duration.ofMillis(250);
 
     public sealed interface Event {}
@@ -44,6 +47,7 @@ public final class ChangeFeed implements AutoCloseable {
     private record Message(String id, String kind, String data) {}
 
     private final Http http;
+    private final Target target;
     private volatile Download lines;
     private volatile boolean closed;
     private @Nullable String cursor;
@@ -51,14 +55,15 @@ public final class ChangeFeed implements AutoCloseable {
     /** A message that could not be decoded stays here, so that a caller who goes on does not skip it. */
     private Optional<Message> unread = Optional.empty();
 
-    private ChangeFeed(Http http, @Nullable String cursor) {
+    private ChangeFeed(Http http, Target target, Wait wait, @Nullable String cursor) {
         this.http = http;
+        this.target = target;
         this.cursor = cursor;
-        this.lines = dial();
+        this.lines = dial(wait);
     }
 
-    static ChangeFeed open(Http http, @Nullable String cursor) {
-        var feed = new ChangeFeed(http, cursor);
+    static ChangeFeed open(Http http, Target target, Wait wait, @Nullable String cursor) {
+        var feed = new ChangeFeed(http, target, wait, cursor);
         if (cursor == null) {
             // The opening message fixes "now". Without it, a cut before the first change would lose writes.
             feed.cursor = feed.readMessage()
@@ -101,7 +106,7 @@ public final class ChangeFeed implements AutoCloseable {
         Optional<Message> message;
         try {
             message = readMessage();
-        } catch (NoAnswer _) {
+        } catch (NoAnswer ignored) {
             message = Optional.empty();
         }
         if (message.isEmpty()) {
@@ -115,9 +120,9 @@ public final class ChangeFeed implements AutoCloseable {
         while (isOpen()) {
             LockSupport.parkNanos(REDIAL_PAUSE.toNanos());
             try {
-                lines = dial();
+                lines = dial(Wait.NONE);
                 break;
-            } catch (NoAnswer _) {
+            } catch (NoAnswer ignored) {
                 // Still down.
             } catch (Refused refused) {
                 if (!refused.isTemporary()) {
@@ -130,8 +135,10 @@ public final class ChangeFeed implements AutoCloseable {
         }
     }
 
-    private Download dial() {
-        return http.stream(Target.of("changes"), Wait.NONE, cursor);
+    private Download dial(Wait wait) {
+        return OLDEST.equals(cursor)
+                ? http.stream(target.with("from", OLDEST), wait, null)
+                : http.stream(target, wait, cursor);
     }
 
     /** Reads one server-sent event. It is empty unless all of it has arrived. */

@@ -65,7 +65,7 @@ public record Endpoint(
         try {
             URIAuthority authority = URIAuthority.create(url.getRawAuthority());
             return authority == null || authority.getHostName().isEmpty() ? null : authority.getHostName();
-        } catch (URISyntaxException | IllegalArgumentException _) {
+        } catch (URISyntaxException | IllegalArgumentException ignored) {
             return null;
         }
     }

@@ -67,8 +67,11 @@ final class Http implements AutoCloseable {
         return exchange(request("GET", target, wait));
     }
 
-    Answer post(Target target, Wait wait, String ndjson) {
+    Answer post(Target target, Wait wait, String ndjson, @Nullable String idempotencyKey) {
         var request = request("POST", target, wait);
+        if (idempotencyKey != null) {
+            request.setHeader("Idempotency-Key", idempotencyKey);
+        }
         request.setEntity(new StringEntity(encodable(ndjson), NDJSON));
         return exchange(request);
     }
@@ -79,8 +82,8 @@ final class Http implements AutoCloseable {
         return exchange(request);
     }
 
-    Answer delete(Target target) {
-        return exchange(request("DELETE", target, Wait.NONE));
+    Answer delete(Target target, Wait wait) {
+        return exchange(request("DELETE", target, wait));
     }
 
     /** Opens an answer that is too long to hold, or never ends. */
@@ -104,7 +107,7 @@ final class Http implements AutoCloseable {
     <T> T receipt(Answer answer, Class<T> type) {
         try {
             return Json.read(answer.body(), type);
-        } catch (IllegalArgumentException _) {
+        } catch (IllegalArgumentException ignored) {
             throw noAnswer("the answer was cut short");
         }
     }
@@ -158,7 +161,8 @@ final class Http implements AutoCloseable {
             throw noAnswer("something other than a replica answered, with HTTP " + response.getCode());
         }
         // The library takes the end of a connection for the end of the headers, and then of a body with no length.
-        if (!(response.getEntity() instanceof HttpEntity body && (body.isChunked() || body.getContentLength() >= 0))) {
+        HttpEntity body = response.getEntity();
+        if (body == null || !(body.isChunked() || body.getContentLength() >= 0)) {
             request.cancel();
             throw noAnswer("the answer was cut short, or does not say where it ends");
         }
@@ -186,7 +190,7 @@ final class Http implements AutoCloseable {
         try {
             return new Refused(
                     status, Json.read(problem, JsonNode.class).path("detail").asText(fallback));
-        } catch (IllegalArgumentException _) {
+        } catch (IllegalArgumentException ignored) {
             return new Refused(status, fallback);
         }
     }

@@ -1,6 +1,7 @@
 package tideline.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.annotation.JsonRawValue;
 import com.fasterxml.jackson.annotation.JsonValue;
@@ -18,10 +19,12 @@ import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonDeserializer;
+import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
+import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import java.io.ByteArrayOutputStream;
@@ -29,6 +32,7 @@ import java.io.IOException;
 import java.io.StringWriter;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +65,11 @@ public final class Json {
 
     private static final JsonMapper SELECTORS = MAPPER.rebuild()
             .addModule(new SimpleModule().addSerializer(Pattern.class, new PatternRefuser()))
+            .build();
+
+    private static final JsonMapper EXACT = MAPPER.rebuild()
+            .enable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+            .enable(DeserializationFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
             .build();
 
     private static final int MAX_INDENTED_DEPTH = 64;
@@ -101,8 +110,18 @@ public final class Json {
                 });
     }
 
+    /** Refuses to make up a value, as by reading 0 for a number that is missing, or 2 for 2.7. */
     public <T> T as(Class<T> type) {
-        return type == Json.class ? type.cast(this) : read(text, type);
+        if (type == Json.class) {
+            return type.cast(this);
+        }
+        return unchecked(() -> {
+            try (JsonParser parser = new WholeNumbers(EXACT.createParser(text))) {
+                return EXACT.readValue(parser, type);
+            } catch (JsonMappingException e) {
+                throw new IllegalArgumentException(explain(e), e);
+            }
+        });
     }
 
     /** The members of an object, in order. One that names a member twice is refused, as a record that does is. */
@@ -113,7 +132,7 @@ public final class Json {
                     throw new JsonParseException(parser, "it is not an object");
                 }
                 Map<String, Json> members = new LinkedHashMap<>();
-                while (parser.nextFieldName() instanceof String name) {
+                for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
                     parser.nextToken();
                     if (members.put(name, new Json(copyValue(parser, MAPPER.writer()))) != null) {
                         throw new JsonParseException(parser, "it has \"" + name + "\" twice");
@@ -158,6 +177,19 @@ public final class Json {
         return unchecked(() -> MAPPER.readerFor(type)
                 .with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
                 .readValue(text));
+    }
+
+    private static String explain(JsonMappingException failure) {
+        String path = failure.getPath().stream()
+                .map(step -> Objects.requireNonNullElse(step.getFieldName(), Integer.toString(step.getIndex())))
+                .collect(joining("."));
+        String reason = failure.getOriginalMessage();
+        if (failure instanceof MismatchedInputException mismatch
+                && mismatch.getTargetType() != null
+                && reason.contains(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES.name())) {
+            reason = "it is missing or null, which a Java " + mismatch.getTargetType() + " cannot be. Use a boxed type";
+        }
+        return path.isEmpty() ? "unusable JSON: " + reason : "unusable JSON at '" + path + "': " + reason;
     }
 
     private boolean isDeeperThan(int depth) throws IOException {

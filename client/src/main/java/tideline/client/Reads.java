@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tideline.client.Stored.Conflict;
@@ -25,24 +24,17 @@ record Reads(Http http, Wait condition) {
             Map<String, List<Conflict>> conflicts,
             @Nullable Map<String, Stored.Winner> winners,
             @JsonProperty("written_at_millis") @Nullable Long writtenAtMillis) {
-        <T> Stored<T> in(String asked, Class<T> type, @Nullable String etag) {
+        Stored<Json> in(String asked, @Nullable String etag) {
             return new Stored<>(
-                    asked,
-                    id,
-                    body.as(type),
-                    tag,
-                    conflicts,
-                    winners == null ? Map.of() : winners,
-                    writtenAtMillis,
-                    etag);
+                    asked, id, body, tag, conflicts, winners == null ? Map.of() : winners, writtenAtMillis, etag);
         }
 
-        Stored<Json> untyped() {
-            return in(Objects.requireNonNull(collection), Json.class, null);
+        Stored<Json> located() {
+            return in(Objects.requireNonNull(collection), null);
         }
     }
 
-    private record Page(List<Shown> records, @Nullable String next) {}
+    private record Listed(List<Shown> records, @Nullable String next) {}
 
     private record Question(
             String collection,
@@ -53,34 +45,40 @@ record Reads(Http http, Wait condition) {
             @Nullable String bookmark,
             boolean count,
             @Nullable String conflicts) {
-        static Json of(String collection, Query query, long mostRecords, @Nullable String bookmark, boolean count) {
-            long limit = Math.min(query.limit(), mostRecords);
+        static Json forRecords(String collection, Query query, long mostRecords) {
             return Json.of(new Question(
                     collection,
                     query.selector(),
                     query.sort(),
                     query.fields(),
-                    limit,
-                    bookmark,
-                    count,
+                    Math.min(query.limit(), mostRecords),
+                    query.bookmark(),
+                    false,
                     query.conflicts()));
+        }
+
+        static Json forCount(String collection, Query query) {
+            return Json.of(
+                    new Question(collection, query.selector(), List.of(), null, 1, null, true, query.conflicts()));
         }
     }
 
-    private record Found(List<Shown> records, @Nullable String bookmark) {
-        <T> List<Stored<T>> in(String collection, Class<T> type) {
-            return records.stream()
-                    .map(shown -> shown.in(collection, type, null))
-                    .toList();
+    private record Found(
+            List<Shown> records,
+            @Nullable String bookmark,
+            @Nullable String index) {
+        Page<Json> in(String collection) {
+            return new Page<>(
+                    records.stream().map(shown -> shown.in(collection, null)).toList(), bookmark, index);
         }
     }
 
     private record Count(long count) {}
 
-    <T> Optional<Stored<T>> get(String collection, String id, Class<T> type) {
+    Optional<Stored<Json>> get(String collection, String id) {
         try {
             Http.Answer answer = http.get(Target.of("records", collection, id), condition);
-            return Optional.of(Json.read(answer.body(), Shown.class).in(collection, type, answer.etag()));
+            return Optional.of(Json.read(answer.body(), Shown.class).in(collection, answer.etag()));
         } catch (Refused refused) {
             // A proxy that changes the path gets a 404 too, which says nothing of the record.
             if (refused.status() == 404 && !String.valueOf(refused.getMessage()).startsWith("There is no such call")) {
@@ -90,41 +88,48 @@ record Reads(Http http, Wait condition) {
         }
     }
 
-    <T> Stream<Stored<T>> scan(String collection, Range range, Class<T> type) {
+    Stream<Stored<Json>> scan(String collection, Range range) {
         Target target = Target.of("records", collection).with("prefix", range.prefix());
-        return pages(target, range.after(), range.limit()).map(shown -> shown.in(collection, type, null));
+        return pages(target, range.after(), range.limit()).map(shown -> shown.in(collection, null));
     }
 
-    <T> Stream<Stored<T>> query(String collection, Query query, Class<T> type) {
-        Function<@Nullable String, Found> fetch =
-                bookmark -> ask(Question.of(collection, query, PAGE_RECORDS, bookmark, false), Found.class);
+    Page<Json> page(String collection, Query query) {
+        return ask(Question.forRecords(collection, query, MOST_RECORDS), Found.class)
+                .in(collection);
+    }
+
+    Stream<Stored<Json>> query(String collection, Query query) {
+        Query paged = query.atMost(Math.min(query.limit(), PAGE_RECORDS));
         return Stream.iterate(
-                        Optional.of(fetch.apply(null)),
+                        Optional.of(page(collection, paged)),
                         Optional::isPresent,
-                        page -> page.map(Found::bookmark).map(fetch))
-                .flatMap(page -> page.orElseThrow().in(collection, type).stream())
+                        last -> last.map(Page::bookmark).map(next -> page(collection, paged.following(next))))
+                .flatMap(page -> page.orElseThrow().records().stream())
                 .limit(query.limit());
     }
 
     long count(String collection, Query query) {
-        return ask(Question.of(collection, query, 1, null, true), Count.class).count();
+        return ask(Question.forCount(collection, query), Count.class).count();
     }
 
-    <T> Stream<List<Stored<T>>> watch(String collection, Query query, Class<T> type) {
-        Target target = Target.of("query", "live").with("q", Question.of(collection, query, MOST_RECORDS, null, false));
-        return lines(target)
-                .filter(line -> line.startsWith("data:"))
-                .map(line ->
-                        Json.read(line.substring("data:".length()), Found.class).in(collection, type));
+    Stream<Page<Json>> watch(String collection, Query query) {
+        return follow(Question.forRecords(collection, query, MOST_RECORDS), Found.class)
+                .map(found -> found.in(collection));
     }
 
-    Stream<Stored<Json>> conflicts() {
-        return pages(Target.of("conflicts"), null, Long.MAX_VALUE).map(Shown::untyped);
+    Stream<Long> watchCount(String collection, Query query) {
+        return follow(Question.forCount(collection, query), Count.class).map(Count::count);
+    }
+
+    /** @param collection null for all */
+    Stream<Stored<Json>> conflicts(@Nullable String collection) {
+        return pages(Target.of("conflicts").with("collection", collection), null, Long.MAX_VALUE)
+                .map(Shown::located);
     }
 
     Stream<Stored<Json>> export() {
         return lines(Target.of("export"))
-                .map(line -> Json.read(line, Shown.class).untyped());
+                .map(line -> Json.read(line, Shown.class).located());
     }
 
     <T> T read(Target target, Class<T> type) {
@@ -134,6 +139,12 @@ record Reads(Http http, Wait condition) {
     private <T> T ask(Json question, Class<T> type) {
         return Json.read(
                 http.send("POST", Target.of("query"), condition, question).body(), type);
+    }
+
+    private <T> Stream<T> follow(Json question, Class<T> type) {
+        return lines(Target.of("query", "live").with("q", question))
+                .filter(line -> line.startsWith("data:"))
+                .map(line -> Json.read(line.substring("data:".length()), type));
     }
 
     private Stream<String> lines(Target target) {
@@ -147,9 +158,9 @@ record Reads(Http http, Wait condition) {
     private Stream<Shown> pages(Target target, @Nullable String after, long limit) {
         Target sized = target.with("limit", Math.min(limit, PAGE_RECORDS));
         return Stream.iterate(
-                        Optional.of(read(sized.with("after", after), Page.class)),
+                        Optional.of(read(sized.with("after", after), Listed.class)),
                         Optional::isPresent,
-                        page -> page.map(Page::next).map(next -> read(sized.with("after", next), Page.class)))
+                        page -> page.map(Listed::next).map(next -> read(sized.with("after", next), Listed.class)))
                 .flatMap(page -> page.orElseThrow().records().stream())
                 .limit(limit);
     }

@@ -1,10 +1,12 @@
 package tideline.client;
 
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +14,8 @@ import tideline.client.TidelineException.Refused;
 
 /**
  * One collection, read and written as {@code T}. Writes here merge by {@code keep}; for other rules and for batches,
- * pass {@link Edit}s to {@link Tideline#write}.
+ * pass {@link Edit}s to {@link Tideline#write}. Reading a record that is not a {@code T} throws a
+ * {@link MistypedRecordException}. Any field may be missing, so prefer {@code Integer} to {@code int}.
  */
 public final class Records<T> {
     private static final Json NULL = Json.parse("null");
@@ -21,29 +24,49 @@ public final class Records<T> {
     private final Reads reads;
     private final String collection;
     private final Class<T> type;
+    private final Consumer<MistypedRecordException> onMistyped;
 
-    Records(Tideline replica, Reads reads, String collection, Class<T> type) {
+    Records(
+            Tideline replica,
+            Reads reads,
+            String collection,
+            Class<T> type,
+            Consumer<MistypedRecordException> onMistyped) {
         this.replica = replica;
         this.reads = reads;
         this.collection = collection;
         this.type = type;
+        this.onMistyped = onMistyped;
+    }
+
+    /**
+     * A view whose scans and queries leave out each record that is not a {@code T}, and pass it to {@code report}.
+     * {@link #get} still throws, since it would otherwise deny that the record exists.
+     */
+    public Records<T> skippingMistyped(Consumer<MistypedRecordException> report) {
+        return new Records<>(replica, reads, collection, type, report);
     }
 
     public Optional<Stored<T>> get(String id) {
-        return reads.get(collection, id, type);
+        return reads.get(collection, id).map(this::typed);
     }
 
     /** Fetches pages as the stream is read. Each page is of one instant; the whole scan is not. */
     public Stream<Stored<T>> scan(Range range) {
-        return reads.scan(collection, range, type);
+        return typed(reads.scan(collection, range));
     }
 
     /** As {@link #scan}, for the records that match a query. */
     public Stream<Stored<T>> query(Query query) {
-        return reads.query(collection, query, type);
+        return typed(reads.query(collection, query));
     }
 
-    /** How many records match, whatever the query's limit. */
+    /** As many matches as the query's limit, and at most 10,000, with a bookmark for those that follow. */
+    public Page<T> page(Query query) {
+        return typed(reads.page(collection, query));
+    }
+
+    /** How many records match, whatever the query's limit and bookmark. */
     public long count(Query query) {
         return reads.count(collection, query);
     }
@@ -53,17 +76,35 @@ public final class Records<T> {
      * connection breaks it throws or ends, and nothing is lost by watching anew.
      */
     public Stream<List<Stored<T>>> watch(Query query) {
-        return reads.watch(collection, query, type);
+        return reads.watch(collection, query).map(page -> typed(page).records());
+    }
+
+    /** As {@link #watch}, for the number of matches. */
+    public Stream<Long> watchCount(Query query) {
+        return reads.watchCount(collection, query);
+    }
+
+    /** As {@link #scan}, for the records that have conflicts. */
+    public Stream<Stored<T>> conflicts() {
+        return typed(reads.conflicts(collection));
     }
 
     /** Defines an index for the whole fleet. List first the fields that queries fix, then the one that they sort by. */
     public Tag putIndex(String name, List<String> fields) {
-        Json definition = Json.of(Map.of("fields", fields));
-        return tagOf(reads.http().send("PUT", Target.of("indexes", collection, name), Wait.NONE, definition));
+        return putIndex(name, fields, reads.condition().forWrite()).last();
+    }
+
+    /** As {@link #putIndex(String, List)}, then waits for a peer to have it. It is saved whether or not one does. */
+    public Saved putIndexThrough(String name, List<String> fields, Duration timeout) {
+        return putIndex(name, fields, reads.condition().forPeer(timeout));
     }
 
     public Tag deleteIndex(String name) {
-        return tagOf(reads.http().delete(Target.of("indexes", collection, name)));
+        return deleteIndex(name, reads.condition().forWrite()).last();
+    }
+
+    public Saved deleteIndexThrough(String name, Duration timeout) {
+        return deleteIndex(name, reads.condition().forPeer(timeout));
     }
 
     public Tag put(String id, T body) {
@@ -90,6 +131,7 @@ public final class Records<T> {
      * docs/modelling.md shows. Gives no tag if there is no such record.
      */
     public Optional<Tag> update(String id, Function<T, Map<String, ?>> change) {
+        replica.requireNoKey("update");
         for (Optional<Stored<T>> seen = get(id); seen.isPresent(); seen = get(id)) {
             String etag = Objects.requireNonNull(seen.get().etag(), "this replica is too old for conditional writes");
             Optional<Tag> saved = attempt(
@@ -110,10 +152,16 @@ public final class Records<T> {
      *     value by now, or the record is gone
      */
     public Tag resolve(Stored<T> seen, String field, @Nullable Object value) {
+        replica.requireNoKey("resolve");
         Edit choice = Edit.patch(collection, seen.id(), Collections.singletonMap(field, value))
                 .resolving(seen.conflictTags(field));
-        while (reads.get(collection, seen.id(), Json.class).orElse(null) instanceof Stored<Json> now
-                && showsTheSame(seen, now, field)) {
+        while (true) {
+            Stored<Json> now = reads.get(collection, seen.id())
+                    .filter(record -> showsTheSame(seen, record, field))
+                    .orElseThrow(() -> new Refused(
+                            412,
+                            "Nothing was saved, because '%s' of %s/%s has changed. Read it, and decide again."
+                                    .formatted(field, collection, seen.id())));
             boolean keepsNull = Json.of(value).equals(NULL) && hasNull(now, field);
             Optional<Tag> saved = attempt(
                     choice.keepingNull(keepsNull ? List.of(field) : List.of()).ifUnchanged(now.etag()));
@@ -121,10 +169,6 @@ public final class Records<T> {
                 return saved.get();
             }
         }
-        throw new Refused(
-                412,
-                "Nothing was saved, because '%s' of %s/%s has changed. Read it, and decide again."
-                        .formatted(field, collection, seen.id()));
     }
 
     /** Only a field with conflicts says which write it shows. */
@@ -132,12 +176,13 @@ public final class Records<T> {
         if (!seen.conflictTags(field).containsAll(now.conflictTags(field))) {
             return false;
         }
-        if (seen.winners().get(field) instanceof Stored.Winner winner) {
+        Stored.Winner winner = seen.winners().get(field);
+        if (winner != null) {
             return winner.equals(now.winners().get(field));
         }
         return Objects.equals(
                 Json.ofRead(seen.body()).members().get(field),
-                Json.ofRead(now.body().as(type)).members().get(field));
+                Json.ofRead(typed(now).body()).members().get(field));
     }
 
     private static boolean hasNull(Stored<Json> record, String field) {
@@ -146,9 +191,41 @@ public final class Records<T> {
                         .anyMatch(conflict -> conflict.value().equals(NULL));
     }
 
-    private Tag tagOf(Http.Answer answer) {
+    private Stored<T> typed(Stored<Json> record) {
+        try {
+            return record.with(record.body().as(type));
+        } catch (IllegalArgumentException e) {
+            throw new MistypedRecordException(record, type, e);
+        }
+    }
+
+    private Stream<Stored<T>> typed(Stream<Stored<Json>> records) {
+        return records.flatMap(record -> {
+            try {
+                return Stream.of(typed(record));
+            } catch (MistypedRecordException e) {
+                onMistyped.accept(e);
+                return Stream.empty();
+            }
+        });
+    }
+
+    private Page<T> typed(Page<Json> page) {
+        return new Page<>(typed(page.records().stream()).toList(), page.bookmark(), page.index());
+    }
+
+    private Saved putIndex(String name, List<String> fields, Wait wait) {
+        Json definition = Json.of(Map.of("fields", fields));
+        return saved(reads.http().send("PUT", Target.of("indexes", collection, name), wait, definition), wait);
+    }
+
+    private Saved deleteIndex(String name, Wait wait) {
+        return saved(reads.http().delete(Target.of("indexes", collection, name), wait), wait);
+    }
+
+    private Saved saved(Http.Answer answer, Wait wait) {
         record Written(Tag tag) {}
-        return reads.http().receipt(answer, Written.class).tag();
+        return new Saved(List.of(reads.http().receipt(answer, Written.class).tag()), wait.wasMet(answer.status()));
     }
 
     private Optional<Tag> attempt(Edit conditional) {

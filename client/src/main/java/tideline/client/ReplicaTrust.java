@@ -40,9 +40,10 @@ final class ReplicaTrust {
             return SSLContexts.createDefault();
         }
         try {
-            KeyStore anchors = endpoint.authority() instanceof Path authority ? anchorsIn(authority) : null;
+            Path authority = endpoint.authority();
+            KeyStore anchors = authority == null ? null : anchorsIn(authority);
             return SSLContexts.custom()
-                    .loadTrustMaterial(anchors, (chain, _) -> {
+                    .loadTrustMaterial(anchors, (chain, authType) -> {
                         requireName(chain[0], endpoint.replica());
                         requireNotRevoked(chain[0], endpoint);
                         // The usual checks follow.
@@ -50,7 +51,10 @@ final class ReplicaTrust {
                     })
                     .build();
         } catch (IOException | GeneralSecurityException e) {
-            throw new IllegalArgumentException("cannot read a CA certificate from " + endpoint.authority(), e);
+            throw new IllegalArgumentException(
+                    "cannot read a CA certificate from " + endpoint.authority()
+                            + ". It must be a PEM file, in ASCII or UTF-8 with no byte-order mark",
+                    e);
         }
     }
 
@@ -83,7 +87,8 @@ final class ReplicaTrust {
     /** The files are read for each connection, since a client may outlive a list. They can only refuse, so need no signature. */
     private static void requireNotRevoked(X509Certificate certificate, Endpoint endpoint) throws CertificateException {
         List<Path> files = new ArrayList<>(endpoint.revocations());
-        if (endpoint.authority() instanceof Path authority) {
+        Path authority = endpoint.authority();
+        if (authority != null) {
             files.add(authority.resolveSibling("revoked.pem"));
         }
         for (Path file : files) {

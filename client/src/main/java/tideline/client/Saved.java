@@ -11,6 +11,6 @@ import java.util.List;
 public record Saved(List<Tag> tags, boolean onPeer) {
     /** A replica that shows this write shows the whole batch. */
     public Tag last() {
-        return tags.getLast();
+        return tags.get(tags.size() - 1);
     }
 }

@@ -65,7 +65,7 @@ final class Splitter {
                 parts.add(new LinkedHashMap<>());
                 partBytes = "{".length();
             }
-            parts.getLast().put(field.getKey(), field.getValue());
+            parts.get(parts.size() - 1).put(field.getKey(), field.getValue());
             partBytes += fieldBytes;
         }
         return parts;

@@ -43,6 +43,10 @@ public record Stored<T>(
     public record Winner(
             Tag tag, @JsonProperty("written_at_millis") long writtenAtMillis) {}
 
+    <B> Stored<B> with(B other) {
+        return new Stored<>(collection, id, other, tag, conflicts, winners, writtenAtMillis, etag);
+    }
+
     /** The tags that a write must name to settle this field. */
     public List<Tag> conflictTags(String field) {
         return conflicts.getOrDefault(field, List.of()).stream()

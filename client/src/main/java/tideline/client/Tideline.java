@@ -26,20 +26,22 @@ public final class Tideline implements AutoCloseable {
 
     private final Http http;
     private final Reads reads;
+    private final @Nullable String idempotencyKey;
 
-    private Tideline(Http http, Wait beforeReads) {
+    private Tideline(Http http, Wait beforeReads, @Nullable String idempotencyKey) {
         this.http = http;
+        this.idempotencyKey = idempotencyKey;
         this.reads = new Reads(http, beforeReads);
     }
 
     public static Tideline connect(Endpoint endpoint) {
-        return new Tideline(new Http(endpoint), Wait.NONE);
+        return new Tideline(new Http(endpoint), Wait.NONE, null);
     }
 
     /**
      * A view whose reads wait until this replica shows a write, wherever it was made. A replica always shows its own
      * writes, so this is for carrying on at another one. Views share their client's connections, and its closing.
-     * {@link #changes} and {@link #status} never wait.
+     * {@link #status} never waits, so that it can say why a wait failed.
      *
      * @throws IllegalStateException if this view waits already, since a read can wait for only one thing
      */
@@ -57,16 +59,33 @@ public final class Tideline implements AutoCloseable {
      * what it holds. Without this, such a replica refuses both, and takes only plain writes.
      *
      * <p>It is off because "no such record" may then be wrong. Use it where part of the data is better than none, a gain
-     * that was not measured. See journal/bugs/L6-restoring-replica-answers-with-nothing.md.
+     * that was not measured. See journal/off-by-default.md.
      */
     public Tideline allowingPartial() {
         Wait wait = reads.condition();
-        return new Tideline(http, new Wait(wait.condition(), wait.timeout(), true));
+        return new Tideline(http, new Wait(wait.condition(), wait.timeout(), true), idempotencyKey);
+    }
+
+    /**
+     * A view with which it is safe to write again after a {@link TidelineException.NoAnswer}. If the replica has saved
+     * the same edits under this key, it answers with their tags and saves nothing more. It remembers its latest 10,000
+     * keys or so. {@link Records#update} and {@link Records#resolve} refuse such a view.
+     *
+     * @param key random text for this one write or batch, such as a UUID
+     */
+    public Tideline withIdempotencyKey(String key) {
+        // A replica takes an empty key for none, and a header cannot carry every character.
+        if (!key.matches("[!-~]{1,255}")) {
+            throw new IllegalArgumentException("an idempotency key is 1 to 255 ASCII characters, without spaces");
+        }
+        return new Tideline(http, reads.condition(), key);
     }
 
     /** A collection whose records Jackson maps to {@code type}. {@link Json} takes any record. */
     public <T> Records<T> records(String collection, Class<T> type) {
-        return new Records<>(this, reads, collection, type);
+        return new Records<>(this, reads, collection, type, mistyped -> {
+            throw mistyped;
+        });
     }
 
     public Tag write(Edit edit) {
@@ -75,17 +94,23 @@ public final class Tideline implements AutoCloseable {
 
     /** Saves up to 10,000 edits and 16 MiB, in order, all or nothing. */
     public Saved write(List<Edit> batch) {
-        return save(batch, reads.condition().until(null, Duration.ZERO));
+        return save(batch, reads.condition().forWrite());
     }
 
     /** As {@link #write(List)}, then waits for a peer to have the batch. It is saved whether or not one does. */
     public Saved writeThrough(List<Edit> batch, Duration timeout) {
-        return save(batch, reads.condition().until("peer", timeout));
+        return save(batch, reads.condition().forPeer(timeout));
     }
 
     /** The records that have conflicts, in all collections. */
     public Stream<Stored<Json>> conflicts() {
-        return reads.conflicts();
+        return reads.conflicts(null);
+    }
+
+    /** The names of the collections that have records, in order. */
+    public List<String> collections() {
+        record Names(List<String> collections) {}
+        return reads.read(Target.of("collections"), Names.class).collections();
     }
 
     /** Every record as of one instant. Close the stream. One that is cut short throws, rather than ending. */
@@ -93,9 +118,14 @@ public final class Tideline implements AutoCloseable {
         return reads.export();
     }
 
-    /** The writes that this replica shows after {@code cursor}, or from now on if that is null. */
+    /** The writes that this replica shows after {@code cursor}, or from now on if that is null. See also {@link ChangeFeed#OLDEST}. */
     public ChangeFeed changes(@Nullable String cursor) {
-        return ChangeFeed.open(http, cursor);
+        return changes(cursor, null);
+    }
+
+    /** @param collection the only one whose writes are wanted, or null for all */
+    public ChangeFeed changes(@Nullable String cursor, @Nullable String collection) {
+        return ChangeFeed.open(http, Target.of("changes").with("collection", collection), reads.condition(), cursor);
     }
 
     /** The bytes of a backup as of one instant, for {@code tideline restore}. Close the stream. Needs admin access. */
@@ -118,6 +148,16 @@ public final class Tideline implements AutoCloseable {
         return Json.read(http.get(Target.of("status"), Wait.NONE).body(), JsonNode.class);
     }
 
+    /** As {@link #status}, once what this view waits for has happened. */
+    public JsonNode awaitStatus() {
+        return reads.read(Target.of("status"), JsonNode.class);
+    }
+
+    /** The replica's clock maps, as {@code /openapi.json} describes them. */
+    public JsonNode clocks() {
+        return reads.read(Target.of("clocks"), JsonNode.class);
+    }
+
     /** Every replica that any depot has met. Only a depot answers. */
     public FleetStatus fleet() {
         return reads.read(Target.of("fleet"), FleetStatus.class);
@@ -126,7 +166,7 @@ public final class Tideline implements AutoCloseable {
     /** Takes a scrapped replica off every depot's {@link #fleet}. False if it was not there. Needs admin access. */
     public boolean retire(String name) {
         record Answer(boolean retired) {}
-        return Json.read(http.delete(Target.of("fleet", name)).body(), Answer.class)
+        return Json.read(http.delete(Target.of("fleet", name), Wait.NONE).body(), Answer.class)
                 .retired();
     }
 
@@ -137,7 +177,7 @@ public final class Tideline implements AutoCloseable {
      */
     public JsonNode acceptLoss(boolean force) {
         return Json.read(
-                http.post(Target.of("accept-loss").with("force", force), Wait.NONE, "")
+                http.post(Target.of("accept-loss").with("force", force), Wait.NONE, "", null)
                         .body(),
                 JsonNode.class);
     }
@@ -148,7 +188,7 @@ public final class Tideline implements AutoCloseable {
      */
     public List<Tag> writeSalvaged(List<String> lines) {
         var answer =
-                http.post(Target.of("batch"), reads.condition().until(null, Duration.ZERO), String.join("\n", lines));
+                http.post(Target.of("batch"), reads.condition().forWrite(), String.join("\n", lines), idempotencyKey);
         return http.receipt(answer, Tags.class).tags();
     }
 
@@ -157,18 +197,26 @@ public final class Tideline implements AutoCloseable {
         http.close();
     }
 
+    /** A call that reads before it writes makes other edits when it is repeated, so a key would not make that safe. */
+    void requireNoKey(String call) {
+        if (idempotencyKey != null) {
+            throw new IllegalStateException(call + " cannot use an idempotency key. Write with Edit.ifUnchanged.");
+        }
+    }
+
     private Tideline waitingFor(String condition, Duration timeout) {
-        if (reads.condition().condition() instanceof String first) {
+        String first = reads.condition().condition();
+        if (first != null) {
             throw new IllegalStateException(
                     "This view already waits for " + first + ". Make the next from the client itself.");
         }
-        return new Tideline(http, reads.condition().until(condition, timeout));
+        return new Tideline(http, reads.condition().until(condition, timeout), idempotencyKey);
     }
 
     private Saved save(List<Edit> batch, Wait wait) {
         String lines = batch.stream().map(edit -> Json.of(edit).toString()).collect(joining("\n", "", "\n"));
-        var answer = http.post(Target.of("batch"), wait, lines);
+        var answer = http.post(Target.of("batch"), wait, lines, idempotencyKey);
         List<Tag> tags = http.receipt(answer, Tags.class).tags();
-        return new Saved(tags, wait.condition() != null && answer.status() == 200);
+        return new Saved(tags, wait.wasMet(answer.status()));
     }
 }

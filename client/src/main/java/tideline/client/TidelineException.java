@@ -35,7 +35,7 @@ public abstract sealed class TidelineException extends RuntimeException {
         }
     }
 
-    /** No whole answer came from the replica, whatever a proxy said. A write may or may not have been saved, and sending it again makes a second write. */
+    /** No whole answer came from the replica, whatever a proxy said. A write may or may not have been saved, and sending it again makes a second write, unless both have one {@linkplain Tideline#withIdempotencyKey key}. */
     public static final class NoAnswer extends TidelineException {
 
         NoAnswer(Endpoint endpoint, Throwable cause) {

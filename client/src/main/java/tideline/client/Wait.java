@@ -15,6 +15,20 @@ record Wait(@Nullable String condition, Duration timeout, boolean allowsPartial)
         return new Wait(condition, timeout, allowsPartial);
     }
 
+    /** A write does not wait for what a view's reads do. */
+    Wait forWrite() {
+        return until(null, Duration.ZERO);
+    }
+
+    Wait forPeer(Duration timeout) {
+        return until("peer", timeout);
+    }
+
+    /** Whether a write that was answered with this status is known to be on a peer. */
+    boolean wasMet(int status) {
+        return condition != null && status == 200;
+    }
+
     Target addTo(Target target) {
         Target allowing = allowsPartial ? target.with("allow_partial", true) : target;
         return condition == null

@@ -2,6 +2,7 @@ package tideline.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
@@ -15,7 +16,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Gives prepared answers in order, for the failures that a real replica will not make on request. */
 final class ScriptedReplica implements AutoCloseable {
-    record Request(String target, @Nullable String lastEventId, String body) {}
+    record Request(String method, String target, Headers headers, String body) {
+        @Nullable
+        String lastEventId() {
+            return headers.getFirst("Last-Event-ID");
+        }
+    }
 
     private record Answer(int status, String body, boolean cutShort, boolean isProxys) {}
 
@@ -46,8 +52,9 @@ final class ScriptedReplica implements AutoCloseable {
 
     private void serve(HttpExchange exchange) throws IOException {
         requests.add(new Request(
+                exchange.getRequestMethod(),
                 exchange.getRequestURI().toString(),
-                exchange.getRequestHeaders().getFirst("Last-Event-ID"),
+                exchange.getRequestHeaders(),
                 new String(exchange.getRequestBody().readAllBytes(), UTF_8)));
         Answer answer = answers.remove();
         exchange.getResponseHeaders().set("ETag", etagPrefix + "e" + requests.size());

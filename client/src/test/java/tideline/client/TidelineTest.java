@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -167,6 +168,17 @@ class TidelineTest {
     }
 
     @Test
+    void aKeyThatWouldNotMakeARetrySafeIsRefused() {
+        Records<Defect> keyed = replica.client.withIdempotencyKey("k").records("defects", Defect.class);
+
+        assertThrows(IllegalStateException.class, () -> keyed.update("D1", _ -> Map.of()));
+        for (String key : List.of("", " ", "a\r\nb", "clé")) {
+            assertThrows(IllegalArgumentException.class, () -> replica.client.withIdempotencyKey(key));
+        }
+        assertEquals(List.of(), replica.requests);
+    }
+
+    @Test
     void noConditionIsDropped() {
         Edit edit = Edit.delete("defects", "D1");
 
@@ -257,7 +269,11 @@ class TidelineTest {
 
         assertEquals(
                 List.of("D1", "D2"),
-                defects.scan(Range.ALL.atMost(2)).map(Stored::id).toList());
+                replica.client
+                        .records("defects", Json.class)
+                        .scan(Range.ALL.atMost(2))
+                        .map(Stored::id)
+                        .toList());
         assertEquals(
                 List.of("/v1/records/defects?limit=2", "/v1/records/defects?limit=2&after=D1"),
                 replica.requests.stream().map(Request::target).toList());

@@ -54,6 +54,16 @@ final class OpenApi {
         return names;
     }
 
+    boolean requires(Operation operation, String parameter) {
+        return operation
+                .description()
+                .path("parameters")
+                .valueStream()
+                .map(this::follow)
+                .anyMatch(listed -> listed.path("name").asText().equals(parameter)
+                        && listed.path("required").asBoolean());
+    }
+
     JsonNode answerSchema(Operation operation, int status, String mediaType) {
         JsonNode answer = follow(operation.description().path("responses").path(Integer.toString(status)));
         JsonNode content = answer.path("content").path(mediaType);

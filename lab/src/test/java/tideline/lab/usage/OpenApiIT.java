@@ -92,6 +92,15 @@ class OpenApiIT {
     }
 
     @Test
+    void generatedClientsMustSendAnIdempotencyKeyThoughOthersNeedNot() throws Exception {
+        for (String id : List.of("putRecord", "patchRecord", "deleteRecord", "writeBatch")) {
+            Operation write = api.operation(id);
+            assertTrue(api.requires(write, "Idempotency-Key"), id);
+            call(200, write, depot + pathTo(write, "D2"), NO_HEADERS);
+        }
+    }
+
+    @Test
     void missingRecordsAndTimeOutsAnswerAsDescribed() throws Exception {
         Operation get = api.operation("getRecord");
         call(404, get, depot + pathTo(get, "absent"), NO_HEADERS);

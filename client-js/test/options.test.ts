@@ -1,0 +1,136 @@
+// Holds the client against the OpenAPI file: whatever the API takes, some call of the client must be able to send.
+
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+import { Tideline } from "tideline-client";
+
+interface Parameter {
+  $ref?: string;
+  name: string;
+  in: string;
+}
+interface Schema {
+  $ref?: string;
+  items?: Schema;
+  properties?: object;
+}
+interface Operation {
+  operationId: string;
+  parameters?: Parameter[];
+  requestBody?: { content: Record<string, { schema: Schema }> };
+}
+const api = JSON.parse(
+  readFileSync(new URL("../../server/src/main/resources/tideline/server/openapi.json", import.meta.url), "utf8"),
+) as {
+  paths: Record<string, Record<string, Operation>>;
+  components: { parameters: Record<string, Parameter>; schemas: Record<string, Schema> };
+};
+
+/** What the client has no need to send, and why. */
+const NOT_NEEDED: Record<string, RegExp> = {
+  "a single write goes as a batch of one": /^(put|patch|delete)Record\b/,
+  "these are for people and monitors": /^get(Metrics|Health|OpenApi|Page)$/,
+  "only `tideline import` sends salvaged writes": /^writeBatch salvaged$/,
+  "a feed resumes by `from`, which a WebSocket can send too": /^followChanges Last-Event-ID$/,
+  "the client pages by itself": /^listConflicts (after|limit)$/,
+  "a count has no page": /^(query|liveQuery)\+count (sort|fields|limit|bookmark)$/,
+};
+
+const nameIn = (reference: string) => reference.split("/").at(-1)!;
+
+function membersOf(schema: Schema = {}): string[] {
+  if (schema.$ref) return membersOf(api.components.schemas[nameIn(schema.$ref)]);
+  return schema.items ? membersOf(schema.items) : Object.keys(schema.properties ?? {});
+}
+
+/** A count is a call of its own in the client, so it must take each option too. */
+function optionsOf({ operationId, parameters = [], requestBody }: Operation): string[] {
+  const names = parameters
+    .map((parameter) => (parameter.$ref ? api.components.parameters[nameIn(parameter.$ref)]! : parameter))
+    .filter((parameter) => parameter.in !== "path")
+    .map(({ name }) => name);
+  const body =
+    operationId === "liveQuery" ? api.components.schemas.Query : requestBody?.content["application/json"]?.schema;
+  const all = [...names, ...membersOf(body)];
+  const calls = all.includes("count") ? [operationId, `${operationId}+count`] : [operationId];
+  return calls.flatMap((call) => [call, ...all.filter((name) => name !== "count").map((name) => `${call} ${name}`)]);
+}
+
+function optionsIn(method: string, url: URL, headers: string[], body: string): string[] {
+  const [, methods] = Object.entries(api.paths).find(([path]) =>
+    new RegExp(`^${path.replaceAll(/\{\w+\}/g, "[^/]+")}$`).test(url.pathname),
+  )!;
+  const objects = [JSON.parse(url.searchParams.get("q") ?? (body || "{}")) as { count?: boolean }].flat();
+  const call = methods[method.toLowerCase()]!.operationId + (objects[0]?.count ? "+count" : "");
+  const names = [...url.searchParams.keys(), ...headers, ...objects.flatMap(Object.keys)];
+  return [call, ...names.map((name) => `${call} ${name}`)];
+}
+
+function everyCall(replica: Tideline): Promise<unknown>[] {
+  const read = { waitFor: "current", timeout: "1s", allowPartial: true } as const;
+  const write = { waitFor: "peer", timeout: "1s", allowPartial: true } as const;
+  const match = { ...read, conflicts: "any" } as const;
+  const query = { selector: {}, sort: [], fields: [], limit: 1, bookmark: "b", conflicts: "any" } as const;
+  const notes = replica.collection("notes");
+  return [
+    notes.get("1", read),
+    notes.scan({ ...read, prefix: "a", after: "a" }).next(),
+    notes.query(query, read),
+    notes.count({}, match),
+    notes.live(query, read).next(),
+    notes.liveCount({}, match).next(),
+    notes.put("1", {}, { ...write, merge: "latest", resolves: [], ifMatch: "e", idempotencyKey: "k" }),
+    replica.batch([{ op: "patch", collection: "notes", id: "1", nulls: [], merge: "keep", if_none_match: "*" }]),
+    notes.putIndex("i", ["a"], write),
+    notes.deleteIndex("i", write),
+    replica.conflicts({ ...read, collection: "notes" }).next(),
+    replica.changes({ ...read, collection: "notes", from: "oldest" }).next(),
+    replica.export(read).next(),
+    ...(["collections", "indexes", "backup", "digest", "clocks", "status", "fleet"] as const).map((call) =>
+      replica[call](read),
+    ),
+    replica.retire("train-1"),
+    replica.acceptLoss({ force: true }),
+  ];
+}
+
+test("the client can send every call and option of the OpenAPI file", async (t) => {
+  const sent = new Set<string>();
+  const note = (options: string[]) => options.forEach((option) => sent.add(option.toLowerCase()));
+  const fetch = async (request: Request) => {
+    const url = new URL(request.url);
+    const headers: string[] = [];
+    request.headers.forEach((_, name) => headers.push(name));
+    note(optionsIn(request.method, url, headers, await request.text()));
+    const status = url.pathname === "/v1/tickets" ? 200 : 400;
+    return Response.json({ ticket: "t" }, { status, headers: { "Tideline-State": "current" } });
+  };
+  class RefusedSocket {
+    onmessage?: (message: { data: string }) => void;
+    constructor(url: URL) {
+      note(optionsIn("GET", url, [], ""));
+      setImmediate(() => this.onmessage?.({ data: '{"status":400}' }));
+    }
+    close() {}
+  }
+  const real = globalThis.WebSocket;
+  t.after(() => Object.assign(globalThis, { WebSocket: real }));
+  Object.assign(globalThis, { WebSocket: RefusedSocket });
+
+  const replica = new Tideline({ url: "http://127.0.0.1:1", fetch, webSockets: true });
+  await Promise.all(everyCall(replica).map((call) => assert.rejects(call, { name: "Refused" })));
+
+  const lacking = Object.values(api.paths)
+    .flatMap((methods) => Object.values(methods).flatMap(optionsOf))
+    .filter((option) => !sent.has(option.toLowerCase()));
+  const reasons = Object.values(NOT_NEEDED);
+  assert.deepEqual(
+    lacking.filter((option) => !reasons.some((reason) => reason.test(option))),
+    [],
+  );
+  assert.deepEqual(
+    reasons.filter((reason) => !lacking.some((option) => reason.test(option))),
+    [],
+  );
+});
