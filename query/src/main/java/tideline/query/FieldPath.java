@@ -43,7 +43,7 @@ public record FieldPath(List<String> names) {
      * The values that it leads to, given the JSON of its {@link #field}. There is one unless it passes through an
      * array, where, as in MongoDB, it goes on into each object, and a number also picks an element.
      *
-     * <p>Indexes store these values. If they change, raise the format in {@code IndexCheckpoint}.
+     * <p>Indexes store these values. If they change, so must the name of the folder of each index that is affected.
      */
     public List<JsonValue> valuesIn(byte @Nullable [] field) {
         return valuesIn(field == null ? JsonValue.MISSING : JsonValue.parse(field));
@@ -78,7 +78,7 @@ public record FieldPath(List<String> names) {
     }
 
     /** Whether it may pick an element of an array. */
-    boolean hasPosition() {
+    public boolean hasPosition() {
         return names.stream().skip(1).anyMatch(name -> POSITION.matcher(name).matches());
     }
 

@@ -21,8 +21,7 @@ import tideline.store.row.KeyRange;
  * <pre>format | map | unbuilt ranges | each level's segments, with their dead rows | [tombstones' reach]</pre>
  */
 final class IndexCheckpoint {
-    /** Raised too when the values that a path leads to change, since an index of another format is built again. */
-    private static final int FORMAT = 2;
+    private static final int FORMAT = 1;
 
     private final SegmentFolder folder;
     private final Path file;

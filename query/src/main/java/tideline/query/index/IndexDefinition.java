@@ -34,6 +34,9 @@ public record IndexDefinition(String collection, String name, List<FieldPath> fi
 
     private static final String FIELDS = "fields";
 
+    /** The version of what a number in a path means. Files that were made under other rules hold other values. */
+    private static final int POSITION_RULES = 2;
+
     public static Key keyOf(String collection, String name) {
         if (!Key.isCollection(collection) || !Key.isCollection(name)) {
             throw new BadQueryException("the path", "a collection's and an index's name match [a-z][a-z0-9_-]{0,63}.");
@@ -107,6 +110,9 @@ public record IndexDefinition(String collection, String name, List<FieldPath> fi
     String folderName() {
         ByteWriter out = new ByteWriter().string(collection).string(name);
         fields.forEach(path -> out.list(path.names(), (part, _) -> Collation.writeString(part, out)));
+        if (fields.stream().anyMatch(FieldPath::hasPosition)) {
+            out.varLong(POSITION_RULES);
+        }
         return "%s.%s.%016x"
                 .formatted(
                         collection, name, UUID.nameUUIDFromBytes(out.toBytes()).getMostSignificantBits());

@@ -39,8 +39,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import tideline.base.budget.DiskBudget;
-import tideline.base.bytes.ByteWriter;
-import tideline.base.disk.ChecksummedFile;
 import tideline.clock.CausalContext;
 import tideline.clock.Clock;
 import tideline.clock.ClockMap;
@@ -321,22 +319,6 @@ class QueryEngineTest {
             freeBytes.set(0);
             engine = new QueryEngine(dir.resolve("indexes"), store, log, lineage, disk);
             assertEquals(new Result<>(BY_INDEX.found() + 1, "by-line"), ask());
-        }
-
-        @Test
-        void anIndexOfTheFirstFormatIsBuiltAgainSinceItsPathsMeantSomethingElse() throws Exception {
-            define();
-            ask();
-            engine.close();
-            Path file = segmentFiles().findAny().orElseThrow().toPath().resolveSibling("checkpoint");
-            byte[] saved = Files.readAllBytes(file);
-            int afterFormat = Integer.BYTES + 1;
-            ChecksummedFile.save(file, new ByteWriter().varLong(1).raw(saved, afterFormat, saved.length - afterFormat));
-
-            // With no room for a build, only the old files could answer.
-            freeBytes.set(0);
-            engine = new QueryEngine(dir.resolve("indexes"), store, log, lineage, disk);
-            assertEquals(BY_SCAN, ask());
         }
 
         @Test
