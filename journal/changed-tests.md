@@ -106,7 +106,7 @@ No seed or time limit of an ordinary test was changed, and no audit scenario. A 
   But the new form let either clock stand for the other for good once their first requests overlapped, so a map that had lost all of the later one passed, which the old form caught. Now the head must also not have answered before the other clock's *last* request was sent.
   `audit/history/check-the-oracle` has six histories. The old form fails one, the loose form another, and this one none. Whether 9106 was that false alarm cannot be proved.
 - **`forged-tags-are-not-fetched-after-a-reset-in-the-comparison`** left `audit/known`, and no ordinary test reset a link in a comparison. `DisputedTagsTest.evenIfItsLinkIsResetInTheMiddleOfTheComparison` now does. Run with the search on later links taken out, it fails.
-- **`delete-of-a-row-in-a-lost-block-is-undone`** left too, and no test deleted a row of a bad block in a store that cannot be opened. `StoreFaultTest.norIfABlockOfItsRowsIsLostAsWell` now does. It was not run without W34's mend.
+- **`delete-of-a-row-in-a-lost-block-is-undone`** left too, and no test deleted a row of a bad block in a store that cannot be opened. `StoreFaultTest.aDeleteDuringARefillHoldsThoughTheUnopenableStoreHasLostABlockOfRows` now does. It was not run without W34's mend.
 - **`StoreFaultTest.whileAStoreIsRefilled…`** had lost its write with `allow_partial`, which is back.
 
 None of these was hiding a bug that the review could find.

@@ -19,7 +19,7 @@ Feeds and live queries have `X-Accel-Buffering: no`.
 
 ## Test
 
-`TidelineTest.anETagThatAProxy…`, its like in `client-js`, and `RecordsTest.norMayAProxyHoldEventsBack` failed without the mend. No test has the pages behind such a proxy.
+`TidelineTest.anETagThatAProxy…`, its like in `client-js`, and `RecordsTest.noProxyMayHoldEventsBack` failed without the mend. No test has the pages behind such a proxy.
 
 ## Attack
 

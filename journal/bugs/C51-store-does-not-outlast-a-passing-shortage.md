@@ -19,7 +19,7 @@ Any IO error in an ingest counted as leaving the store in doubt. `BackgroundTask
 
 ## Test
 
-`BackgroundErrorsTest.anIngestThatFindsNoDescriptor…` and `BackgroundTaskTest.soIsWorkThatTheVirtualMachineCouldNotDo` each failed without its mend.
+`BackgroundErrorsTest.anIngestThatFindsNoDescriptor…` and `BackgroundTaskTest.workThatTheVirtualMachineCouldNotDoIsTriedAgain` each failed without its mend.
 
 ## Attack
 

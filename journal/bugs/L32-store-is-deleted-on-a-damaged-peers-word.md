@@ -43,7 +43,7 @@ An attack on the third mend found **lost data**, `store-is-deleted-on-a-reading-
 
 That check caused a regression, which a tester found (`bad-footer-at-a-depot-stops-a-refill`). It opens each table afresh, so a bad footer, which a running depot has in memory and in `ends/`, counted as lasting damage. The depot never answered, and a crowded train stayed `restoring` until the depot was restarted.
 The check now puts the end back as a start does (`TableEnds.restore`), and then reads the table through again. With no sound copy, or with bad rows too, it still reports damage.
-`StoreDamageTest.aCheckOfTheFilesPutsBackTheEndOfATable` and `orIfRowsAreDamagedToo` failed without this. Both scripts pass. Nobody else has attacked it.
+`StoreDamageTest.aCheckOfTheFilesPutsBackTheEndOfATable` and `aCheckOfTheFilesPutsBackATablesEndButFailsIfItsRowsAreDamagedToo` failed without this. Both scripts pass. Nobody else has attacked it.
 
 In the attack on the third mend, with stores of 60 MB, a copy was kept beside a bad part of an 11 MB record. A train and a coach were refilled over links that dropped every 5 s, and so was a depot by one train, within 40 s.
 Beside a depot with no free byte a train was not refilled in 75 s, on either build, and it now deletes its old tables there, where it used to keep them. The deleting of segments was not attacked.

@@ -30,7 +30,7 @@ A start puts a lost sector back. If the disk refuses that sector, salvage reads 
 
 ## Test
 
-`LogCrashTest.norDoesAPowerCutThatDestroysTheSectorsBeingWritten` cuts the power at random steps of 400 histories, on a disk that then destroys any sector with an unsynced change. It and `SectorCopyTest` failed with the copy turned off.
+`LogCrashTest.aPowerCutThatDestroysTheSectorsBeingWrittenLosesNoConfirmedWrite` cuts the power at random steps of 400 histories, on a disk that then destroys any sector with an unsynced change. It and `SectorCopyTest` failed with the copy turned off.
 `LogDamageTest.aLostEndIsDamageAndIsLeftAsItIs` and `RecoveryFromDamageTest.aLostEndOfTheLogIsReportedAndMadeUpFor` failed with the check of the spans taken out. `SalvagedLogTest.aLostEndCanBeNamedToAnOlderRelease` fails if no lost end is worked out, and `RecoveryFromDamageTest.aLostEndIsNamedWhere…` if the stand-in is not written.
 All three scripts pass, the last against 0b2edc2, and changed to cut the file short, since a zeroed sector now heals.
 Three runs of `check-history --mostly power,trap` (seeds 7001 to 7003) had 342 real power cuts, and every check held.

@@ -23,7 +23,7 @@ The rest had checksums: the log, the store, the indexes, prepared, outgoing and 
 
 ## Test
 
-`SpillFileTest` and `ByteSpoolTest.aFlippedBitInItsFileFailsAndIsNeverGivenOut` failed without the mend. `LineageMemoryTest` holds that no page is mapped. `flipped-bit-in-join-installs-wrong-value` passes as it is, with `--held` and with `--control`.
+`SpillFileTest` and `ByteSpoolTest.aFlippedBitInASpoolsFileFailsAndIsNeverGivenOut` failed without the mend. `LineageMemoryTest` holds that no page is mapped. `flipped-bit-in-join-installs-wrong-value` passes as it is, with `--held` and with `--control`.
 
 ## Attack
 

@@ -24,7 +24,7 @@ Behind a relay that keeps its own end open they wait for 30 and 5 minutes, since
 
 ## Test
 
-`CrewPageIT.aLiveQueryThatFallsSilent…` and `afterAnOutage…` failed without the mend. The tester's script passes. `aSilentSocketIsDoubted…`, `norIsThePageUpToDateWhileItsPollHangs` and `norOnceASlowPoll…` each failed without its part of the 7 s.
+`CrewPageIT.aLiveQueryThatFallsSilent…` and `afterAnOutage…` failed without the mend. The tester's script passes. `aSilentSocketIsDoubted…`, `thePageIsNotUpToDateWhileItsPollHangs` and `norOnceASlowPoll…` each failed without its part of the 7 s.
 
 ## Attack
 

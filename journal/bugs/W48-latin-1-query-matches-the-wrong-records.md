@@ -20,7 +20,7 @@ With its table of names turned off, Jackson reads bytes through a reader that pu
 
 ## Test
 
-`SelectorTest.soIsOneThatIsNotUtf8` failed without the mend. The script passes.
+`SelectorTest.aQueryThatIsNotUtf8IsToldWhere` failed without the mend. The script passes.
 
 ## Attack
 

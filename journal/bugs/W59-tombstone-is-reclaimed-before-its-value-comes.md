@@ -21,7 +21,7 @@ It is done in the sweep, and not by holding the reverted replica back, since its
 
 ## Test
 
-`ReclaimTest.aTombstoneThatCameBeforeItsValue…` failed without the mend. `StreamedReductionTest.norBeforeItsValueHasCome` is the same for a large record. The tester's script passes.
+`ReclaimTest.aTombstoneThatCameBeforeItsValue…` failed without the mend. `StreamedReductionTest.aTombstoneIsNotReclaimedBeforeItsValueHasCome` is the same for a large record. The tester's script passes.
 
 ## Attack
 

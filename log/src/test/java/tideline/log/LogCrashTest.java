@@ -33,7 +33,7 @@ class LogCrashTest {
     }
 
     @Test
-    void norDoesAPowerCutThatDestroysTheSectorsBeingWritten() {
+    void aPowerCutThatDestroysTheSectorsBeingWrittenLosesNoConfirmedWrite() {
         LongStream.range(0, 400).forEach(seed -> {
             try {
                 Run run = new Run(seed);

@@ -65,7 +65,7 @@ class LogTest {
     }
 
     @Test
-    void stopsAtTheLimit() {
+    void aReadStopsAtItsLimit() {
         append(300);
         LogRead.Found found = assertInstanceOf(LogRead.Found.class, log.read(12, 21, history.heldAt(0), 1 << 20));
         assertEquals(3, found.blocks().size());

@@ -50,7 +50,7 @@ class SectorCopyTest {
     }
 
     @Test
-    void oneThatTheDiskRefusesIsSalvagedFromItsCopy() {
+    void aSectorThatTheDiskRefusesIsSalvagedFromItsCopy() {
         disk.refuseReadsAt(SEGMENT, end - 1);
 
         assertThrows(ReadRefusedException.class, this::open);

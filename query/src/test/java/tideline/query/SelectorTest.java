@@ -88,7 +88,7 @@ class SelectorTest {
     }
 
     @Test
-    void soIsOneThatIsNotUtf8() {
+    void aQueryThatIsNotUtf8IsToldWhere() {
         byte[] query = "{\"collection\":\"defects\",\"selector\":{\"site\":\"Zürich\"}}".getBytes(ISO_8859_1);
 
         String detail =

@@ -52,7 +52,7 @@ class DefinedTwiceTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void underTwoWritersNames(boolean bySnapshot) throws Exception {
+    void depotsConvergeThoughAClockIsDefinedUnderTwoWritersNames(boolean bySnapshot) throws Exception {
         give(one, new Clock(7, "x", List.of()));
         give(one, new Clock(8, "x", List.of(new Tag(7, 1))));
         give(two, new Clock(7, "y", List.of()));
@@ -81,7 +81,7 @@ class DefinedTwiceTest {
     /** No later write needs the ones that the second seems to hold, so nothing but the fingerprints shows it. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void withAParentAtOneThatTheOtherLacks(boolean bySnapshot) throws Exception {
+    void depotsConvergeThoughAClockHasAParentAtOnlyOneOfThem(boolean bySnapshot) throws Exception {
         give(one, new Clock(6, "x", List.of()));
         give(one, new Clock(7, "x", List.of(new Tag(6, 1))));
         give(two, new Clock(7, "x", List.of()));
@@ -91,7 +91,7 @@ class DefinedTwiceTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void asTheSuccessorOfAnHonestClockThatGoesOn(boolean bySnapshot) throws Exception {
+    void depotsConvergeThoughAClockIsDefinedAsTheSuccessorOfAnHonestClockThatGoesOn(boolean bySnapshot) throws Exception {
         Tag honest = Lineage.parse(one.put(note("honest"), "{}").tag());
         give(one, new Clock(7, "depot-1", List.of(honest)));
         give(two, new Clock(7, "depot-1", List.of()));
@@ -101,7 +101,7 @@ class DefinedTwiceTest {
     }
 
     @Test
-    void asEachOthersParents() throws Exception {
+    void depotsConvergeThoughTwoClocksAreDefinedAsEachOthersParents() throws Exception {
         give(one, new Clock(7, "x", List.of()));
         give(one, new Clock(8, "x", List.of(new Tag(7, 1))));
         give(two, new Clock(8, "x", List.of()));
@@ -112,7 +112,7 @@ class DefinedTwiceTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void anHonestClockIsPlantedWithAParentThatWillNeverCome(boolean bySnapshot) throws Exception {
+    void depotsConvergeThoughAnHonestClockIsPlantedWithAParentThatWillNeverCome(boolean bySnapshot) throws Exception {
         Tag honest = Lineage.parse(one.put(note("honest"), "{}").tag());
         two.put(note("own"), "{}").expect(200);
         long sizeBytes = lineageBytes("depot-2");

@@ -116,7 +116,7 @@ class StoreFaultTest {
     }
 
     @Test
-    void soIsDamageThatOnlyTheLastFlushOfAStopHasMet() throws Exception {
+    void damageThatOnlyTheLastFlushOfAStopHasMetIsRemembered() throws Exception {
         try (var depot = TestServer.depot(dir, "depot")) {
             fill(depot);
         }
@@ -223,7 +223,7 @@ class StoreFaultTest {
     }
 
     @Test
-    void butRowsThatTheSameFaultTookAreNoticedAtOnce() throws Exception {
+    void rowsThatWereLostWithTheEndOfATableAreNoticedAtOnce() throws Exception {
         try (var depot = TestServer.depot(dir, "depot")) {
             fill(depot);
         }
@@ -255,7 +255,7 @@ class StoreFaultTest {
     }
 
     @Test
-    void norTheScansAndQueriesOfACollectionThatComesJustBeforeIt() throws Exception {
+    void anUnopenableTableCostsNoScanOrQueryOfTheCollectionJustBeforeIt() throws Exception {
         try (var depot = TestServer.depot(dir, "depot")) {
             fill(depot);
         }
@@ -329,7 +329,7 @@ class StoreFaultTest {
     }
 
     @Test
-    void norDoesAnyIfTheStoreCannotEvenBeOpened() throws Exception {
+    void aDeleteDuringARefillHoldsThoughTheOldStoreCannotBeOpened() throws Exception {
         try (var depot = TestServer.depot(dir, "depot")) {
             fill(depot);
             Files.writeString(file("store/CURRENT"), "MANIFEST-999999\n");
@@ -338,7 +338,7 @@ class StoreFaultTest {
     }
 
     @Test
-    void norIfABlockOfItsRowsIsLostAsWell() throws Exception {
+    void aDeleteDuringARefillHoldsThoughTheUnopenableStoreHasLostABlockOfRows() throws Exception {
         try (var depot = TestServer.depot(dir, "depot")) {
             fill(depot);
             RecoveryFromDamageTest.spoil(RecoveryFromDamageTest.largestTable(file("store")), 1);
@@ -358,7 +358,7 @@ class StoreFaultTest {
     }
 
     @Test
-    void norIfNoLabelSaysHowMuchOfTheLogItHad() throws Exception {
+    void aDeleteDuringARefillHoldsThoughNoLabelSaysHowMuchOfTheLogTheOldStoreHad() throws Exception {
         try (var depot = TestServer.depot(dir, "depot")) {
             fill(depot);
             try (var train = train(NOBODY)) {

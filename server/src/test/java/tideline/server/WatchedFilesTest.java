@@ -37,7 +37,7 @@ class WatchedFilesTest {
     }
 
     @Test
-    void evenIfItWasMissingInBetween(@TempDir Path dir) throws Exception {
+    void aFileThatWasMissingInBetweenIsTakenForEmptyOnlyIfItStaysSo(@TempDir Path dir) throws Exception {
         Path file = Files.writeString(dir.resolve("tokens"), "old");
         var watched = watch(file);
         Files.delete(file);
@@ -54,7 +54,7 @@ class WatchedFilesTest {
     }
 
     @Test
-    void orIsTouchedAllTheTime(@TempDir Path dir) throws Exception {
+    void aFileThatStaysEmptyIsTakenForEmptyThoughItIsTouchedAllTheTime(@TempDir Path dir) throws Exception {
         Path file = Files.writeString(dir.resolve("tokens"), "old");
         var watched = watch(file);
         Files.writeString(file, "");

@@ -25,7 +25,7 @@ class HostileShardsTest {
     private record Payload(Kind kind, byte[] bytes) {}
 
     @Test
-    void theyAreRefusedForWhatIsWrongWithThem(@TempDir Path root) {
+    void malformedShardsAreRefusedForWhatIsWrongWithThem(@TempDir Path root) {
         try (TestReplica depot = new TestReplica("depot", root.resolve("depot"), TestReplica.ORDINARY);
                 TestReplica train = new TestReplica("train", root.resolve("train"), TestReplica.ORDINARY)) {
             depot.write(List.of(put("r", "n", "1")), 0);

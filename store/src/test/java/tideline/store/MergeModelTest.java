@@ -46,18 +46,18 @@ class MergeModelTest {
     }
 
     @Property(tries = 150, shrinking = ShrinkingMode.OFF)
-    void soTheyDoWhenEveryRecordIsReadInPassesAndOnlyPartlyReduced(@ForAll Random random) {
+    void mergesMatchTheModelWhenEveryRecordIsReadInPassesAndOnlyPartlyReduced(@ForAll Random random) {
         new History(random, true).run();
     }
 
     /** The model never forgets a tombstone. */
     @Property(tries = 1_000, shrinking = ShrinkingMode.OFF)
-    void soTheyDoWhenReplicasReclaimTombstonesAtAnyTime(@ForAll Random random) {
+    void mergesMatchTheModelWhenReplicasReclaimTombstonesAtAnyTime(@ForAll Random random) {
         new History(random, random.nextInt(4) == 0).reclaiming().run();
     }
 
     @Property(tries = 700, shrinking = ShrinkingMode.OFF)
-    void soTheyDoWhenWritesAreDraftedInSharesWhileOthersArrive(@ForAll Random random) {
+    void mergesMatchTheModelWhenWritesAreDraftedInSharesWhileOthersArrive(@ForAll Random random) {
         new History(random, random.nextInt(6) == 0).drafting().run();
     }
 

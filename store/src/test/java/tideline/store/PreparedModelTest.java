@@ -36,7 +36,7 @@ class PreparedModelTest {
     }
 
     @Property(tries = 1, shrinking = ShrinkingMode.OFF)
-    void soItDoesWhenRecordsAreLarge(@ForAll Random random) throws IOException {
+    void preparedSnapshotsMatchTheModelWhenRecordsAreLarge(@ForAll Random random) throws IOException {
         for (int run = 0; run < RUNS; run++) {
             new PreparedModelTest().run(random, edit -> RandomEdits.inflate(edit, random), 300 << 10, 4);
         }

@@ -153,7 +153,7 @@ class StoreDamageTest {
     }
 
     @Test
-    void butStillFailsIfTheEndHasNoCopy() throws IOException {
+    void aCheckOfTheFilesFailsIfATablesDamagedEndHasNoCopy() throws IOException {
         Path table = files(".sst").getFirst();
         try (RocksStore store = RocksStore.open(folder, lineage)) {
             flip(table, Byte.SIZE * (int) Files.size(table) - 1);
@@ -163,7 +163,7 @@ class StoreDamageTest {
     }
 
     @Test
-    void orIfRowsAreDamagedToo() throws IOException {
+    void aCheckOfTheFilesPutsBackATablesEndButFailsIfItsRowsAreDamagedToo() throws IOException {
         Path table = files(".sst").getFirst();
         byte[] sound = Files.readAllBytes(table);
         int bitOfARow = Byte.SIZE * 1_000;

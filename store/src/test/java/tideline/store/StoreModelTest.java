@@ -35,17 +35,17 @@ class StoreModelTest {
 
     /** The model never forgets a tombstone. */
     @Property(tries = 8, shrinking = ShrinkingMode.OFF)
-    void soItDoesWhenStoresReclaimTombstonesAtAnyTime(@ForAll Random random) throws IOException {
+    void storesMatchTheModelWhenTheyReclaimTombstonesAtAnyTime(@ForAll Random random) throws IOException {
         run(random, UnaryOperator.identity(), TestReplica.SMALL_PAGES, true);
     }
 
     @Property(tries = 1, shrinking = ShrinkingMode.OFF)
-    void soItDoesWhenRecordsGoInAndOutOfOverflows(@ForAll Random random) throws IOException {
+    void storesMatchTheModelWhenRecordsGoInAndOutOfOverflows(@ForAll Random random) throws IOException {
         run(random, edit -> RandomEdits.inflate(edit, random), new MemtableBudget(1 << 30, 1 << 30, 300 << 10), false);
     }
 
     @Property(tries = 1, shrinking = ShrinkingMode.OFF)
-    void soItDoesWhenRecordsInOverflowsAreReclaimed(@ForAll Random random) throws IOException {
+    void storesMatchTheModelWhenRecordsInOverflowsAreReclaimed(@ForAll Random random) throws IOException {
         run(random, edit -> RandomEdits.inflate(edit, random), new MemtableBudget(1 << 30, 1 << 30, 300 << 10), true);
     }
 

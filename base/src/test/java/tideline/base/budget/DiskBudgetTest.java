@@ -39,7 +39,7 @@ class DiskBudgetTest {
     }
 
     @Test
-    void itIsRefusedOnceNothingIsLeftToGiveWay() throws IOException {
+    void aWriteIsRefusedOnceNothingIsLeftToGiveWay() throws IOException {
         budget.register(() -> false);
 
         assertEquals(2, budget.makingRoom(() -> ++attempts, _ -> true));

@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SharesTest {
     @ParameterizedTest
     @ValueSource(longs = {256L << 20, 2L << 30, 64L << 30})
-    void theSharesOfTheHeapAddUpToNoMoreThanIt(long heapBytes) {
+    void theSharesOfTheHeapAddUpToNoMoreThanTheHeap(long heapBytes) {
         long sum = Arrays.stream(HeapShare.values())
                 .mapToLong(share -> share.bytesOf(heapBytes))
                 .sum();

@@ -165,7 +165,7 @@ class CrewPageIT {
     }
 
     @Test
-    void norIsALineVouchedForBeforeItsDangerousDefectsHaveBeenFetched() {
+    void aLineIsNotVouchedForBeforeItsDangerousDefectsHaveBeenFetched() {
         browser.awaitText("#sync", "Up to date");
         browser.run("""
                 const real = window.fetch;
@@ -292,7 +292,7 @@ class CrewPageIT {
     }
 
     @Test
-    void norIsThePageUpToDateWhileItsPollHangs() {
+    void thePageIsNotUpToDateWhileItsPollHangs() {
         browser.awaitText("#sync", "Up to date");
 
         browser.run("window.fetch = () => new Promise(() => {})");
@@ -301,7 +301,7 @@ class CrewPageIT {
     }
 
     @Test
-    void norOnceASlowPollHasBroughtAnOldStatus() {
+    void thePageIsNotUpToDateOnceASlowPollHasBroughtAnOldStatus() {
         browser.awaitText("#sync", "Up to date");
         browser.run("""
                 const real = window.fetch;

@@ -283,7 +283,7 @@ class PageIT {
     }
 
     @Test
-    void itAsksForATokenAndOwnsUpWhenTheReplicaIsGone(@TempDir Path folder) throws Exception {
+    void thePageAsksForATokenAndSaysWhenTheReplicaIsGone(@TempDir Path folder) throws Exception {
         try (var depot = GuardedDepot.start(folder, "http");
                 var client = Tideline.connect(Endpoint.at(depot.url()).withToken(GuardedDepot.WRITE_TOKEN))) {
             client.records("assets", Json.class).patch("A1", Map.of("kind", "points"));

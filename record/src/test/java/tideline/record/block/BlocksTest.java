@@ -166,7 +166,7 @@ class BlocksTest {
     }
 
     @Test
-    void norDoesWhatIsHeldLeaveAHoleByGrowingWhileTheyAreCopied() {
+    void aRepackLeavesNoHoleThoughMoreWritesBecomeHeldWhileItCopies() {
         List<Write> writes = LongStream.rangeClosed(1, 6)
                 .mapToObj(
                         tick -> new Write(new Tag(CLOCK, tick), tick, Op.PUT, Merge.LATEST, KEY, List.of(), List.of()))

@@ -38,7 +38,7 @@ class HostileBlockTest {
 
     @MethodSource("seeds")
     @FuzzTest(maxDuration = "5m")
-    void isRefusedOrElseIsAsGoodAsAnyOther(byte[] contents) {
+    void anyBytesAreRefusedOrAreASoundBlock(byte[] contents) {
         assertRefusedOrSound(contents == null ? new byte[0] : contents);
     }
 

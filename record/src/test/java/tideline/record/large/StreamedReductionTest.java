@@ -56,7 +56,7 @@ class StreamedReductionTest {
     }
 
     @Test
-    void norBeforeItsValueHasCome() {
+    void aTombstoneIsNotReclaimedBeforeItsValueHasCome() {
         byte[] removal =
                 patch(1, Field.tombstone("removed"), List.of(new Replaced(new Tag(2, 1), List.of("removed"), false)));
         Lineage lineage = new Lineage();

@@ -55,7 +55,7 @@ class ProjectionStateTest {
     }
 
     @Test
-    void showsTheSameValuesAndConflictsAsTheWholeRecord() {
+    void aProjectionShowsTheSameValuesAndConflictsAsTheWholeRecord() {
         new Random().longs(HISTORIES).forEach(seed -> assertFalse(goesWrong(seed, Shortcut.NONE), "seed " + seed));
     }
 

@@ -79,7 +79,7 @@ class BadInputTest {
 
     @ParameterizedTest
     @MethodSource("refusals")
-    void saysWhatIsWrongAndChangesNothing(int status, String method, String path, String body, String advice)
+    void aBadRequestIsToldWhatIsWrongAndChangesNothing(int status, String method, String path, String body, String advice)
             throws Exception {
         assertRefused(depot.call(method, path, body), status, advice);
     }

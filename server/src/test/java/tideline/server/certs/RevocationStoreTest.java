@@ -118,7 +118,7 @@ class RevocationStoreTest {
     }
 
     @Test
-    void andAnotherAuthoritysKeySignsNothing() throws Exception {
+    void anAuthorityDoesNotOpenWithAnotherAuthoritysKey() throws Exception {
         CertificateAuthority.create(dir.resolve("other"), "fleet");
         Files.copy(
                 dir.resolve("other").resolve(Pem.AUTHORITY_KEY),
@@ -143,7 +143,7 @@ class RevocationStoreTest {
     }
 
     @Test
-    void norIsThatListDisplacedByThisAuthoritysNext() throws Exception {
+    void anotherAuthoritysListIsNotDisplacedByThisAuthoritysNext() throws Exception {
         var other = CertificateAuthority.create(dir.resolve("other"), "fleet");
         other.issue("stolen", List.of(), Duration.ofDays(1));
         other.revoke(List.of("stolen"));
@@ -160,7 +160,7 @@ class RevocationStoreTest {
 
     /** A list with a flipped bit looks the same. Going on from none would drop every earlier revocation. */
     @Test
-    void withNoListOfItsOwnItRevokesNobodyUntilOneIsPutBack() throws Exception {
+    void anAuthorityWithNoListOfItsOwnRevokesNobodyUntilTheListIsPutBack() throws Exception {
         authority.revoke(List.of("first"));
         CertificateAuthority.create(dir.resolve("other"), "fleet");
         Path list = authorityFolder.resolve(Pem.REVOKED);
@@ -241,7 +241,7 @@ class RevocationStoreTest {
     }
 
     @Test
-    void andAReplacementForANameThatItHasRevokedAlready() throws Exception {
+    void aRestoredAuthorityRevokesAReplacementForANameThatItHasRevokedAlready() throws Exception {
         store.merge("peer", revoke(authority, authorityFolder, "first"));
         String backup = Files.readString(authorityFolder.resolve("issued.txt"));
         X509Certificate replacement = certificateOf(authority, "first");
@@ -254,7 +254,7 @@ class RevocationStoreTest {
     }
 
     @Test
-    void andOneThatItNeverIssuedOnceItHasIssuedAnotherToThatName() throws Exception {
+    void anAuthorityRevokesAKeyThatItHasNoRecordOfOnceItHasIssuedAnotherToThatName() throws Exception {
         Files.writeString(authorityFolder.resolve("issued.txt"), "");
         certificateOf(authority, "first");
 

@@ -55,7 +55,7 @@ class CopyDetectorTest {
     }
 
     @Test
-    void soIsOneThatWasWrittenOverTheFilesThatAreThere() throws Exception {
+    void aCopyThatWasWrittenOverTheExistingFilesIsDetected() throws Exception {
         var copies = new CopyDetector(dir);
         assertFalse(copies.wasCopied(), "an older release left no mark");
         copies.renew();
@@ -71,7 +71,7 @@ class CopyDetectorTest {
     }
 
     @Test
-    void evenIfItWasTakenDuringTheLastRun() throws Exception {
+    void aCopyThatWasTakenDuringTheLastRunIsDetected() throws Exception {
         Path place = dir.resolve("depot/log/place");
         byte[] whileRunning;
         try (var _ = TestServer.depot(dir, "depot")) {
@@ -104,7 +104,7 @@ class CopyDetectorTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"memo", "000000000001.log"})
-    void soIsACopyFromItsLastRunThatWasPutBackOverIt(String replaced) throws Exception {
+    void aCopyFromTheLastRunIsToldByAFileOlderThanItsBirthWhenPutBackOverTheFolder(String replaced) throws Exception {
         Path log = Files.createDirectory(dir.resolve("log"));
         Path current = Files.write(Files.createDirectory(dir.resolve("store")).resolve("CURRENT"), new byte[1]);
         // The kernel's clock for files moves only every few milliseconds.
@@ -123,7 +123,7 @@ class CopyDetectorTest {
 
     /** Its two times are then equal, as they are where there is no time of birth. */
     @Test
-    void soIsOneWhoseFileWasWrittenAsItWasBornAndGotTheSameInode() throws Exception {
+    void aCopyIsDetectedThoughItsFileWasWrittenAsItWasBornAndGotTheSameInode() throws Exception {
         Path place = Files.createFile(dir.resolve("place"));
         FileTime birth = (FileTime) Files.getAttribute(place, "creationTime");
         long earlierNanos = birth.to(TimeUnit.NANOSECONDS) - 1_000_000_000;

@@ -20,7 +20,7 @@ class ByteSpoolTest {
     private static final int DISK_BYTES = 512 << 10;
 
     @Test
-    void whatItTakesComesOutInOrderAndAllRoomIsGivenBack(@TempDir Path folder) throws IOException {
+    void whatASpoolTakesComesOutInOrderAndAllRoomIsGivenBack(@TempDir Path folder) throws IOException {
         long seed = new Random().nextLong();
         var random = new Random(seed);
         var space = Spaces.of(folder, MEMORY_BYTES, DISK_BYTES);
@@ -51,7 +51,7 @@ class ByteSpoolTest {
     }
 
     @Test
-    void itNeverTakesTheLastOfTheDisk(@TempDir Path folder) {
+    void aSpoolNeverTakesTheLastOfTheDisk(@TempDir Path folder) {
         DiskShare share = DiskShare.ANSWER_SPOOLS;
         long[] freeBytes = {share.keepFreeBytes()};
         try (var spool =
@@ -63,7 +63,7 @@ class ByteSpoolTest {
     }
 
     @Test
-    void oneThatHasGivenWayFailsAndDoesNotEndShort(@TempDir Path folder) {
+    void aSpoolThatHasGivenWayFailsAndDoesNotEndShort(@TempDir Path folder) {
         SpoolSpace space = Spaces.of(folder, 0, DISK_BYTES);
         try (var spool = new ByteSpool(space)) {
             assertTrue(spool.offer(new byte[ByteSpool.PIECE_BYTES]));
@@ -74,7 +74,7 @@ class ByteSpoolTest {
     }
 
     @Test
-    void aFlippedBitInItsFileFailsAndIsNeverGivenOut(@TempDir Path folder) throws IOException {
+    void aFlippedBitInASpoolsFileFailsAndIsNeverGivenOut(@TempDir Path folder) throws IOException {
         for (int offset : new int[] {100, 45_000}) {
             try (var spool = new ByteSpool(Spaces.of(folder, 0, DISK_BYTES))) {
                 assertTrue(spool.offer(new byte[25_000]) && spool.offer(new byte[25_000]));

@@ -36,7 +36,7 @@ class CongestionControlTest {
     }
 
     @Test
-    void aHostThatLacksItStillLinksAndIsToldWhatToDo() throws IOException {
+    void aHostThatLacksTheAlgorithmStillLinksAndIsToldWhatToDo() throws IOException {
         var control = new CongestionControl("nonesuch");
         control.review();
 

@@ -66,7 +66,7 @@ class LinkMemoryTest {
     }
 
     @Test
-    void withNoRoomOnTheDiskEitherAFrameCostsOnlyItsLink() throws Exception {
+    void aFrameThatFitsNeitherInMemoryNorOnTheDiskCostsOnlyItsLink() throws Exception {
         link(0);
         peers.getFirst().getOutputStream().write(framed(frame(0)), 0, MEGABYTE + (100 << 10));
         assertTrue(closed.take().contains("no room"));

@@ -61,7 +61,7 @@ class LinkTurnsTest {
     }
 
     @Test
-    void whileTheyWaitTheyHoldNoneOfTheMemoryThatAllLinksShare() throws Exception {
+    void framesThatWaitTheirTurnHoldNoneOfTheMemoryThatAllLinksShare() throws Exception {
         try (Socket _ = send(1_000)) {
             begun.await();
             var seenWhenThereIsRoom = new CompletableFuture<Integer>();

@@ -65,7 +65,7 @@ class MdnsPresenceTest {
     }
 
     @Test
-    void aTrainOfAnOlderReleaseFindsItAndIsFound() throws Exception {
+    void trainsOfThisReleaseAndAnOlderOneFindEachOther() throws Exception {
         try (var older = JmDNS.create(LOOPBACK, "older");
                 var newer = new MdnsPresence(LOOPBACK, 7005, fleet)) {
             older.registerService(

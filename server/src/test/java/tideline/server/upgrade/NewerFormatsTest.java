@@ -40,7 +40,7 @@ class NewerFormatsTest {
     }
 
     @Test
-    void soDoesItsBackup() throws Exception {
+    void aBackupKeepsItsOverflowAndItsReclaimedMap() throws Exception {
         try (var in = Files.newInputStream(release.root().resolve("aged/backup"))) {
             Restore.run(new BackupReader(in, _ -> {}), release.root().resolve("restored/depot-1"), "depot-1");
         }

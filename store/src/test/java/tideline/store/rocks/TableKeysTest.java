@@ -18,7 +18,7 @@ import tideline.store.row.KeyRange;
 
 class TableKeysTest {
     @Test
-    void itGivesTheSnapshotsKeysThoughTheyAreDeletedAndTheirTablesMergedMeanwhile(@TempDir Path folder)
+    void aSnapshotsKeysAreGivenThoughTheyAreDeletedAndTheirTablesMergedMeanwhile(@TempDir Path folder)
             throws RocksDBException {
         RocksDB.loadLibrary();
         try (Options options = new Options().setCreateIfMissing(true).setDisableAutoCompactions(true);

@@ -20,7 +20,7 @@ class BackgroundTaskTest {
 
     @Test
     @Timeout(30)
-    void soIsWorkThatTheVirtualMachineCouldNotDo() throws InterruptedException {
+    void workThatTheVirtualMachineCouldNotDoIsTriedAgain() throws InterruptedException {
         CountDownLatch attempts = new CountDownLatch(2);
         try (BackgroundTask task = new BackgroundTask(new SystemHost(), "test", () -> {
             attempts.countDown();

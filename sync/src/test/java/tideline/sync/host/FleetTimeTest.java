@@ -25,7 +25,7 @@ class FleetTimeTest {
     }
 
     @Test
-    void itFollowsNeitherWhoseClockIsThenSetAhead() {
+    void aTrainFollowsNoDepotWhoseClockIsSetAheadAfterTheyAgreed() {
         time.noteDepotsWord(SECOND, 0, NOON_MILLIS + HOUR_MILLIS, false);
         time.noteDepotsWord(FIRST, 0, NOON_MILLIS + HOUR_MILLIS, false);
 
@@ -33,21 +33,21 @@ class FleetTimeTest {
     }
 
     @Test
-    void unlessAnotherClockAgreesWithThat() {
+    void aTrainFollowsADepotWhoseClockIsSetAheadIfAnotherClockAgrees() {
         time.noteDepotsWord(SECOND, 0, NOON_MILLIS + HOUR_MILLIS, true);
 
         assertEquals(NOON_MILLIS + HOUR_MILLIS, stampMillis());
     }
 
     @Test
-    void itFollowsOneThatShowsItToHaveStoodStill() {
+    void aTrainFollowsADepotThatShowsItsClockToHaveStoodStill() {
         time.noteDepotsWord(SECOND, HOUR_MILLIS, NOON_MILLIS + HOUR_MILLIS, false);
 
         assertEquals(NOON_MILLIS + HOUR_MILLIS, stampMillis());
     }
 
     @Test
-    void orIfItsOwnClockIsSetBack() {
+    void aTrainWhoseOwnClockIsSetBackFollowsItsDepot() {
         wallMillis -= HOUR_MILLIS;
         time.noteDepotsWord(SECOND, 0, NOON_MILLIS, false);
 

@@ -32,7 +32,7 @@ class ReplicaMetadataTest {
     }
 
     @Test
-    void thisOneDoesNot() {
+    void metadataIsReadBackAsItWasSaved() {
         assertEquals(metadata, ReplicaMetadata.parse(metadata.toBytes()));
     }
 

@@ -21,7 +21,7 @@ class RunningClockTest {
     }
 
     @Test
-    void itIsSpentOnlyByTicksThatItHasYetToUse() {
+    void aClockIsSpentOnlyByTicksThatItHasYetToUse() {
         clock.notePeerHolds(through(20));
         assertFalse(clock.isSpent());
 

@@ -22,12 +22,12 @@ class LinkMeterTest {
     }
 
     @Test
-    void whatTheyLeaveToAReturningTrainIsNotTakenForItsOwnLink() {
+    void theRateThatLaggingStreamsLeaveToAReturningTrainIsNotTakenForItsOwnLink() {
         assertEquals(LINK_BYTES_PER_SECOND, meter.ownRate("train-1", LINK_BYTES_PER_SECOND / 4, false), 20_000);
     }
 
     @Test
-    void butATrainThatGetsFarLessThanEachOfThemHasASlowOne() {
+    void aTrainThatGetsFarLessThanEachLaggingStreamHasASlowLink() {
         assertEquals(4_000, meter.ownRate("train-1", 4_000, false));
     }
 }

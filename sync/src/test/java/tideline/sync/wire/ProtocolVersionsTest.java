@@ -31,7 +31,7 @@ class ProtocolVersionsTest {
     }
 
     @Test
-    void withNoneInCommonBothRangesAreNamed() {
+    void withNoVersionInCommonBothRangesAreNamed() {
         assertEquals(
                 "versions 2 to 3 of the protocol cannot link with versions 6 to 7: upgrade the older replica, one release at a time",
                 assertThrows(MalformedException.class, () -> read("8200")).getMessage());

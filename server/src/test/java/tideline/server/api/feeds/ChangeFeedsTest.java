@@ -108,7 +108,7 @@ class ChangeFeedsTest {
     }
 
     @Test
-    void saysSoWhenTheCursorIsFromAnotherDisk() throws Exception {
+    void theFeedResetsWhenTheCursorIsFromAnotherDisk() throws Exception {
         try (var one = TestServer.depot(dir, "depot-1");
                 var other = TestServer.depot(dir, "depot-2");
                 var first = new Subscriber(one, "", "");
@@ -121,7 +121,7 @@ class ChangeFeedsTest {
 
     /** A machine that is reverted with its memory has no start at which its log is short, and nor has this one. */
     @Test
-    void saysSoWhenOtherWritesHaveTakenTheCursorsPlaceWithinOneRun() throws Exception {
+    void theFeedResetsWhenOtherWritesHaveTakenTheCursorsPlaceWithinOneRun() throws Exception {
         String cursor;
         try (var before = TestServer.depot(dir.resolve("before"), "depot-1")) {
             before.put("/v1/records/c/lost", "{}").expect(200);
@@ -154,7 +154,7 @@ class ChangeFeedsTest {
     }
 
     @Test
-    void saysSoWhenTheLogWasCutOrASnapshotPassedItBy() throws Exception {
+    void theFeedResetsWhenTheLogWasCutOrASnapshotPassedItBy() throws Exception {
         Config usual = TestServer.config(dir, "depot-1", Role.DEPOT, Config.Security.LOOPBACK_ONLY);
         var forgetful = new Config(
                 usual.replica(),

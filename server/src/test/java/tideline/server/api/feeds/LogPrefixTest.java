@@ -42,7 +42,7 @@ class LogPrefixTest {
     }
 
     @Test
-    void soDoesAnotherOrderOfArrivalUntilBothHaveTheSameWrites() {
+    void anotherOrderOfArrivalChangesTheFingerprintUntilBothLogsHaveTheSameWrites() {
         var before = new History(OWN_CLOCK, DEPOTS_CLOCK).log(write(1, 1, "a"), write(2, 1, "b"));
         var after = new History(OWN_CLOCK, DEPOTS_CLOCK).log(write(2, 1, "b")).log(write(1, 1, "a"));
 

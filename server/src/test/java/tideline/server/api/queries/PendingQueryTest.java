@@ -48,7 +48,7 @@ class PendingQueryTest implements Handler {
     }
 
     @Test
-    void soIsAShortOneWithAPatternWhichIsChargedForItsTables() throws IOException {
+    void aShortQueryWithAPatternIsPlannedAwayFromTheCarrierThreadsAndChargedForItsTables() throws IOException {
         prepare("\"count\":true,\"selector\":{\"a\":{\"$r\\u0065gex\":\"" + "\\\\pL".repeat(100) + "\"}}");
         assertEquals(List.of(true, false), requestAndPlanAreVirtual);
         assertTrue(heapBytes > 100 * 5_000, heapBytes + " bytes");

@@ -56,7 +56,7 @@ class RecordsTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"changes", "query/live?q=%7B%22collection%22:%22cached%22%7D"})
-    void norMayAProxyHoldEventsBack(String path) throws Exception {
+    void noProxyMayHoldEventsBack(String path) throws Exception {
         var request = HttpRequest.newBuilder(depot.uri("/v1/" + path)).build();
         var answer = TestServer.HTTP.send(request, BodyHandlers.ofInputStream());
         answer.body().close();

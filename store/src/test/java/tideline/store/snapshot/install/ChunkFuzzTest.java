@@ -68,7 +68,7 @@ class ChunkFuzzTest {
     }
 
     @Test
-    void soAreSoundPagesWithAFewBytesChanged() {
+    void aPageWithAFewBytesChangedIsRefusedOrWhollySound() {
         long seed = new Random().nextLong();
         Random random = new Random(seed);
         for (byte[] page : pages().toList()) {

@@ -100,7 +100,7 @@ class PreparedSnapshotTest {
     }
 
     @Test
-    void thereIsNoneForATrainThatLeftTooLongAgoOrLacksNothingInIt() {
+    void noSnapshotIsPreparedForATrainThatLeftTooLongAgoOrLacksNothingInIt() {
         overwriteAndStep(1);
         ClockMap departure = depot.replica.store.applied();
         overwrite();
@@ -186,7 +186,7 @@ class PreparedSnapshotTest {
     }
 
     @Test
-    void norAreThoseThatAVersionWhichPreparesNothingApplied() {
+    void writesThatWereAppliedByAVersionWhichPreparesNothingAreNotPassedOver() {
         overwriteAndStep(3);
         depot.crash(() -> {
             depot.replica.store = new RocksStore(depot.replica.folder, depot.replica.lineage, TestReplica.ORDINARY);

@@ -23,13 +23,13 @@ class ShardRescanTest {
     }
 
     @Test
-    void oneThatIsWrittenNineTimesAsMuchIsReadThreeTimesAsOften() {
+    void aShardThatIsWrittenNineTimesAsMuchIsReadThreeTimesAsOften() {
         int[] scans = countScans(shard -> shard < 5 ? 9 : 1);
         assertEquals(3, (double) scans[0] / scans[SHARDS - 1], 0.5);
     }
 
     @Test
-    void oneThatIsNeverWrittenIsReadSeldom() {
+    void aShardThatIsNeverWrittenIsReadSeldom() {
         assertTrue(countScans(shard -> shard == 0 ? 1 : 0)[1] <= STEPS / ShardRescan.STEPS_PER_CYCLE / 4);
     }
 
