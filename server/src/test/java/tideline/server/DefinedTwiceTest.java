@@ -91,7 +91,8 @@ class DefinedTwiceTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void depotsConvergeThoughAClockIsDefinedAsTheSuccessorOfAnHonestClockThatGoesOn(boolean bySnapshot) throws Exception {
+    void depotsConvergeThoughAClockIsDefinedAsTheSuccessorOfAnHonestClockThatGoesOn(boolean bySnapshot)
+            throws Exception {
         Tag honest = Lineage.parse(one.put(note("honest"), "{}").tag());
         give(one, new Clock(7, "depot-1", List.of(honest)));
         give(two, new Clock(7, "depot-1", List.of()));

@@ -186,12 +186,7 @@ class SnapshotInstallTest {
 
     @Test
     void aCutLosesLittleOfEvenASmallSnapshot() {
-        Random random = new Random();
-        depot.write(
-                IntStream.range(0, 100)
-                        .mapToObj(i -> put("r" + i, "noise", noise(random)))
-                        .toList(),
-                0);
+        writeAHundredRecordsOfNoise();
         IntSummaryStatistics sizes = depot.snapshot(ClockMap.EMPTY).stream()
                 .mapToInt(chunk -> chunk.length)
                 .summaryStatistics();
@@ -200,12 +195,7 @@ class SnapshotInstallTest {
 
     @Test
     void aTrainThatNeverStaysForAWholePageKeepsMostOfWhatItGets() {
-        Random random = new Random();
-        depot.write(
-                IntStream.range(0, 100)
-                        .mapToObj(i -> put("r" + i, "noise", noise(random)))
-                        .toList(),
-                0);
+        writeAHundredRecordsOfNoise();
         long wholeBytes = depot.snapshot(ClockMap.EMPTY).stream()
                 .mapToLong(chunk -> chunk.length)
                 .sum();
@@ -302,6 +292,15 @@ class SnapshotInstallTest {
             assertRefused(chunks -> chunks.get(at)[chunks.get(at).length / 2] ^= 1);
             assertRefused(chunks -> chunks.set(at, another.get(at)));
         }
+    }
+
+    private void writeAHundredRecordsOfNoise() {
+        Random random = new Random();
+        depot.write(
+                IntStream.range(0, 100)
+                        .mapToObj(i -> put("r" + i, "noise", noise(random)))
+                        .toList(),
+                0);
     }
 
     private SnapshotInstaller stage(List<byte[]> chunks) {

@@ -79,8 +79,8 @@ class BadInputTest {
 
     @ParameterizedTest
     @MethodSource("refusals")
-    void aBadRequestIsToldWhatIsWrongAndChangesNothing(int status, String method, String path, String body, String advice)
-            throws Exception {
+    void aBadRequestIsToldWhatIsWrongAndChangesNothing(
+            int status, String method, String path, String body, String advice) throws Exception {
         assertRefused(depot.call(method, path, body), status, advice);
     }
 

@@ -19,7 +19,6 @@ import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
-import tideline.base.disk.FileTrees;
 import tideline.store.api.StoreDamagedException;
 import tideline.store.row.KeyRange;
 import tideline.store.row.RowKeys;
@@ -29,20 +28,7 @@ class BackgroundErrorsTest {
     @Test
     void aStoreGoesOnFlushingAfterACompactionHasFailed(@TempDir Path folder) throws IOException {
         try (RocksDatabase database = RocksDatabase.open(folder, new SystemHost())) {
-            flush(database, "a");
-            Path table = FileTrees.children(folder).stream()
-                    .filter(file -> file.toString().endsWith(".sst"))
-                    .max(Comparator.comparingLong(file -> file.toFile().length()))
-                    .orElseThrow();
-            flush(database, "a");
-            try (var file = new RandomAccessFile(table.toFile(), "rw")) {
-                file.seek(file.length() / 2);
-                file.writeLong(-1);
-            }
-            DiskView view = database.diskView();
-            RangeCompaction compaction = database.planCompaction(new KeyRange(RowKeys.first(), RowKeys.of("z", "")));
-            assertThrows(StoreDamagedException.class, compaction::tryRun);
-            view.release();
+            failACompaction(database, folder);
 
             flush(database, "b");
         }
@@ -51,19 +37,7 @@ class BackgroundErrorsTest {
     @Test
     void whatACompactionMeetsIsToldEvenToAListenerThatComesLater(@TempDir Path folder) throws IOException {
         try (RocksDatabase database = RocksDatabase.open(folder, new SystemHost())) {
-            flush(database, "a");
-            Path table = TableRemains.tablesIn(folder).stream()
-                    .max(Comparator.comparingLong(file -> file.toFile().length()))
-                    .orElseThrow();
-            flush(database, "a");
-            try (var file = new RandomAccessFile(table.toFile(), "rw")) {
-                file.seek(file.length() / 2);
-                file.writeLong(-1);
-            }
-            DiskView view = database.diskView();
-            RangeCompaction compaction = database.planCompaction(new KeyRange(RowKeys.first(), RowKeys.of("z", "")));
-            assertThrows(StoreDamagedException.class, compaction::tryRun);
-            view.release();
+            Path table = failACompaction(database, folder);
 
             Set<String> places = ConcurrentHashMap.newKeySet();
             database.onDamage(damage -> places.add(damage.place()));
@@ -99,6 +73,24 @@ class BackgroundErrorsTest {
             assertThrows(UncheckedIOException.class, () -> flush(database, "a"));
             flush(database, "a");
         }
+    }
+
+    /** Returns the table that was damaged to make it fail. */
+    private static Path failACompaction(RocksDatabase database, Path folder) throws IOException {
+        flush(database, "a");
+        Path table = TableRemains.tablesIn(folder).stream()
+                .max(Comparator.comparingLong(file -> file.toFile().length()))
+                .orElseThrow();
+        flush(database, "a");
+        try (var file = new RandomAccessFile(table.toFile(), "rw")) {
+            file.seek(file.length() / 2);
+            file.writeLong(-1);
+        }
+        DiskView view = database.diskView();
+        RangeCompaction compaction = database.planCompaction(new KeyRange(RowKeys.first(), RowKeys.of("z", "")));
+        assertThrows(StoreDamagedException.class, compaction::tryRun);
+        view.release();
+        return table;
     }
 
     private static void flush(RocksDatabase database, String collection) {
