@@ -7,13 +7,14 @@ import tideline.lab.bench.catchup.GapsBench;
 import tideline.lab.bench.catchup.SnapshotBench;
 import tideline.lab.bench.catchup.WeekendBench;
 import tideline.lab.bench.handshake.RestartsBench;
-import tideline.lab.bench.handshake.StormBench;
 import tideline.lab.bench.handshake.VerdictsBench;
 import tideline.lab.bench.neighbour.TunnelBench;
 import tideline.lab.bench.neighbour.YardBench;
 import tideline.lab.bench.query.QueriesBench;
 import tideline.lab.bench.reclaim.QueueBench;
 import tideline.lab.bench.reclaim.ReclaimBench;
+import tideline.lab.bench.storm.EveningBench;
+import tideline.lab.bench.storm.StormBench;
 import tideline.lab.bench.tarantool.TarantoolBench;
 import tideline.lab.bench.writes.LocalWritesBench;
 import tideline.lab.bench.writes.SteadyBench;
@@ -24,13 +25,14 @@ import tideline.lab.prepare.HistoryCommand;
         name = "bench",
         mixinStandardHelpOptions = true,
         description = "Measures real replicas, with fsync and TLS. Each benchmark checks the data, shows progress on"
-                + " stderr, and ends with one line of JSON.",
+                + " stderr, and prints its figures as one line of JSON.",
         subcommands = {
             CatchUpBench.class,
             GapsBench.class,
             HistoryCommand.class,
             VerdictsBench.class,
             StormBench.class,
+            EveningBench.class,
             YardBench.class,
             TunnelBench.class,
             RestartsBench.class,

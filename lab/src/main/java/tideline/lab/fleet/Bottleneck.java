@@ -7,7 +7,12 @@ public final class Bottleneck {
 
     /** In each direction, or 0 for no cap. */
     public void setRate(double megabitsPerSecond) {
-        outward.shape(new LinkShape(megabitsPerSecond, 0));
-        inward.shape(new LinkShape(megabitsPerSecond, 0));
+        setRates(megabitsPerSecond, megabitsPerSecond);
+    }
+
+    /** In Mbit/s, towards those who stand behind the bottleneck and away from them. */
+    public void setRates(double inwardMegabits, double outwardMegabits) {
+        inward.shape(new LinkShape(inwardMegabits, 0));
+        outward.shape(new LinkShape(outwardMegabits, 0));
     }
 }

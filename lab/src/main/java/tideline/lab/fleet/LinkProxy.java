@@ -69,6 +69,11 @@ public final class LinkProxy implements AutoCloseable {
         back.shape(shape);
     }
 
+    /** Shapes one direction alone. */
+    public void shape(Direction direction, LinkShape shape) {
+        lane(direction).shape(shape);
+    }
+
     /** From now on this link also crosses the bottleneck, behind which stands either the dialler or its peer. */
     public void share(Bottleneck bottleneck, boolean diallerIsBehind) {
         out.share(diallerIsBehind ? bottleneck.outward : bottleneck.inward);

@@ -3,6 +3,7 @@ package tideline.lab.prepare;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,23 +17,22 @@ import tideline.lab.measure.Parallel;
 import tideline.log.Log;
 import tideline.log.LogLimits;
 import tideline.record.block.Block;
-import tideline.server.DataFolder;
-import tideline.server.StartupException;
 import tideline.store.RocksStore;
 import tideline.store.api.SnapshotChunk;
 import tideline.store.api.SnapshotReader;
 import tideline.store.api.Store;
-import tideline.sync.metadata.ReplicaMetadata;
 import tideline.sync.wire.Membership;
 
-/** A replica's data folder, written by its own log and store but with no replica running. */
+/**
+ * A replica's data folder, written by its own log and store but with no replica running. Its format is the one that
+ * {@link FolderSkeleton} gives it.
+ */
 public final class PreparedFolder implements AutoCloseable {
     public static final Membership MEMBERSHIP = new Membership(Membership.Stage.COMMITTED, null, List.of(1L));
 
     private static final LogLimits KEEP_ALL = LogLimits.of(Long.MAX_VALUE, Long.MAX_VALUE);
 
     private final Path path;
-    private final DataFolder folder;
     private final Lineage lineage;
     private final Log log;
     private RocksStore store;
@@ -44,12 +44,10 @@ public final class PreparedFolder implements AutoCloseable {
 
     public PreparedFolder(Path path, String name, Lineage lineage) throws IOException {
         this.path = path;
-        this.folder = claim(path, name);
+        FolderSkeleton.create(path, name);
         this.lineage = lineage;
-        this.log = Log.open(new FileDisk(folder.log()), lineage, KEEP_ALL);
-        new ReplicaMetadata(false, MEMBERSHIP, List.of(), ClockMap.EMPTY, List.of(), List.of(), ClockMap.EMPTY)
-                .save(new FileDisk(folder.log()));
-        this.store = RocksStore.open(folder.store(), lineage);
+        this.log = Log.open(new FileDisk(path.resolve("log")), lineage, KEEP_ALL);
+        this.store = RocksStore.open(path.resolve("store"), lineage);
         this.map = store.applied();
         this.freeWhenSettledBytes = freeBytes();
     }
@@ -105,7 +103,7 @@ public final class PreparedFolder implements AutoCloseable {
         flush();
         store.close();
         Parallel.forEach(others, other -> copy(path, other, other.getFileName().toString()));
-        store = RocksStore.open(folder.store(), lineage);
+        store = RocksStore.open(path.resolve("store"), lineage);
     }
 
     /** Does all the compaction that the writes so far have made due. */
@@ -139,23 +137,24 @@ public final class PreparedFolder implements AutoCloseable {
 
     /** Makes a new folder for the replica of this name, from one that nothing is writing to. */
     public static void copy(Path source, Path target, String name) throws IOException {
-        try (DataFolder copy = claim(target, name)) {
-            List<Path> segments;
-            try (Stream<Path> files = Files.list(source.resolve("log"))) {
-                segments = files.filter(file -> file.toString().endsWith(".log"))
-                        .sorted()
-                        .toList();
-            }
-            Path open = segments.getLast();
-            share(source.resolve("log"), copy.log(), file -> file.toString().endsWith(".log") && !file.equals(open));
-            share(source.resolve("store"), copy.store(), PreparedFolder::isImmutableInStore);
+        FolderSkeleton.create(target, name);
+        List<Path> segments;
+        try (Stream<Path> files = Files.list(source.resolve("log"))) {
+            segments = files.filter(file -> file.toString().endsWith(".log"))
+                    .sorted()
+                    .toList();
         }
+        Path open = segments.getLast();
+        share(
+                source.resolve("log"),
+                target.resolve("log"),
+                file -> file.toString().endsWith(".log") && !file.equals(open));
+        share(source.resolve("store"), target.resolve("store"), PreparedFolder::isImmutableInStore);
     }
 
     @Override
     public void close() throws IOException {
-        try (folder;
-                log;
+        try (log;
                 Store _ = store) {
             flush();
         }
@@ -172,7 +171,7 @@ public final class PreparedFolder implements AutoCloseable {
                 } else if (sameDisk && isImmutable.test(path)) {
                     Files.createLink(copy, path);
                 } else {
-                    Files.copy(path, copy);
+                    Files.copy(path, copy, StandardCopyOption.REPLACE_EXISTING);
                 }
             }
         }
@@ -200,13 +199,5 @@ public final class PreparedFolder implements AutoCloseable {
         startApplying();
         applying.join();
         store.flush();
-    }
-
-    private static DataFolder claim(Path path, String name) throws IOException {
-        try {
-            return DataFolder.open(path, name);
-        } catch (StartupException e) {
-            throw new IOException(e);
-        }
     }
 }

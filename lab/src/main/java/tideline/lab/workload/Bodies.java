@@ -22,13 +22,15 @@ final class Bodies {
     private static final int LARGE_BODY_BYTES = 100_000;
 
     private final RecordShape shape;
-    private final int assets;
+    private final IdSpace assets;
+    private final IdSpace defects;
     private final long seed;
     private final Words words;
 
-    Bodies(RecordShape shape, int assets, long seed) {
+    Bodies(RecordShape shape, IdSpace assets, IdSpace defects, long seed) {
         this.shape = shape;
         this.assets = assets;
+        this.defects = defects;
         this.seed = seed;
         this.words = new Words(new SplittableRandom(seed));
     }
@@ -38,15 +40,17 @@ final class Bodies {
         return switch (action.kind()) {
             case READING -> assetEdit(Op.PATCH, readingId(number, wallMillis), reading(random, wallMillis));
             case PATCH_DEFECT -> defectEdit(Op.PATCH, number, List.of(status(random), severity(random)));
-            case PUT_DEFECT -> defectEdit(Op.PUT, number, defect(random, wallMillis));
+            case PUT_DEFECT -> defectEdit(Op.PUT, number, defect(number, random, wallMillis));
             case DELETE_DEFECT -> defectEdit(Op.DELETE, number, List.of());
+            case ALERT -> alert(number, random, wallMillis);
         };
     }
 
     Edit asset(int number, RandomGenerator random, long wallMillis) {
         List<Field> fields = new ArrayList<>(9);
         fields.add(text("kind", KINDS.get(random.nextInt(KINDS.size()))));
-        fields.add(text("line", padded('L', random.nextInt(Workload.LINES), 3)));
+        int line = shape == RecordShape.LINES ? assets.lineOf(number) : random.nextInt(Workload.LINES);
+        fields.add(text("line", padded('L', line, 3)));
         fields.add(degrees("lat", 47, random));
         fields.add(degrees("lon", 6, random));
         fields.add(
@@ -57,11 +61,11 @@ final class Bodies {
     }
 
     String assetId(int number) {
-        return id('A', number);
+        return id('A', assets, number);
     }
 
     String defectId(int number) {
-        return id('D', number);
+        return id('D', defects, number);
     }
 
     private String readingId(int asset, long wallMillis) {
@@ -82,7 +86,8 @@ final class Bodies {
         Field gauge = number("gauge_um", random.nextInt(1_430_000, 1_445_001));
         Field seen = number("seen_at", wallMillis);
         return switch (shape) {
-            case RAILWAY, UUID_IDS, ALL_KEEP, LOCATED_DEFECTS, LOCATED_UUIDS, APPEND_ONLY -> List.of(wear, gauge, seen);
+            case RAILWAY, UUID_IDS, ALL_KEEP, LOCATED_DEFECTS, LOCATED_UUIDS, APPEND_ONLY, LINES ->
+                List.of(wear, gauge, seen);
             case NESTED -> List.of(Field.of("reading", nested(random, wallMillis)));
             case FLOATS -> List.of(real("wear_mm", 0, 10, random), real("gauge_mm", 1430, 1445, random), seen);
             case FREE_TEXT -> List.of(wear, gauge, seen, text("remark", words.note(random)));
@@ -97,9 +102,22 @@ final class Bodies {
                 + random.nextBoolean() + "}}}";
     }
 
-    private List<Field> defect(RandomGenerator random, long wallMillis) {
+    /** Every alert is a new record. */
+    private static Edit alert(int line, RandomGenerator random, long wallMillis) {
+        Key key = new Key("alerts", padded('N', line, 3) + padded('-', random.nextInt(1_000_000_000), 9));
+        List<Field> fields = List.of(
+                text("kind", KINDS.get(random.nextInt(KINDS.size()))),
+                severity(random),
+                number("raised_at", wallMillis));
+        return new Edit(Op.PUT, Merge.KEEP, key, fields, List.of());
+    }
+
+    private List<Field> defect(int number, RandomGenerator random, long wallMillis) {
+        int asset = shape == RecordShape.LINES
+                ? assets.anyOn(defects.lineOf(number), random)
+                : random.nextInt(assets.count());
         List<Field> usual = List.of(
-                text("asset", assetId(random.nextInt(assets))),
+                text("asset", assetId(asset)),
                 text("kind", KINDS.get(random.nextInt(KINDS.size()))),
                 severity(random),
                 status(random),
@@ -115,7 +133,12 @@ final class Bodies {
         return Stream.concat(usual.stream(), place).toList();
     }
 
-    private String id(char letter, int number) {
+    private String id(char letter, IdSpace ids, int number) {
+        if (shape == RecordShape.LINES) {
+            int line = ids.lineOf(number);
+            return padded(letter, line, 3)
+                    + padded('0', number - ids.firstOn(line), 7).substring(1);
+        }
         if (shape != RecordShape.UUID_IDS && shape != RecordShape.LOCATED_UUIDS) {
             return padded(letter, number, 10);
         }

@@ -8,7 +8,9 @@ record CrewAction(Kind kind, int number) {
         READING,
         PATCH_DEFECT,
         PUT_DEFECT,
-        DELETE_DEFECT;
+        DELETE_DEFECT,
+        /** Only in the shape with lines. Its number is a line. */
+        ALERT;
 
         static Kind draw(RandomGenerator random) {
             int percent = random.nextInt(100);

@@ -20,7 +20,9 @@ public enum RecordShape {
     /** The same, with random UUIDs for ids. */
     LOCATED_UUIDS,
     /** Each reading is a new record, named after its asset and its time, so little is ever overwritten. */
-    APPEND_ONLY;
+    APPEND_ONLY,
+    /** Ids begin with their line, writers keep to regions of 20 lines, and the fleet also raises a few alerts. */
+    LINES;
 
     boolean locatesDefects() {
         return this == LOCATED_DEFECTS || this == LOCATED_UUIDS;

@@ -2,8 +2,10 @@ package tideline.lab.workload;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import tideline.record.Edit;
 
 /**
@@ -17,29 +19,27 @@ public final class Workload {
     public static final int LINES = 400;
     public static final int DEFAULT_ASSETS = 10_000_000;
 
-    /** A prime above any count of ids, so that multiplying by it permutes them. */
-    private static final long SCRAMBLER = 2_654_435_761L;
-
-    private static final double THETA = 0.99;
-
     private final RecordShape shape;
-    private final int assets;
     private final long seed;
     private final Bodies bodies;
-    private final Zipf assetRanks;
-    private final Zipf defectRanks;
+    private final IdSpace assets;
+    private final IdSpace defects;
+    private final @Nullable LineTraffic lines;
 
     public Workload(long seed, int assets) {
         this(seed, assets, RecordShape.RAILWAY);
     }
 
     public Workload(long seed, int assets, RecordShape shape) {
+        if (shape == RecordShape.LINES && assets < 4 * LINES) {
+            throw new IllegalArgumentException("the shape with lines needs at least " + 4 * LINES + " assets");
+        }
         this.shape = shape;
-        this.assets = assets;
+        this.assets = new IdSpace(assets, seed);
+        this.defects = new IdSpace(Math.max(1, assets / 4), seed);
         this.seed = seed;
-        this.bodies = new Bodies(shape, assets, seed);
-        this.assetRanks = new Zipf(assets, THETA);
-        this.defectRanks = new Zipf(defects(), THETA);
+        this.bodies = new Bodies(shape, this.assets, defects, seed);
+        this.lines = shape == RecordShape.LINES ? new LineTraffic(new Random(seed)) : null;
     }
 
     /** The part of all writes that one of so many writers makes. Every tenth is busy, and those make half. */
@@ -60,7 +60,22 @@ public final class Workload {
 
     /** A writer at the start of its own stretch of track. Cheap enough to have thousands. */
     public Writer writer(int index) {
-        return new Writer(this, random(index));
+        RandomGenerator random = random(index);
+        if (lines == null) {
+            return new Writer(
+                    bodies,
+                    random,
+                    new TrackWalk.Anywhere(assets, random),
+                    new TrackWalk.Anywhere(defects, random),
+                    null);
+        }
+        LineTraffic.Region region = lines.drawRegion(random);
+        return new Writer(
+                bodies,
+                random,
+                new TrackWalk.Regional(assets, region, random),
+                new TrackWalk.Regional(defects, region, random),
+                region);
     }
 
     /** The put that loads an asset before the fleet starts. */
@@ -77,7 +92,7 @@ public final class Workload {
 
     /** The id of the asset that is written most. */
     public String hottestAsset() {
-        return bodies.assetId(scramble(0, assets));
+        return bodies.assetId(hottestOf(assets));
     }
 
     /** The first and last ids of a random stretch that holds about so many defects, or all that there are. */
@@ -93,7 +108,7 @@ public final class Workload {
     }
 
     public String hottestDefect() {
-        return bodies.defectId(scramble(0, defects()));
+        return bodies.defectId(hottestOf(defects));
     }
 
     public RecordShape shape() {
@@ -105,23 +120,15 @@ public final class Workload {
     }
 
     public int assets() {
-        return assets;
+        return assets.count();
     }
 
     public int defects() {
-        return Math.max(1, assets / 4);
+        return defects.count();
     }
 
     Bodies bodies() {
         return bodies;
-    }
-
-    int popularAsset(RandomGenerator random) {
-        return scramble(assetRanks.draw(random), assets);
-    }
-
-    int popularDefect(RandomGenerator random) {
-        return scramble(defectRanks.draw(random), defects());
     }
 
     /** One of many independent streams. */
@@ -129,7 +136,7 @@ public final class Workload {
         return new SplittableRandom(new SplittableRandom(seed + stream).nextLong());
     }
 
-    private int scramble(int rank, int count) {
-        return (int) ((rank * SCRAMBLER + (seed >>> 32)) % count);
+    private int hottestOf(IdSpace ids) {
+        return lines == null ? ids.hottest() : ids.hottestOn(lines.firstBusyLine());
     }
 }

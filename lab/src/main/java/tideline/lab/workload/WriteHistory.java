@@ -129,7 +129,7 @@ public final class WriteHistory {
 
     private List<Replaced> lookUpReplaced(Planned write) {
         KeptValues kept = write.action().kind() == Kind.READING ? assets : defects;
-        if (kept == null) {
+        if (kept == null || write.action().kind() == Kind.ALERT) {
             return List.of();
         }
         while (!spreading.isEmpty()

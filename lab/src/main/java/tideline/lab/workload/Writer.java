@@ -1,43 +1,45 @@
 package tideline.lab.workload;
 
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import tideline.lab.workload.CrewAction.Kind;
 import tideline.record.Edit;
 
 /** One client's endless edits: half to records popular across the fleet, half along its track. For one thread. */
 public final class Writer {
-    private final Workload workload;
-    private final RandomGenerator random;
-    private int assetOnTrack;
-    private int defectOnTrack;
+    /** Ten alerts a second at the fleet's full rate. */
+    private static final int WRITES_PER_ALERT = Workload.WRITES_PER_SECOND / 10;
 
-    Writer(Workload workload, RandomGenerator random) {
-        this.workload = workload;
+    private final Bodies bodies;
+    private final RandomGenerator random;
+    private final TrackWalk assets;
+    private final TrackWalk defects;
+    private final LineTraffic.@Nullable Region region;
+
+    /** @param region where it raises alerts, or null in a workload without lines */
+    Writer(
+            Bodies bodies,
+            RandomGenerator random,
+            TrackWalk assets,
+            TrackWalk defects,
+            LineTraffic.@Nullable Region region) {
+        this.bodies = bodies;
         this.random = random;
-        this.assetOnTrack = random.nextInt(workload.assets());
-        this.defectOnTrack = random.nextInt(workload.defects());
+        this.assets = assets;
+        this.defects = defects;
+        this.region = region;
     }
 
     public Edit next(long wallMillis) {
-        return workload.bodies().edit(nextAction(), random, wallMillis);
+        return bodies.edit(nextAction(), random, wallMillis);
     }
 
     CrewAction nextAction() {
-        Kind kind = Kind.draw(random);
-        boolean popular = random.nextBoolean();
-        if (kind == Kind.READING) {
-            return new CrewAction(kind, popular ? workload.popularAsset(random) : stepToNextAsset());
+        if (region != null && random.nextInt(WRITES_PER_ALERT) == 0) {
+            return new CrewAction(Kind.ALERT, region.drawLine(random));
         }
-        return new CrewAction(kind, popular ? workload.popularDefect(random) : stepToNextDefect());
-    }
-
-    private int stepToNextAsset() {
-        assetOnTrack = (assetOnTrack + 1) % workload.assets();
-        return assetOnTrack;
-    }
-
-    private int stepToNextDefect() {
-        defectOnTrack = (defectOnTrack + 1) % workload.defects();
-        return defectOnTrack;
+        Kind kind = Kind.draw(random);
+        TrackWalk walk = kind == Kind.READING ? assets : defects;
+        return new CrewAction(kind, random.nextBoolean() ? walk.popular() : walk.step());
     }
 }

@@ -50,10 +50,30 @@ class BenchIT {
     }
 
     @Test
-    void standInsSpeakTheProtocol() throws IOException {
-        JsonNode report = bench("storm", "--writes=1000", "--held=1000", "--trains=1", "--handshakes=3", "--seconds=1");
+    void aStormOutlivesItsDepotAndNoTrainBeatsItsFloor() throws IOException {
+        JsonNode report = bench("storm", "--trains=3", "--outage=1m", "--within=2s", "--fault=KILL", "--give-up=2m");
 
-        assertEquals(3, report.path("handshakes").asInt());
+        assertEquals(3, report.path("trains").size());
+        for (JsonNode train : report.path("trains")) {
+            assertTrue(train.path("floor_seconds").asDouble() > 0);
+            assertTrue(train.path("seconds").asDouble()
+                    > train.path("floor_seconds").asDouble());
+            if (train.path("returned_at").asDouble() == 2) {
+                assertEquals("depot-1", train.path("from").asText());
+            }
+        }
+        assertTrue(report.at("/classes/0/lag_seconds/p50").asDouble()
+                >= report.at("/classes/0/lag_floor_seconds").asDouble());
+        assertTrue(report.at("/depots/1/shipping_cpu_seconds").asDouble() > 0);
+    }
+
+    @Test
+    void inTheEveningOnlyTheTrainThatIsBeyondTheRetentionTakesASnapshot() throws IOException {
+        JsonNode report = bench("evening", "--trains=2", "--scale=0.2", "--within=1s", "--shape=LINES", "--give-up=2m");
+
+        assertEquals("snapshot", report.at("/trains/0/came").asText());
+        assertEquals("delta", report.at("/trains/1/came").asText());
+        assertTrue(report.path("scaled").asText().contains("links at 0.2"));
     }
 
     @Test

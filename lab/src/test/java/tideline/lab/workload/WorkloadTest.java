@@ -129,8 +129,8 @@ class WorkloadTest {
     @ParameterizedTest
     @EnumSource
     void everyShapeRepeatsFromItsSeedAndIsLegalJson(RecordShape shape) throws IOException {
-        Writer writer = new Workload(7, 1_000, shape).writer(1);
-        Writer twin = new Workload(7, 1_000, shape).writer(1);
+        Writer writer = new Workload(7, 10_000, shape).writer(1);
+        Writer twin = new Workload(7, 10_000, shape).writer(1);
         ObjectMapper json = new ObjectMapper();
         for (int i = 0; i < 100; i++) {
             Edit edit = writer.next(START_MILLIS);

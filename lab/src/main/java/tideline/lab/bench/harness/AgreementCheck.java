@@ -2,6 +2,7 @@ package tideline.lab.bench.harness;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.List;
 import tideline.lab.fleet.Api;
 import tideline.lab.fleet.ReplicaProcess;
@@ -14,6 +15,7 @@ import tideline.lab.workload.RecordShape;
 import tideline.lab.workload.Workload;
 import tideline.lab.workload.Writer;
 import tideline.record.Key;
+import tideline.sync.model.Role;
 
 /** The check that ends a run, once writes have stopped. */
 public final class AgreementCheck {
@@ -28,7 +30,7 @@ public final class AgreementCheck {
 
     /**
      * Every replica must hold the same writes, show the same pages of records, and hold the sample as it was written.
-     * The first few also compare digests of everything, unless the testbed does without.
+     * A few also compare digests of everything, unless the testbed does without.
      */
     public static void check(Testbed testbed, BenchReport report) throws IOException, InterruptedException {
         List<Api> apis = testbed.replicas().stream().map(ReplicaProcess::api).toList();
@@ -38,7 +40,13 @@ public final class AgreementCheck {
                 "records_modelled", Parallel.map(apis, testbed.oracle()::check).getFirst());
         report.put("records_compared", comparePages(testbed.workload(), apis));
         if (testbed.comparesDigests() && apis.size() > 1) {
-            List<Api> few = apis.subList(0, Math.min(apis.size(), MOST_DIGESTS));
+            List<Api> few = testbed.replicas().stream()
+                    // The first depot, and then trains in preference to other depots.
+                    .sorted(Comparator.comparing(replica -> replica.spec().role() == Role.DEPOT
+                            && !replica.equals(testbed.replicas().getFirst())))
+                    .limit(MOST_DIGESTS)
+                    .map(ReplicaProcess::api)
+                    .toList();
             List<JsonNode> digests = Parallel.map(few, Api::digest);
             WrongResult.unless(allEqual(digests), "the digests differ: %s", digests);
             report.put("records_digested", digests.getFirst().path("records").asLong());

@@ -46,9 +46,9 @@ public final class BenchClients {
     }
 
     /** Keeps writing in small batches until closed. */
-    public FixedRateCalls writeAt(int writesPerSecond) {
-        int batch = Math.max(1, writesPerSecond / BATCHES_PER_SECOND);
-        return load.sendOverlapping((double) writesPerSecond / batch, batch, (edits, _) -> send(edits));
+    public FixedRateCalls writeAt(double writesPerSecond) {
+        int batch = Math.max(1, (int) (writesPerSecond / BATCHES_PER_SECOND));
+        return load.sendOverlapping(writesPerSecond / batch, batch, (edits, _) -> send(edits));
     }
 
     /** Makes so many writes as fast as the replica takes them. */

@@ -1,6 +1,8 @@
 package tideline.lab.bench.harness;
 
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -11,7 +13,7 @@ import tideline.lab.measure.Progress;
 import tideline.lab.measure.WrongResult;
 import tideline.lab.workload.Ndjson;
 
-/** What all benchmarks share: a fresh seed, a scratch testbed that is always cleared away, and the last line of JSON. */
+/** What all benchmarks share: a fresh seed, a scratch testbed that is always cleared away, and a line of JSON. */
 @Command(mixinStandardHelpOptions = true, showDefaultValues = true)
 public abstract class Benchmark implements Callable<Integer> {
     @Mixin
@@ -21,11 +23,22 @@ public abstract class Benchmark implements Callable<Integer> {
     @SuppressWarnings("NullAway.Init") // picocli sets it
     private CommandSpec command;
 
+    protected Benchmark() {}
+
+    protected Benchmark(int defaultAssets) {
+        options.assets = defaultAssets;
+    }
+
     /** Throws {@link WrongResult} if the replicas' data or their account of it is wrong. */
     protected abstract void measure(Testbed testbed, BenchReport report) throws Exception;
 
     /** Runs before the testbed is made. */
     protected void adjust(TestbedOptions options) throws IOException, InterruptedException {}
+
+    /** Lines for a person to read, which follow the JSON. */
+    protected List<String> summary() {
+        return List.of();
+    }
 
     @Override
     public Integer call() throws Exception {
@@ -34,14 +47,19 @@ public abstract class Benchmark implements Callable<Integer> {
         report.put("bench", command.name()).put("seed", options.seed).put("assets", options.assets);
         report.put("shape", Ndjson.word(options.shape));
         Progress.say("seed %d", options.seed);
-        boolean verified = true;
+        String wrong = null;
         try (Testbed testbed = new Testbed(options)) {
             measure(testbed, report);
         } catch (WrongResult e) {
-            verified = false;
-            report.put("wrong", String.valueOf(e.getMessage()));
+            wrong = String.valueOf(e.getMessage());
+            report.put("wrong", wrong);
         }
-        command.commandLine().getOut().println(report.put("verified", verified));
-        return verified ? 0 : 1;
+        PrintWriter out = command.commandLine().getOut();
+        out.println(report.put("verified", wrong == null));
+        if (!summary().isEmpty()) {
+            summary().forEach(out::println);
+            out.println("seed " + options.seed + (wrong == null ? ", data verified" : ", WRONG: " + wrong));
+        }
+        return wrong == null ? 0 : 1;
     }
 }

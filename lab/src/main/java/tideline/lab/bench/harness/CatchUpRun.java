@@ -75,14 +75,9 @@ public final class CatchUpRun {
             Thread.sleep(WARM_UP);
             fleet.latencies().reset();
             crew.startTiming();
-            // With cores of its own the first train is current long before the rest, and its calm would flatter the
-            // tail.
-            boolean apart = testbed.hasCrowdApart();
-            double safeSeconds = restoreLinks(meanwhile, apart ? () -> crew.reportTo(report) : () -> {});
+            double safeSeconds = restoreLinks(meanwhile);
             report.put("seconds", seconds()).put("own_backlog_safe_seconds", safeSeconds);
-            if (!apart) {
-                crew.reportTo(report);
-            }
+            crew.reportTo(report);
             fleet.latencies().reportTo(report, "depot_batch");
         }
         report.put("depot_cpu_seconds", depotCpuSeconds);
@@ -133,20 +128,14 @@ public final class CatchUpRun {
     }
 
     /** Returns how long the first train's own backlog took to be safe. */
-    private double restoreLinks(Job meanwhile, Runnable onFirstTrainCurrent) throws IOException, InterruptedException {
+    private double restoreLinks(Job meanwhile) throws IOException, InterruptedException {
         Progress.say("restoring the links");
         truncatedBefore = depotOldestTicks();
         Duration poll = Duration.ofMillis(trains.size() == 1 ? 20 : 100);
         ProcessMeter meter = new ProcessMeter(depot);
         Future<Double> safe = Parallel.start(crews.getFirst()::timeUntilSafe);
         Future<?> other = Parallel.startJob(meanwhile);
-        arrivals = Parallel.map(trains, train -> {
-            CatchUpResult result = CatchUpResult.watch(testbed.oracle(), train, poll);
-            if (train.equals(trains.getFirst())) {
-                onFirstTrainCurrent.run();
-            }
-            return result;
-        });
+        arrivals = Parallel.map(trains, train -> CatchUpResult.watch(testbed.oracle(), train, poll));
         depotCpuSeconds = meter.cpuSeconds();
         Progress.say("all are current after %.2f s", seconds());
         allCurrent.countDown();

@@ -21,11 +21,6 @@ final class CoreAllocation {
         return text(allowed, Math.max(0, allowed.size() - each * (1 + number % sets(each))), each);
     }
 
-    /** As {@link #ofTrain}, but never those of the first train, if there are others. */
-    static String ofCrowd(int number, int each) throws IOException {
-        return ofTrain(1 + number % Math.max(1, sets(each) - 1), each);
-    }
-
     /** The first so many, or those after them, and so on. */
     static String ofDepot(int number, int each) throws IOException {
         List<Integer> allowed = allowed();

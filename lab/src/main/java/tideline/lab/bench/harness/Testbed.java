@@ -6,11 +6,9 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.security.GeneralSecurityException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
-import tideline.base.disk.FileTrees;
 import tideline.lab.fleet.LinkProxy;
 import tideline.lab.fleet.LocalFleet;
 import tideline.lab.fleet.ProcessMeter;
@@ -33,7 +31,6 @@ public final class Testbed implements AutoCloseable {
     private final RecordOracle oracle;
     private int trains;
     private boolean settled;
-    private final Map<String, Path> crowd = new HashMap<>();
 
     Testbed(TestbedOptions options) throws IOException, GeneralSecurityException {
         this.options = options;
@@ -69,23 +66,11 @@ public final class Testbed implements AutoCloseable {
     }
 
     public String coresOfTrain(int number) throws IOException {
-        return crowd.containsKey(Train.nameOf(number))
-                ? CoreAllocation.ofCrowd(number, options.trainCores)
-                : CoreAllocation.ofTrain(number, options.trainCores);
+        return CoreAllocation.ofTrain(number, options.trainCores);
     }
 
     public Path folderOf(String name) {
-        return crowd.getOrDefault(name, fleet.folder().resolve(name));
-    }
-
-    /** Keeps trains that are there only as load away from the others: off the first train's cores, and on another disk. */
-    public void setApart(List<String> trains, Path dir) throws IOException {
-        Path folder = Files.createTempDirectory(dir, "tideline-crowd-");
-        trains.forEach(name -> crowd.put(name, folder.resolve(name)));
-    }
-
-    public boolean hasCrowdApart() {
-        return !crowd.isEmpty();
+        return fleet.folder().resolve(name);
     }
 
     public Path certify(String name) throws IOException {
@@ -114,9 +99,13 @@ public final class Testbed implements AutoCloseable {
         return trainOn(coresOfTrain(trains), depots);
     }
 
-    /** As {@link #train}, but on the cores that no other train uses, where a storm of them cannot starve it. */
-    public Train trainBesideDepot(ReplicaProcess depot) throws IOException {
-        return trainOn(CoreAllocation.ofDepot(0, options.trainCores), List.of(depot));
+    /** As {@link #train(List)}, but on any of the machine's cores, for a run with too many trains to give each its own. */
+    public Train trainOnSharedCores(List<ReplicaProcess> depots) throws IOException {
+        int cores = options.trainCores;
+        return train(
+                depots,
+                spec -> spec.yielding()
+                        .withJavaOptions("-XX:ActiveProcessorCount=" + cores, "-XX:ParallelGCThreads=" + cores));
     }
 
     /** A further link to a replica, which closes with the testbed. */
@@ -168,13 +157,13 @@ public final class Testbed implements AutoCloseable {
             }
         }
         fleet.close();
-        for (Path folder :
-                crowd.values().stream().map(Path::getParent).distinct().toList()) {
-            FileTrees.delete(folder);
-        }
     }
 
     private Train trainOn(String cores, List<ReplicaProcess> depots, String... flags) throws IOException {
+        return train(depots, spec -> spec.withFlags(flags).withCores(cores));
+    }
+
+    private Train train(List<ReplicaProcess> depots, UnaryOperator<ReplicaSpec> adjust) throws IOException {
         int number = trains++;
         List<LinkProxy> own = new ArrayList<>();
         for (ReplicaProcess depot : depots) {
@@ -183,11 +172,13 @@ public final class Testbed implements AutoCloseable {
         own.forEach(LinkProxy::cut);
         ReplicaSpec spec = spec(Train.nameOf(number), Role.TRAIN)
                 .withPeers(own.stream().map(LinkProxy::address).toList());
-        return new Train(number, fleet.add(spec.withFlags(flags).withCores(cores)), own);
+        return new Train(number, fleet.add(adjust.apply(spec)), own);
     }
 
     private ReplicaSpec spec(String name, Role role) throws IOException {
-        ReplicaSpec spec = ReplicaSpec.loopback(name, role, folderOf(name)).withTls(authority);
+        ReplicaSpec spec = ReplicaSpec.loopback(name, role, folderOf(name))
+                .withLauncher(options.launcher)
+                .withTls(authority);
         return profile == null
                 ? spec
                 : spec.withJavaOptions(

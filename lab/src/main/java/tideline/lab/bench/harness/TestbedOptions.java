@@ -5,6 +5,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
+import tideline.lab.fleet.ReplicaSpec;
 import tideline.lab.workload.RecordShape;
 import tideline.lab.workload.Workload;
 
@@ -27,6 +28,9 @@ public final class TestbedOptions {
 
     @Option(names = "--dir", description = "Where to put the replicas' folders while it runs.")
     Path dir = Path.of(System.getProperty("java.io.tmpdir"));
+
+    @Option(names = "--launcher", description = "The bin/tideline of another build, to run the replicas with.")
+    Path launcher = ReplicaSpec.ownLauncher();
 
     @Option(names = "--profile", description = "Keeps each replica's log and flight recording in this folder.")
     @Nullable

@@ -26,7 +26,7 @@ public record Train(int number, ReplicaProcess replica, List<LinkProxy> links) {
         return linkBytes(Direction.OUT) + linkBytes(Direction.BACK);
     }
 
-    long linkBytes(Direction direction) {
+    public long linkBytes(Direction direction) {
         return links.stream().mapToLong(link -> link.bytes(direction)).sum();
     }
 }

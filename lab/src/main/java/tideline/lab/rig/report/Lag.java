@@ -3,6 +3,7 @@ package tideline.lab.rig.report;
 import java.util.List;
 import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
+import tideline.lab.measure.Distribution;
 import tideline.lab.rig.check.FaultPeriods.Period;
 import tideline.lab.rig.history.Entry.Glanced;
 import tideline.lab.rig.history.History;

@@ -8,6 +8,7 @@ import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import tideline.lab.measure.Distribution;
 import tideline.lab.rig.check.FaultPeriods.Period;
 import tideline.lab.rig.history.Entry.Glanced;
 import tideline.lab.rig.history.Entry.Loaded;

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import tideline.lab.measure.Distribution;
 import tideline.lab.rig.check.FaultPeriods.Period;
 import tideline.lab.rig.history.Entry.Sampled;
 import tideline.lab.rig.history.History;

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import java.util.List;
 import java.util.Map;
+import tideline.lab.measure.Distribution;
 import tideline.lab.rig.check.Finding;
 
 /**

@@ -12,6 +12,7 @@ import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import tideline.lab.fleet.Fingerprint;
+import tideline.lab.measure.Distribution;
 import tideline.lab.rig.check.Checker;
 import tideline.lab.rig.check.ConvergenceCheck;
 import tideline.lab.rig.check.FaultPeriods.Period;

@@ -1,15 +1,15 @@
-package tideline.lab.rig.report;
+package tideline.lab.measure;
 
 import java.util.stream.DoubleStream;
 
 /** A distribution in brief. Percentiles are by nearest rank, and all are 0 when there are no values. */
 public record Distribution(int count, double median, double p99, double max) {
-    static Distribution of(DoubleStream values) {
+    public static Distribution of(DoubleStream values) {
         double[] sorted = values.sorted().toArray();
         return new Distribution(sorted.length, rank(sorted, 0.5), rank(sorted, 0.99), rank(sorted, 1));
     }
 
-    static double rounded(double value) {
+    public static double rounded(double value) {
         return Math.round(value * 1000) / 1000.0;
     }
 
