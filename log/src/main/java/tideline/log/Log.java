@@ -31,6 +31,16 @@ public final class Log implements AutoCloseable {
     private final boolean wasRestored;
     private final AtomicLong sealBefore = new AtomicLong();
 
+    /** Whoever must record an append before any reader of the log can see it. */
+    public interface Companion {
+        /**
+         * Is told what the newest map will be, and may still refuse for lack of room.
+         *
+         * @return what to run once the blocks are durable. That must not refuse.
+         */
+        Runnable prepare(ClockMap newest);
+    }
+
     private Log(Disk disk, Lineage lineage, LogLimits limits) {
         this.disk = disk;
         this.lineage = lineage;
@@ -112,8 +122,12 @@ public final class Log implements AutoCloseable {
      * @throws IllegalArgumentException if they would leave a hole or repeat a write
      */
     public void append(List<Block> blocks, long wallMillis) {
+        append(blocks, wallMillis, _ -> () -> {});
+    }
+
+    public void append(List<Block> blocks, long wallMillis, Companion companion) {
         if (!blocks.isEmpty()) {
-            appender.append(blocks, wallMillis);
+            appender.append(blocks, wallMillis, companion);
         }
     }
 

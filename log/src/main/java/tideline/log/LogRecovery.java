@@ -179,7 +179,7 @@ final class LogRecovery {
             blocks.forEach(block -> block.ranges().openings().forEach(lineage::add));
             Segment open = segments.removeLast();
             open.offsets().note(open.end(), offset);
-            segments.add(open.with(blocks, new ByteReader(note).signedLong(), offset));
+            segments.add(open.with(blocks, new ByteReader(note).signedLong()).sized(offset));
         };
     }
 

@@ -58,7 +58,7 @@ record Segment(
         return false;
     }
 
-    Segment with(List<Block> blocks, long wallMillis, long newSizeBytes) {
+    Segment with(List<Block> blocks, long wallMillis) {
         long newEnd = end;
         ClockMap newest = after;
         for (Block block : blocks) {
@@ -66,7 +66,7 @@ record Segment(
             newest = newest.advance(block.ranges());
         }
         ArrivalTimes widened = new ArrivalTimes(isEmpty() ? wallMillis : arrivalTimes.firstMillis(), wallMillis);
-        return new Segment(name, head, newEnd, newest, widened, newSizeBytes, offsets);
+        return new Segment(name, head, newEnd, newest, widened, sizeBytes, offsets);
     }
 
     Segment sealedBy(SegmentHead next, long finalSizeBytes) {

@@ -56,10 +56,10 @@ final class SegmentAppender implements AutoCloseable {
         return recent;
     }
 
-    void append(List<Block> blocks, long wallMillis) {
+    void append(List<Block> blocks, long wallMillis, Log.Companion companion) {
         try {
             blocks.forEach(block -> admit(block.ranges()));
-            guarded(() -> commit(blocks, wallMillis));
+            guarded(() -> commit(blocks, wallMillis, companion));
         } catch (RuntimeException refused) {
             logged = new CausalContext(lineage, open().after());
             throw refused;
@@ -115,7 +115,7 @@ final class SegmentAppender implements AutoCloseable {
         logged.add(ranges);
     }
 
-    private void commit(List<Block> blocks, long wallMillis) {
+    private void commit(List<Block> blocks, long wallMillis, Log.Companion companion) {
         List<byte[]> data = blocks.stream().map(Block::bytes).toList();
         long moreBytes = data.stream().mapToLong(bytes -> bytes.length).sum();
         if (!open().isEmpty() && openFile.end() + moreBytes > limits.segmentBytes()) {
@@ -124,6 +124,8 @@ final class SegmentAppender implements AutoCloseable {
         // The store may flush these writes, and is of no use without their clocks, so one bad block must not lose
         // those.
         lineageFile.save();
+        Segment next = open().with(blocks, wallMillis);
+        Runnable whenDurable = companion.prepare(next.after());
         long offset = openFile.end();
         openFile.commit(data, new ByteWriter().signedLong(wallMillis).toBytes());
 
@@ -132,9 +134,10 @@ final class SegmentAppender implements AutoCloseable {
             recent.add(position, block);
             position += block.writeCount();
         }
-        Segment grown = open().with(blocks, wallMillis, openFile.end());
+        Segment grown = next.sized(openFile.end());
         grown.offsets().note(grown.end(), openFile.end());
         spans.note(grown, offset, blocks);
+        whenDurable.run();
         catalog.change(index -> index.withOpen(grown));
     }
 

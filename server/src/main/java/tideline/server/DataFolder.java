@@ -26,6 +26,7 @@ import tideline.server.disk.DiskReserve;
 import tideline.server.disk.FolderLock;
 import tideline.server.disk.Quarantine;
 import tideline.store.rocks.RocksPaths;
+import tideline.sync.host.DiskRoom;
 
 /**
  * A replica's folder, locked against other processes for as long as this is open.
@@ -116,6 +117,15 @@ public final class DataFolder implements Closeable {
         } catch (DiskFullException _) {
             // A later start will.
         }
+    }
+
+    /** Shuts out earlier releases, once the folder has been migrated. Returns false if there is no room to. */
+    boolean raiseFormat() {
+        FolderIdentity upgraded = Objects.requireNonNull(identity).upgraded();
+        if (!upgraded.equals(identity) && DiskRoom.suffices(() -> upgraded.save(new FileDisk(path)))) {
+            identity = upgraded;
+        }
+        return upgraded.equals(identity);
     }
 
     public Path log() {

@@ -22,7 +22,10 @@ record FolderIdentity(String text) {
     static final String COPY = "replica.copy";
 
     /** Rises with any format inside the folder, or an older block would be taken for damage and set aside. */
-    private static final String FORMAT = "2";
+    private static final String FORMAT = "3";
+
+    /** Of the releases that had no outbox. */
+    private static final String EARLIER_FORMAT = "2";
 
     /** A line that folders lack if they were made by a release that never reclaimed. */
     private static final String RECLAIMS = "reclaims=true";
@@ -39,7 +42,7 @@ record FolderIdentity(String text) {
         boolean isGarbled = said == null
                 || !said.format().matches("[0-9]+")
                 || (copy != null
-                        && said.format().equals(FORMAT)
+                        && said.isKnown()
                         && !said.name().equals(name)
                         && copy.name().equals(name));
         FolderIdentity found = isGarbled && copy != null ? copy : said;
@@ -47,9 +50,10 @@ record FolderIdentity(String text) {
             throw new StartupException(
                     folder + " has no " + FILE + " that can be read, so it is not a replica's data folder");
         }
-        if (!found.format().equals(FORMAT)) {
+        if (!found.isKnown()) {
             throw new StartupException("the data folder " + folder + " has the unknown format version " + found.format()
-                    + "; this release reads version " + FORMAT + ", so run the release that wrote it");
+                    + "; this release reads versions " + EARLIER_FORMAT + " and " + FORMAT
+                    + ", so run the release that wrote it");
         }
         return found;
     }
@@ -61,6 +65,11 @@ record FolderIdentity(String text) {
 
     String name() {
         return property("name", "");
+    }
+
+    /** The same, in today's format, which earlier releases refuse. */
+    FolderIdentity upgraded() {
+        return new FolderIdentity(text.replaceFirst("(?m)^[ \\t]*format\\b.*$", "format=" + FORMAT));
     }
 
     boolean reclaimsByDefault() {
@@ -78,6 +87,10 @@ record FolderIdentity(String text) {
                     COPY, ChecksummedFile.toBytes(new ByteWriter().raw(text.getBytes(StandardCharsets.ISO_8859_1))));
         }
         return differs;
+    }
+
+    private boolean isKnown() {
+        return format().equals(FORMAT) || format().equals(EARLIER_FORMAT);
     }
 
     private String format() {

@@ -383,7 +383,7 @@ public final class Server implements AutoCloseable {
                 ? !folder.quarantine().stores().isEmpty()
                 : folder.quarantine().hasStoreInTheWay();
         boolean isRestoring = stored.reviewSetAside();
-        boolean reserved = folder.reserve().refill();
+        boolean reserved = stored.raiseFormat(folder) && folder.reserve().refill();
         return !isRestoring && folder.quarantine().clearIfSpent() && reserved;
     }
 

@@ -54,6 +54,7 @@ record StoredReplica(
         }
         StoredReplica stored = openMending(config, folder, host);
         copies.renew();
+        stored.raiseFormat(folder);
         return stored;
     }
 
@@ -82,6 +83,11 @@ record StoredReplica(
             }
         }
         return openAsItIs(config, folder, host);
+    }
+
+    /** Returns whether the folder has today's format. It waits for the migrations, which a full disk holds up. */
+    boolean raiseFormat(DataFolder folder) {
+        return storage.outbox().root().exists() && folder.raiseFormat();
     }
 
     /** Now and then, from any thread. Returns whether the replica is restoring. */

@@ -23,6 +23,9 @@ import tideline.sync.commit.CopyNotes;
 import tideline.sync.commit.FollowUps;
 import tideline.sync.commit.GroupCommitter;
 import tideline.sync.commit.InvariantChecker;
+import tideline.sync.commit.OutboxUpkeep;
+import tideline.sync.commit.OutboxWriter;
+import tideline.sync.commit.ParcelRelease;
 import tideline.sync.commit.Salvager;
 import tideline.sync.commit.StoreRecovery;
 import tideline.sync.commit.TrackedMap;
@@ -31,6 +34,7 @@ import tideline.sync.commit.Waiters;
 import tideline.sync.delta.LiveBroadcast;
 import tideline.sync.fleet.FleetTracker;
 import tideline.sync.host.Connection;
+import tideline.sync.host.DiskRoom;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Host;
 import tideline.sync.host.Storage;
@@ -43,6 +47,7 @@ import tideline.sync.metadata.MetadataSaver;
 import tideline.sync.metadata.ReplicaMetadata;
 import tideline.sync.metadata.SavedGaps;
 import tideline.sync.metadata.SavedGaps.Doubt;
+import tideline.sync.migration.Migrations;
 import tideline.sync.model.ClockMaps;
 import tideline.sync.model.FleetView;
 import tideline.sync.model.ReplicaSettings;
@@ -91,6 +96,8 @@ public final class Replica {
     private final Confirmations confirmations;
     private final Applier applier;
     private final GroupCommitter committer;
+    private final OutboxUpkeep outboxUpkeep;
+    private final ParcelRelease parcelRelease;
     private final VisibleMap visible;
     private final TrackedMap readable;
     private final InvariantChecker invariants;
@@ -118,7 +125,7 @@ public final class Replica {
     private boolean settling;
     private long settledMillis;
 
-    private Replica(ReplicaSettings settings, Host host, Storage storage) {
+    private Replica(ReplicaSettings settings, Host host, Storage storage, OutboxWriter outboxWriter) {
         env = new Environment(settings, host, storage, this::settleSoon);
         // Before the parts are made, since one may report a change at once, and the steady clock may read below zero.
         settledMillis = env.nowMillis();
@@ -136,7 +143,9 @@ public final class Replica {
                 saved != null && saved.restoring());
         applier = new Applier(env);
         var followUps = new FollowUps(env);
-        committer = new GroupCommitter(env, applier, confirmations, followUps);
+        committer = new GroupCommitter(env, outboxWriter, applier, confirmations, followUps);
+        outboxUpkeep = new OutboxUpkeep(env, outboxWriter);
+        parcelRelease = new ParcelRelease(env, confirmations);
         visible = new VisibleMap(env, confirmations);
         readable = new TrackedMap(storage.lineage(), visible::map);
         invariants = new InvariantChecker(env, visible);
@@ -178,7 +187,10 @@ public final class Replica {
     public static Replica open(ReplicaSettings settings, Host host, Storage storage) {
         StoreRecovery.run(
                 storage, settings.name(), storage.log().resumeMillis(host.loop().wallMillis()));
-        return new Replica(settings, host, storage);
+        Migrations.run(storage, settings);
+        var outboxWriter = new OutboxWriter(storage);
+        DiskRoom.suffices(outboxWriter::catchUp);
+        return new Replica(settings, host, storage, outboxWriter);
     }
 
     public void start() {
@@ -217,7 +229,8 @@ public final class Replica {
         running = false;
         links.closeAll();
         confirmations.handedOut().noteStop();
-        metadataSaver.saveLast(() -> links.fleetTracker().ifPresentOrElse(tracker -> tracker.stop(then), then));
+        outboxUpkeep.saveLast(() -> metadataSaver.saveLast(
+                () -> links.fleetTracker().ifPresentOrElse(tracker -> tracker.stop(then), then)));
     }
 
     public Connection.Listener accept(Connection connection) {
@@ -299,7 +312,10 @@ public final class Replica {
 
     /** Whether peers' writes are waiting for room on the disk, which derived data should then give up. */
     public boolean wantsRoom() {
-        return committer.isDiskFull() || applier.foundDiskFull() || installation.wantsRoom();
+        return committer.isDiskFull()
+                || applier.foundDiskFull()
+                || installation.wantsRoom()
+                || outboxUpkeep.lacksRoom();
     }
 
     /** From any thread. */
@@ -460,7 +476,9 @@ public final class Replica {
             scheduler.tick(links.streamCount());
             logMaintenance.expectFellowDepots(env.isDepot() && links.knowsOfDepots());
             committer.lookForRoom();
-            boolean needsRoom = committer.isDiskFull() || applier.foundDiskFull();
+            outboxUpkeep.tick();
+            parcelRelease.tick();
+            boolean needsRoom = committer.isDiskFull() || applier.foundDiskFull() || outboxUpkeep.lacksRoom();
             logMaintenance.tick(needsRoom, !snapshots.isEmpty());
             snapshots.tick(needsRoom);
             installation.tick(permit.isTaken());
@@ -515,6 +533,7 @@ public final class Replica {
                 metadataSaver.saveIfDue();
             }
             confirmations.handedOut().noteSaved(metadataSaver.maySayUnlinked(), metadataSaver.hasFailed());
+            outboxUpkeep.saveRootIfStaged();
             waiters.wake();
         }
     }

@@ -24,6 +24,9 @@ final class JournalScan {
     /** Segments that lack something in both copies. */
     final SortedSet<Long> incomplete = new TreeSet<>();
 
+    /** Their damaged copies, but for one that lacks only the very last frame, as after a crash. */
+    final List<String> damaged = new ArrayList<>();
+
     ClockMap shown = ClockMap.EMPTY;
     long highestStamp;
 
@@ -48,6 +51,8 @@ final class JournalScan {
             if (!contents.damaged().isEmpty()) {
                 unmended.add(number);
             }
+            (listed.sealedEnd() == 0 ? contents.damagedBeforeTheEnd() : contents.damaged())
+                    .forEach(copy -> damaged.add(copy.of(MirroredFile.nameOf(number))));
             scan(number, contents.upTo(end), listed, shownChanges);
             if (end == 0 || !contents.upTo(end).isWholeUpTo(end)) {
                 incomplete.add(number);

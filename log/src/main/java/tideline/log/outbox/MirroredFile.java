@@ -35,8 +35,9 @@ final class MirroredFile implements AutoCloseable {
     /**
      * @param frames those that are sound in either copy
      * @param damaged the copies that lack one of them
+     * @param damagedBeforeTheEnd those that lack one other than the last
      */
-    record Contents(List<Frame> frames, Set<Copy> damaged) {
+    record Contents(List<Frame> frames, Set<Copy> damaged, Set<Copy> damagedBeforeTheEnd) {
         long end() {
             return frames.isEmpty() ? 0 : frames.getLast().end();
         }
@@ -44,7 +45,7 @@ final class MirroredFile implements AutoCloseable {
         /** Without any frame beyond the known end, which was refused. */
         Contents upTo(long knownEnd) {
             return new Contents(
-                    frames.stream().filter(frame -> frame.end() <= knownEnd).toList(), damaged);
+                    frames.stream().filter(frame -> frame.end() <= knownEnd).toList(), damaged, damagedBeforeTheEnd);
         }
 
         boolean isWholeUpTo(long knownEnd) {
@@ -124,13 +125,17 @@ final class MirroredFile implements AutoCloseable {
             List<Frame> inB = framesOf(b, number);
             List<Frame> frames = merge(inA, inB);
             Set<Copy> damaged = EnumSet.noneOf(Copy.class);
-            if (!areSame(frames, inA)) {
-                damaged.add(Copy.A);
+            Set<Copy> damagedEarlier = EnumSet.noneOf(Copy.class);
+            for (Copy copy : Copy.values()) {
+                int same = countSame(frames, copy == Copy.A ? inA : inB);
+                if (same < frames.size()) {
+                    damaged.add(copy);
+                }
+                if (same < frames.size() - 1) {
+                    damagedEarlier.add(copy);
+                }
             }
-            if (!areSame(frames, inB)) {
-                damaged.add(Copy.B);
-            }
-            return new Contents(frames, damaged);
+            return new Contents(frames, damaged, damagedEarlier);
         }
     }
 
@@ -236,15 +241,14 @@ final class MirroredFile implements AutoCloseable {
         return merged;
     }
 
-    private static boolean areSame(List<Frame> all, List<Frame> some) {
-        if (all.size() != some.size()) {
-            return false;
+    /** From the start. */
+    private static int countSame(List<Frame> all, List<Frame> some) {
+        int same = 0;
+        while (same < Math.min(all.size(), some.size())
+                && all.get(same).offset == some.get(same).offset
+                && Arrays.equals(all.get(same).payload, some.get(same).payload)) {
+            same++;
         }
-        for (int i = 0; i < all.size(); i++) {
-            if (!Arrays.equals(all.get(i).payload, some.get(i).payload)) {
-                return false;
-            }
-        }
-        return true;
+        return same;
     }
 }

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import tideline.base.disk.Disk;
 import tideline.base.disk.DiskFullException;
 import tideline.clock.CausalContext;
@@ -51,6 +52,7 @@ public final class Outbox implements AutoCloseable {
     private final Segments segments;
     private final List<Consumer<Entry>> listeners = new CopyOnWriteArrayList<>();
     private final List<String> losses = new ArrayList<>();
+    private final List<String> damagedAtStart;
     private final boolean isNew;
 
     private Outbox(Disk disk, Lineage lineage, int segmentBytes) {
@@ -64,6 +66,7 @@ public final class Outbox implements AutoCloseable {
             losses.add(Root.NAME);
         }
         scan.incomplete.forEach(number -> losses.add(MirroredFile.nameOf(number)));
+        damagedAtStart = scan.damaged;
         isNew = !root.exists() && losses.isEmpty();
     }
 
@@ -85,6 +88,12 @@ public final class Outbox implements AutoCloseable {
     /** The files that lacked something in both copies at the start. The replica may then have forgotten anything. */
     public List<String> losses() {
         return List.copyOf(losses);
+    }
+
+    /** The single copies that were damaged at the start, by more than an unfinished commit. */
+    public List<String> damaged() {
+        return Stream.concat(root.unreadableCopies().stream(), damagedAtStart.stream())
+                .toList();
     }
 
     public Root root() {
@@ -177,8 +186,14 @@ public final class Outbox implements AutoCloseable {
                     at < end && (entries.isEmpty() || bytes < maxBytes);
                     at = segments.nextParcel(at + 1)) {
                 if (reader.read(at) instanceof Parcel parcel) {
-                    entries.add(new Entry(at, parcel));
-                    bytes += Blocks.sizeBytes(parcel.blocks());
+                    // A fleet's map takes far more memory than a few writes do, so equal ones are shared.
+                    boolean shares = !entries.isEmpty()
+                            && entries.getLast().parcel.needs().equals(parcel.needs());
+                    entries.add(new Entry(
+                            at,
+                            shares ? parcel.withNeeds(entries.getLast().parcel.needs()) : parcel));
+                    bytes += Blocks.sizeBytes(parcel.blocks())
+                            + (shares ? 0 : 2L * Long.BYTES * parcel.needs().size());
                 }
             }
         }

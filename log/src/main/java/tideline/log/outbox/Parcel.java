@@ -85,6 +85,10 @@ public record Parcel(
         return out.toBytes();
     }
 
+    Parcel withNeeds(ClockMap equal) {
+        return new Parcel(equal, blocks, hashBefore, hashAfter, isBlind, signature);
+    }
+
     public Parcel withSignature(byte[] signed) {
         return new Parcel(needs, blocks, hashBefore, hashAfter, isBlind, signed);
     }

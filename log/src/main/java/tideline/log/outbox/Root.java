@@ -2,10 +2,12 @@ package tideline.log.outbox;
 
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
@@ -43,6 +45,7 @@ public final class Root {
 
     private final Disk disk;
     private final IntSupplier spareBytes;
+    private final boolean existed;
     private final boolean wasLost;
 
     /** By this run, for each copy. A file that was copied here, or that a snapshot shares, may need room to be overwritten. */
@@ -77,6 +80,7 @@ public final class Root {
         needsMending = a.sequence != b.sequence;
         // Two copies look alike even if the second one's fsync failed.
         doubtful = sequence == 0 ? Copy.A : !needsMending ? a.writtenLast : a.sequence < b.sequence ? Copy.A : Copy.B;
+        existed = sequence > 0;
         wasLost = sequence == 0 && (isOnDisk(Copy.A) || isOnDisk(Copy.B));
     }
 
@@ -153,8 +157,17 @@ public final class Root {
         return wasLost;
     }
 
-    synchronized boolean exists() {
-        return sequence > 0;
+    /** The copies that cannot be read, of a root that can. */
+    synchronized List<String> unreadableCopies() {
+        return Stream.of(Copy.values())
+                .filter(copy -> existed && read(copy).sequence == 0)
+                .map(copy -> copy.of(NAME))
+                .toList();
+    }
+
+    /** Whether it has ever been saved. Does no IO. */
+    public boolean exists() {
+        return existed || savedRevision > 0;
     }
 
     /** Does no IO. */

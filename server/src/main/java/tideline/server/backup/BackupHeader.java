@@ -10,14 +10,18 @@ import tideline.log.UnknownFormatException;
  * What a backup is of.
  *
  * @param metadata the replica's metadata file, which names its fleet; or empty
- * @param map exactly the writes that it holds
+ * @param map exactly the writes that its snapshot holds
+ * @param hasParcels whether the outbox follows the snapshot, as it does in every new backup
  */
-public record BackupHeader(String replica, long takenMillis, byte[] metadata, ClockMap map) {
-    private static final int VERSION = 2;
+public record BackupHeader(String replica, long takenMillis, byte[] metadata, ClockMap map, boolean hasParcels) {
+    private static final int VERSION = 3;
+
+    /** Of the releases that had no outbox. */
+    private static final int WITHOUT_PARCELS = 2;
 
     byte[] toBytes() {
         ByteWriter out = new ByteWriter()
-                .oneByte(VERSION)
+                .oneByte(hasParcels ? VERSION : WITHOUT_PARCELS)
                 .string(replica)
                 .signedLong(takenMillis)
                 .sized(metadata);
@@ -27,9 +31,10 @@ public record BackupHeader(String replica, long takenMillis, byte[] metadata, Cl
 
     static BackupHeader readFrom(ByteReader in) {
         int version = in.oneByte();
-        if (version != VERSION) {
+        if (version != VERSION && version != WITHOUT_PARCELS) {
             throw new UnknownFormatException("the backup", version, VERSION);
         }
-        return new BackupHeader(Clock.readWriter(in), in.signedLong(), in.sized(), ClockMap.readFrom(in));
+        return new BackupHeader(
+                Clock.readWriter(in), in.signedLong(), in.sized(), ClockMap.readFrom(in), version == VERSION);
     }
 }

@@ -6,6 +6,8 @@ import java.util.Arrays;
 import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.ByteReader;
+import tideline.clock.ClockMap;
+import tideline.log.outbox.Parcel;
 
 /** Reads what a {@link BackupWriter} wrote. */
 public final class BackupReader {
@@ -15,6 +17,7 @@ public final class BackupReader {
     private final Tap tap;
     private final CRC32 checksum = new CRC32();
     private final BackupHeader header;
+    private ClockMap lastNeeds;
 
     /** Is shown every byte that is read. */
     public interface Tap {
@@ -37,6 +40,7 @@ public final class BackupReader {
         }
         tap.accept(magic);
         header = BackupHeader.readFrom(new ByteReader(part()));
+        lastNeeds = header.map();
     }
 
     public BackupHeader header() {
@@ -49,9 +53,21 @@ public final class BackupReader {
         return chunk.length == 0 ? null : chunk;
     }
 
-    /** Checks the rest. */
+    /** Once the chunks have been read. Null after the last. */
+    public @Nullable Parcel nextParcel() throws IOException {
+        byte[] bytes = header.hasParcels() ? nextChunk() : null;
+        if (bytes == null) {
+            return null;
+        }
+        Parcel parcel = Parcel.readFrom(new ByteReader(bytes), lastNeeds);
+        lastNeeds = parcel.needs();
+        return parcel;
+    }
+
+    /** Checks the rest, from the first chunk on. */
     public void readToEnd() throws IOException {
         while (nextChunk() != null) {}
+        while (nextParcel() != null) {}
     }
 
     private byte[] part() throws IOException {

@@ -6,16 +6,21 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.zip.CRC32;
 import tideline.base.bytes.ByteWriter;
+import tideline.clock.ClockMap;
+import tideline.log.outbox.Outbox;
 import tideline.store.api.SnapshotChunk;
 import tideline.store.api.SnapshotReader;
 
 /**
  * A backup is a full snapshot, the same that an empty replica would be sent, so it does not depend on how the store
  * lays out its files. After the magic come parts, each {@code length:4 checksum:4 bytes}: the header, the snapshot's
- * chunks, and an empty one. Each checksum covers all the parts so far, so none can be lost or moved unseen.
+ * chunks, an empty one, the outbox's parcels, and another empty one. A parcel's needs are changes from the previous
+ * parcel's, or the header's map. Each checksum covers all the parts so far, so none can be lost or moved unseen.
  */
 public final class BackupWriter {
     static final byte[] MAGIC = "tideline backup\n".getBytes(US_ASCII);
+
+    private static final int READ_BYTES = 1 << 20;
 
     private final OutputStream out;
     private final CRC32 checksum = new CRC32();
@@ -24,7 +29,10 @@ public final class BackupWriter {
         this.out = out;
     }
 
-    public static void write(BackupHeader header, SnapshotReader snapshot, OutputStream out) throws IOException {
+    /** @param outboxEnd parcels from this position on are left out */
+    public static void write(
+            BackupHeader header, SnapshotReader snapshot, Outbox outbox, long outboxEnd, OutputStream out)
+            throws IOException {
         var writer = new BackupWriter(out);
         out.write(MAGIC);
         writer.part(header.toBytes());
@@ -32,6 +40,24 @@ public final class BackupWriter {
             writer.part(chunk);
         }
         writer.part(new byte[0]);
+        writer.parcels(outbox, outboxEnd, header.map());
+        writer.part(new byte[0]);
+    }
+
+    private void parcels(Outbox outbox, long end, ClockMap firstBase) throws IOException {
+        ClockMap base = firstBase;
+        for (long position = 0; position < end; ) {
+            Outbox.Read read = outbox.read(position, READ_BYTES);
+            for (Outbox.Entry entry : read.entries()) {
+                if (entry.position() < end) {
+                    var bytes = new ByteWriter();
+                    entry.parcel().writeTo(bytes, base);
+                    part(bytes.toBytes());
+                    base = entry.parcel().needs();
+                }
+            }
+            position = read.next();
+        }
     }
 
     private void part(byte[] bytes) throws IOException {

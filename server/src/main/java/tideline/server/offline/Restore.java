@@ -2,12 +2,17 @@ package tideline.server.offline;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import tideline.base.bytes.MalformedException;
 import tideline.base.disk.FileDisk;
 import tideline.base.disk.FileTrees;
 import tideline.clock.Lineage;
 import tideline.log.Log;
 import tideline.log.LogLimits;
+import tideline.log.outbox.Outbox;
+import tideline.log.outbox.Parcel;
+import tideline.record.block.Blocks;
 import tideline.server.DataFolder;
 import tideline.server.StartupException;
 import tideline.server.backup.BackupReader;
@@ -17,9 +22,12 @@ import tideline.sync.metadata.ReplicaMetadata;
 
 /**
  * Makes a data folder from a backup. The replica starts from it as restoring, on a new clock, and its peers send what
- * came since, its own later writes included. A restore that is killed half-way leaves an empty replica.
+ * came since, its own later writes included. The first start migrates it as it would an old folder. A restore that is killed half-way leaves an empty replica.
  */
 public final class Restore {
+    private static final int BATCH_BYTES = 1 << 20;
+    private static final int BATCH_PARCELS = 500;
+
     private Restore() {}
 
     /** @param name the backup's own, or another to seed a new replica */
@@ -59,6 +67,25 @@ public final class Restore {
             log.saveLineage();
             installer.install(backup.header().map());
             log.raise(backup.header().map());
+            restoreParcels(backup, folder, lineage, log.limits());
+        }
+    }
+
+    private static void restoreParcels(BackupReader backup, DataFolder folder, Lineage lineage, LogLimits limits)
+            throws IOException {
+        try (Outbox outbox = Outbox.open(new FileDisk(folder.outbox()), lineage, limits.segmentBytes())) {
+            List<Parcel> batch = new ArrayList<>();
+            long bytes = 0;
+            while (backup.nextParcel() instanceof Parcel parcel) {
+                batch.add(parcel);
+                bytes += Blocks.sizeBytes(parcel.blocks());
+                if (bytes >= BATCH_BYTES || batch.size() >= BATCH_PARCELS) {
+                    outbox.keep(batch);
+                    batch.clear();
+                    bytes = 0;
+                }
+            }
+            outbox.keep(batch);
         }
     }
 }

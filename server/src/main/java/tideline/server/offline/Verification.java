@@ -1,6 +1,7 @@
 package tideline.server.offline;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -14,6 +15,7 @@ import tideline.clock.Lineage;
 import tideline.log.LineageCopy;
 import tideline.log.LogDamagedException;
 import tideline.log.LogInspection;
+import tideline.log.outbox.Outbox;
 import tideline.server.DataFolder;
 import tideline.server.disk.Quarantine;
 import tideline.store.StoreInspection;
@@ -42,6 +44,7 @@ public record Verification(long loggedWrites, long storedRecords, List<String> p
         if (disk.list().contains(ReplicaMetadata.FILE) && Memo.load(disk) == null) {
             problems.add("log/" + ReplicaMetadata.FILE + " is damaged");
         }
+        inspectOutbox(folder, lineage, problems);
         if (folder.isIdentityInDoubt()) {
             problems.add("replica.properties differs from its copy");
         }
@@ -54,6 +57,18 @@ public record Verification(long loggedWrites, long storedRecords, List<String> p
                 log == null ? 0 : log.extent().end() - log.extent().start(),
                 store == null ? 0 : store.records(),
                 problems);
+    }
+
+    private static void inspectOutbox(DataFolder folder, Lineage lineage, List<String> problems) {
+        if (!Files.isDirectory(folder.outbox())) {
+            return;
+        }
+        try (Outbox outbox = Outbox.open(new FileDisk(folder.outbox()), lineage, Integer.MAX_VALUE)) {
+            outbox.losses().forEach(file -> problems.add("outbox/" + file + " is damaged in both copies"));
+            outbox.damaged()
+                    .forEach(file ->
+                            problems.add("outbox/" + file + " is damaged, and will be mended from its other copy"));
+        }
     }
 
     private static @Nullable LogInspection inspectLog(

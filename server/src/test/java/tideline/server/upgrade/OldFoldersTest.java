@@ -2,11 +2,14 @@ package tideline.server.upgrade;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -14,6 +17,7 @@ import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tideline.log.outbox.Parcel;
 import tideline.server.backup.BackupReader;
 import tideline.server.offline.Restore;
 
@@ -52,6 +56,21 @@ class OldFoldersTest {
             var status = train.get("/v1/status").json();
             assertEquals("offline", status.get("state").asText());
             assertEquals(100, status.get("unsent_writes").asInt());
+        }
+    }
+
+    @Test
+    void aTrainsUnsentWritesBecomeParcelsAndItsFolderThenShutsOutTheOldRelease() throws Exception {
+        try (var train = release.serve("snapshot/train-1", NOBODY)) {
+            List<Parcel> parcels = new ArrayList<>();
+            train.storage().outbox().forEach(entry -> parcels.add(entry.parcel()));
+
+            assertEquals(100, parcels.stream().mapToLong(Parcel::writeCount).sum());
+            assertEquals(
+                    train.storage().log().extent().newest(),
+                    train.storage().outbox().shown());
+            assertTrue(
+                    release.text("snapshot/train-1/replica.properties").lines().anyMatch("format=3"::equals));
         }
     }
 

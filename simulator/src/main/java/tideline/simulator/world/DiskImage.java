@@ -69,7 +69,11 @@ public record DiskImage(
     DiskImage withLogDamaged(Consumer<MemoryDisk> damage) {
         MemoryDisk damaged = disk.copy();
         damage.accept(damaged);
-        MemoryDisk successor = new MemoryDisk();
+        MemoryDisk successor = damaged.copy();
+        for (String name : damaged.list()) {
+            (name.startsWith(OUTBOX) ? damaged : successor).delete(name);
+        }
+        successor.syncFolder();
         if (Memo.load(damaged) instanceof ReplicaMetadata metadata) {
             metadata.afterDamage().save(successor);
         }

@@ -10,6 +10,7 @@ import tideline.log.Log;
 import tideline.log.SalvagedLog;
 import tideline.log.outbox.Outbox;
 import tideline.simulator.audit.AuditedStore;
+import tideline.simulator.audit.OutboxAudit;
 import tideline.simulator.audit.PeerClaims;
 import tideline.simulator.audit.StateAudit;
 import tideline.simulator.audit.StorageAudit;
@@ -36,6 +37,7 @@ public final class SimulatedProcess {
     private final StateAudit stateAudit;
     private @Nullable Log log;
     private @Nullable StorageAudit storageAudit;
+    private @Nullable OutboxAudit outboxAudit;
     private @Nullable Replica replica;
     private WriteSet saved = WriteSet.EMPTY;
     private boolean ended;
@@ -60,7 +62,10 @@ public final class SimulatedProcess {
             return false;
         }
         store.prepareSnapshots(fleet.preparesSnapshots());
+        Outbox outbox =
+                Outbox.open(atStart.outboxFolder(), lineage, machine.limits().segmentBytes());
         storageAudit = new StorageAudit(fleet.ledger(), machine.settings(), log, store, atStart.held());
+        outboxAudit = new OutboxAudit(fleet.ledger(), machine.settings(), outbox, log);
         Host host = new Host(
                 loop,
                 machine,
@@ -70,8 +75,7 @@ public final class SimulatedProcess {
                 this::note);
         List<SalvagedLog> salvage =
                 atStart.setAside().stream().map(SalvagedLog::new).toList();
-        Outbox outbox =
-                Outbox.open(atStart.outboxFolder(), lineage, machine.limits().segmentBytes());
+
         replica = Replica.open(
                 machine.settings(), host, new Storage(atStart.disk(), lineage, log, outbox, store, salvage));
         storageAudit.check();
@@ -84,6 +88,7 @@ public final class SimulatedProcess {
     /** Time alone can make a state untrue, so this also runs before each step. */
     void auditState() {
         if (replica != null) {
+            Objects.requireNonNull(outboxAudit).check();
             stateAudit.check(replica.state(), store.shown().writes(), fleet.nowMillis());
         }
     }
@@ -115,6 +120,7 @@ public final class SimulatedProcess {
 
     void noteSaved(WriteSet writes) {
         saved = saved.plus(writes);
+        Objects.requireNonNull(outboxAudit).requireParcelsFor(writes);
     }
 
     WireTap tap(Machine peer) {

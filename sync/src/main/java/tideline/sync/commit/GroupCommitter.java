@@ -85,10 +85,11 @@ public final class GroupCommitter {
     private long retryDeliveriesMillis;
     private long retryFollowUpMillis = Long.MIN_VALUE;
 
-    public GroupCommitter(Environment env, Applier applier, Confirmations confirmations, FollowUps followUps) {
+    public GroupCommitter(
+            Environment env, OutboxWriter outbox, Applier applier, Confirmations confirmations, FollowUps followUps) {
         this.followUps = followUps;
         this.env = env;
-        this.logWriter = new LogWriter(env, followUps);
+        this.logWriter = new LogWriter(env, outbox, followUps);
         this.heavy = new HeavyRequests(env, followUps);
         this.applier = applier;
         this.gatherUntilMillis = env.nowMillis();

@@ -16,6 +16,7 @@ import tideline.clock.Stamps;
 import tideline.clock.Tag;
 import tideline.clock.TickRanges;
 import tideline.clock.WallTime;
+import tideline.log.outbox.Parcel;
 import tideline.record.Write;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
@@ -77,6 +78,7 @@ final class LogWriter {
     /** Opened by its first write, so that a restart without writes leaves no trace in the fleet's lineage. */
     private final RunningClock running;
 
+    private final OutboxWriter outbox;
     private final ReceiptFile receipts;
     private final FollowUps followUps;
 
@@ -84,9 +86,14 @@ final class LogWriter {
     private volatile boolean isInstalling;
     private long lastStampMillis;
     private long lastTick;
+
+    /** Of the running clock's commits so far. */
+    private long runningHash = Parcel.FIRST_HASH;
+
     private CausalContext logged;
 
-    LogWriter(Environment env, FollowUps followUps) {
+    LogWriter(Environment env, OutboxWriter outbox, FollowUps followUps) {
+        this.outbox = outbox;
         this.followUps = followUps;
         this.env = env;
         this.running = env.runningClock();
@@ -159,7 +166,8 @@ final class LogWriter {
             receipts.write(receiptsOf(requests, answers));
             noteBlindEdits(blind, blocks, now);
         }
-        List<TickRanges> spans = blocks.stream().map(Block::ranges).toList();
+        List<Block> local = List.copyOf(blocks);
+        List<TickRanges> spans = local.stream().map(Block::ranges).toList();
         spans.forEach(logged::add);
 
         List<RemoteBatch.Outcome> outcomes = new ArrayList<>();
@@ -179,7 +187,7 @@ final class LogWriter {
                 forgetAllBut(blocks);
             }
         }
-        append(blocks, writes.size());
+        append(blocks, local);
         return new Commit(writes, spans, answers, outcomes);
     }
 
@@ -221,7 +229,7 @@ final class LogWriter {
             }
             receipts.write(receiptsOf(drafted.group(), answers));
             noteBlindEdits(drafted.blind(), finished.blocks(), now);
-            append(finished.blocks(), Blocks.writeCount(finished.blocks()));
+            append(finished.blocks(), finished.blocks());
             forgetAllBut(List.of());
         }
         return new Commit(
@@ -246,7 +254,7 @@ final class LogWriter {
         // The store makes room for local writes as it prepares them.
         env.store().prepare(List.of(), env.name(), new Tag(running.id(), 0), now.wallMillis());
         List<Block> blocks = Blocks.encode(batch.writes(), env.lineage());
-        appendAfterAllThatIsShown(blocks);
+        appendAfterAllThatIsShown(blocks, parcelOf(blocks, Parcel.NO_HASH));
         disputed.noteLogged(batch);
         forgetAllBut(List.of());
         return new Commit(batch.writes(), blocks.stream().map(Block::ranges).toList(), List.of(), List.of());
@@ -268,7 +276,7 @@ final class LogWriter {
         if (!writes.isEmpty()) {
             open(pass.clock());
             blocks = Blocks.encode(writes, env.lineage());
-            appendAfterAllThatIsShown(blocks);
+            appendAfterAllThatIsShown(blocks, parcelOf(blocks, Parcel.NO_HASH));
             forgetAllBut(List.of());
         }
         pass.noteLogged(writes);
@@ -281,7 +289,7 @@ final class LogWriter {
     }
 
     void raise(ClockMap installed) {
-        env.log().raise(installed);
+        outbox.raise(installed);
         forgetAllBut(List.of());
     }
 
@@ -293,10 +301,13 @@ final class LogWriter {
         leaveClockIfStampsMustFall(now);
     }
 
-    private void append(List<Block> blocks, long localWrites) {
+    /** @param local those of the blocks that are the running clock's */
+    private void append(List<Block> blocks, List<Block> local) {
+        long localWrites = Blocks.writeCount(local);
+        List<Parcel> parcels = parcelOf(local, runningHash);
         running.useThrough(lastTick + localWrites);
         try {
-            appendAfterAllThatIsShown(blocks);
+            appendAfterAllThatIsShown(blocks, parcels);
         } catch (DiskFullException e) {
             running.useThrough(lastTick);
             forgetAllBut(List.of());
@@ -304,22 +315,34 @@ final class LogWriter {
         }
         lastTick += localWrites;
         if (localWrites > 0) {
+            runningHash = parcels.getFirst().hashAfter();
             receipts.keep();
             followUps.keep();
         }
+    }
+
+    /** None if there are no blocks. What the store shows now includes all that it showed as the writes were made. */
+    private List<Parcel> parcelOf(List<Block> local, long hashBefore) {
+        if (local.isEmpty()) {
+            return List.of();
+        }
+        // Without the clock's own head, all the commits in a tunnel have the same needs.
+        TickRanges first = local.getFirst().ranges();
+        ClockMap needs = env.store().applied().where(head -> first.indexOf(head.clock()) < 0);
+        return List.of(Parcel.ofCommit(needs, local, hashBefore, false));
     }
 
     /**
      * The store shows a snapshot a moment before the log is raised to it. A write that has seen it must be logged after that,
      * or the log would give it back without what it followed, should the store be lost.
      */
-    private void appendAfterAllThatIsShown(List<Block> blocks) {
+    private void appendAfterAllThatIsShown(List<Block> blocks, List<Parcel> parcels) {
         ClockMap unlogged = isInstalling ? env.store().applied().where(head -> !logged.covers(head)) : ClockMap.EMPTY;
         if (!unlogged.isEmpty()) {
-            env.log().raise(unlogged);
+            outbox.raise(unlogged);
             logged.add(unlogged);
         }
-        env.log().append(blocks, env.steadyWallMillis());
+        outbox.append(blocks, parcels, env.steadyWallMillis());
     }
 
     private void noteBlindEdits(BlindEdits blind, List<Block> local, Moment now) {
@@ -352,6 +375,7 @@ final class LogWriter {
 
     private void leaveClock(long next) {
         running.replace(next);
+        runningHash = Parcel.FIRST_HASH;
         lastTick = 0;
     }
 

@@ -74,6 +74,9 @@ public sealed interface ReplicaEvent {
     /** @param complete false if some writes in a log that was set aside depend on others that nobody has sent */
     record Salvaged(boolean complete) implements ReplicaEvent {}
 
+    /** One copy of a file lacked something that the other had. A crash in the middle of a commit does that too. */
+    record OutboxMended(String file) implements ReplicaEvent {}
+
     /** @param rewritten false if there was no room to */
     record LineageDamaged(boolean rewritten) implements ReplicaEvent {}
 
@@ -143,6 +146,9 @@ public sealed interface ReplicaEvent {
                 complete
                         ? "every write that could be read from the damaged log is back"
                         : "the damaged log had writes that no peer has sent back, and any after them wait; see 'tideline salvage'";
+            case OutboxMended(var file) ->
+                "outbox/%s is mended from its other copy; unless the replica has just crashed, check the disk"
+                        .formatted(file);
             case LineageDamaged(var rewritten) ->
                 "the lineage's file was damaged, and %s; check the disk"
                         .formatted(rewritten ? "is rewritten" : "there is no room to rewrite it");

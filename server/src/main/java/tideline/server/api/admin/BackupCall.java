@@ -31,10 +31,17 @@ public final class BackupCall {
         Storage storage = replica.storage();
         byte[] metadata = requireNonNullElse(storage.disk().readAll(ReplicaMetadata.FILE), new byte[0]);
         return Response.of(200, "application/octet-stream", out -> {
+            // Before the snapshot, so that no parcel is of a later instant.
+            long outboxEnd = storage.outbox().end();
+            ClockMap inParcels = storage.outbox().lastTags();
             try (SnapshotReader snapshot = storage.store().readSnapshot(ClockMap.EMPTY)) {
-                replica.noteBackedUp(snapshot.map());
+                replica.noteBackedUp(snapshot.map().union(inParcels));
                 BackupWriter.write(
-                        new BackupHeader(name, System.currentTimeMillis(), metadata, snapshot.map()), snapshot, out);
+                        new BackupHeader(name, System.currentTimeMillis(), metadata, snapshot.map(), true),
+                        snapshot,
+                        storage.outbox(),
+                        outboxEnd,
+                        out);
             }
         });
     }

@@ -17,6 +17,7 @@ import tideline.record.Field;
 import tideline.record.Key;
 import tideline.record.Op;
 import tideline.simulator.scripted.Script;
+import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.Socket;
 import tideline.sync.model.ReplicaState;
@@ -112,6 +113,13 @@ class BoundsTest extends Script {
                 // A depot also keeps its view of the fleet, which must not have grown with the tunnels.
                 assertTrue(files.remove("fleet") && machine.disk().readAll("fleet").length < 300);
             }
+            // Two copies each of the root and of one segment.
+            List<String> outbox = files.stream()
+                    .filter(name -> name.startsWith(DiskImage.OUTBOX))
+                    .toList();
+            assertTrue(outbox.size() == 4
+                    && outbox.stream().allMatch(name -> machine.disk().sizeOf(name) < 20_000));
+            files.removeAll(outbox);
             assertTrue(files.remove("open-spans") && machine.disk().sizeOf("open-spans") < 2_000);
             assertTrue(files.remove("memo-room") && machine.disk().sizeOf("memo-room") <= 8_192);
             assertTrue(files.remove("memo-seal") && machine.disk().sizeOf("memo-seal") == 0);

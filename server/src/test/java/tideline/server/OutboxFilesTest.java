@@ -1,0 +1,102 @@
+package tideline.server;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tideline.log.outbox.Outbox;
+import tideline.log.outbox.Parcel;
+import tideline.server.backup.BackupReader;
+import tideline.server.offline.Restore;
+import tideline.server.offline.Verification;
+
+class OutboxFilesTest {
+    @TempDir
+    Path dir;
+
+    @Test
+    void aBackupBringsBackTheParcels() throws Exception {
+        List<Parcel> parcels;
+        byte[] backup;
+        try (var depot = TestServer.depot(dir.resolve("first"), "depot-1")) {
+            write(depot);
+            parcels = parcelsIn(depot.storage().outbox());
+            try (var in = depot.uri("/v1/backup").toURL().openStream()) {
+                backup = in.readAllBytes();
+            }
+        }
+        assertEquals(3, parcels.size());
+
+        Restore.run(new BackupReader(new ByteArrayInputStream(backup), _ -> {}), dir.resolve("depot-1"), "depot-1");
+
+        try (var depot = TestServer.depot(dir, "depot-1")) {
+            assertEquals(parcels, parcelsIn(depot.storage().outbox()));
+            assertEquals(
+                    depot.storage().log().extent().newest(),
+                    depot.storage().outbox().shown());
+        }
+    }
+
+    @Test
+    void verifyReportsDamageToOneCopyAndAStartMendsIt() throws Exception {
+        try (var train = TestServer.train(dir, "train-1", "127.0.0.1:1")) {
+            write(train);
+        }
+        assertEquals(List.of(), problems());
+
+        spoil("000000000001.b");
+        assertEquals(List.of("outbox/000000000001.b is damaged, and will be mended from its other copy"), problems());
+
+        try (var train = TestServer.train(dir, "train-1", "127.0.0.1:1")) {
+            TestServer.eventually(
+                    "mended", () -> train.storage().outbox().unmended().isEmpty());
+            assertEquals(3, parcelsIn(train.storage().outbox()).size());
+        }
+        assertEquals(List.of(), problems());
+    }
+
+    @Test
+    void verifyReportsDamageToBothCopies() throws Exception {
+        try (var train = TestServer.train(dir, "train-1", "127.0.0.1:1")) {
+            write(train);
+        }
+
+        spoil("000000000001.a");
+        spoil("000000000001.b");
+
+        assertEquals(List.of("outbox/000000000001 is damaged in both copies"), problems());
+    }
+
+    private static void write(TestServer train) throws Exception {
+        for (int i = 0; i < 3; i++) {
+            assertEquals(
+                    200, train.put("/v1/records/defects/d" + i, "{\"mm\":3}").status());
+        }
+    }
+
+    private void spoil(String file) throws IOException {
+        try (var channel = FileChannel.open(dir.resolve("train-1/outbox/" + file), StandardOpenOption.WRITE)) {
+            channel.write(ByteBuffer.wrap(new byte[16]), 80);
+        }
+    }
+
+    private List<String> problems() throws Exception {
+        try (DataFolder folder = DataFolder.open(dir.resolve("train-1"), "train-1")) {
+            return Verification.of(folder, _ -> {}, _ -> {}).problems();
+        }
+    }
+
+    private static List<Parcel> parcelsIn(Outbox outbox) {
+        List<Parcel> parcels = new ArrayList<>();
+        outbox.forEach(entry -> parcels.add(entry.parcel()));
+        return parcels;
+    }
+}
