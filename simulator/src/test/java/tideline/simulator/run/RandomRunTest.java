@@ -4,25 +4,38 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tideline.simulator.world.Fleet;
 
+/** A developer's run takes a few fixed seeds. With {@code CI} set, it takes many more, and some that are new each time. */
 class RandomRunTest {
     @Test
-    void everyPromiseHoldsUnderRandomFaultsAndEveryMilestoneIsReached() {
-        SeedBatch seeds =
-                SeedBatch.run(Simulation.PROTOCOL, 1, 300, Runtime.getRuntime().availableProcessors(), 1, _ -> {});
+    void everyPromiseHoldsUnderRandomFaultsAndInCiEveryMilestoneIsReached() {
+        SeedBatch seeds = passing(Simulation.PROTOCOL, 1, isCi() ? 300 : 50);
 
-        assertEquals(List.of(), seeds.failures());
-        assertEquals(List.of(), Simulation.PROTOCOL.missedBy(seeds.milestones()));
+        // Fifty seeds are too few to reach the rarest milestones.
+        if (isCi()) {
+            assertEquals(List.of(), Simulation.PROTOCOL.missedBy(seeds.milestones()));
+        }
     }
 
     @Test
-    void andWhileCertificatesAreRevoked() {
-        SeedBatch seeds = SeedBatch.run(
-                Simulation.REVOCATIONS, 1, 100, Runtime.getRuntime().availableProcessors(), 1, _ -> {});
+    void everyPromiseHoldsWhileCertificatesAreRevoked() {
+        passing(Simulation.REVOCATIONS, 1, isCi() ? 100 : 20);
+    }
 
-        assertEquals(List.of(), seeds.failures());
+    @EnabledIf("isCi")
+    @ParameterizedTest
+    @CsvSource({"PROTOCOL, 50", "REVOCATIONS, 20"})
+    void everyPromiseHoldsOnFreshSeeds(Simulation simulation, int count) {
+        long first = ThreadLocalRandom.current().nextLong(1_000_000, 1_000_000_000_000L);
+        System.out.printf("Fresh seeds: %s --seed %d --seeds %d%n", simulation.command(), first, count);
+
+        passing(simulation, first, count);
     }
 
     @Test
@@ -31,6 +44,17 @@ class RandomRunTest {
             assertEquals(fingerprint(seed), fingerprint(seed), "seed " + seed);
         }
         assertNotEquals(fingerprint(1), fingerprint(2));
+    }
+
+    private static boolean isCi() {
+        return System.getenv("CI") != null;
+    }
+
+    private static SeedBatch passing(Simulation simulation, long first, int count) {
+        SeedBatch seeds =
+                SeedBatch.run(simulation, first, count, Runtime.getRuntime().availableProcessors(), 1, _ -> {});
+        assertEquals(List.of(), seeds.failures());
+        return seeds;
     }
 
     private static long fingerprint(long seed) {
