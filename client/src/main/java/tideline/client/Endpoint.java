@@ -3,6 +3,7 @@ package tideline.client;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Objects;
 import org.apache.hc.core5.net.URIAuthority;
@@ -16,13 +17,15 @@ import org.jspecify.annotations.Nullable;
  *     beside it is heeded.
  * @param replica the name that its certificate must have. Every replica's is good for 127.0.0.1, so give it there.
  * @param revocations further PEM files that list revoked certificates, if they are there
+ * @param certificate the only certificate that is accepted, whoever signed it and whichever hosts it names
  */
 public record Endpoint(
         URI url,
         @Nullable String token,
         @Nullable Path authority,
         @Nullable String replica,
-        List<Path> revocations) {
+        List<Path> revocations,
+        @Nullable X509Certificate certificate) {
     public Endpoint {
         revocations = List.copyOf(revocations);
         if (hostOf(url) == null || !("http".equals(url.getScheme()) || "https".equals(url.getScheme()))) {
@@ -31,7 +34,7 @@ public record Endpoint(
     }
 
     public Endpoint(URI url, @Nullable String token, @Nullable Path authority) {
-        this(url, token, authority, null, List.of());
+        this(url, token, authority, null, List.of(), null);
     }
 
     /** Takes a URL, or a bare {@code host:port} for plain HTTP. */
@@ -40,19 +43,23 @@ public record Endpoint(
     }
 
     public Endpoint withToken(@Nullable String token) {
-        return new Endpoint(url, token, authority, replica, revocations);
+        return new Endpoint(url, token, authority, replica, revocations, certificate);
     }
 
     public Endpoint trusting(@Nullable Path authority) {
-        return new Endpoint(url, token, authority, replica, revocations);
+        return new Endpoint(url, token, authority, replica, revocations, certificate);
     }
 
     public Endpoint named(@Nullable String replica) {
-        return new Endpoint(url, token, authority, replica, revocations);
+        return new Endpoint(url, token, authority, replica, revocations, certificate);
     }
 
     public Endpoint heeding(List<Path> revocations) {
-        return new Endpoint(url, token, authority, replica, revocations);
+        return new Endpoint(url, token, authority, replica, revocations, certificate);
+    }
+
+    public Endpoint pinning(@Nullable X509Certificate certificate) {
+        return new Endpoint(url, token, authority, replica, revocations, certificate);
     }
 
     /** The name or address in the URL, without its port. */

@@ -19,6 +19,7 @@ import javax.net.ssl.SSLContext;
 import org.apache.hc.client5.http.ssl.DefaultClientTlsStrategy;
 import org.apache.hc.client5.http.ssl.DefaultHostnameVerifier;
 import org.apache.hc.client5.http.ssl.HostnameVerificationPolicy;
+import org.apache.hc.client5.http.ssl.NoopHostnameVerifier;
 import org.apache.hc.client5.http.ssl.TlsSocketStrategy;
 import org.apache.hc.core5.ssl.SSLContexts;
 import org.jspecify.annotations.Nullable;
@@ -29,8 +30,28 @@ final class ReplicaTrust {
 
     /** The library checks the host's name against the certificate. The JDK would refuse any name with an underscore. */
     static TlsSocketStrategy of(Endpoint endpoint) {
+        X509Certificate pinned = endpoint.certificate();
+        if (pinned != null) {
+            return new DefaultClientTlsStrategy(
+                    acceptingOnly(pinned), HostnameVerificationPolicy.CLIENT, NoopHostnameVerifier.INSTANCE);
+        }
         return new DefaultClientTlsStrategy(
                 contextFor(endpoint), HostnameVerificationPolicy.CLIENT, new DefaultHostnameVerifier());
+    }
+
+    private static SSLContext acceptingOnly(X509Certificate pinned) {
+        try {
+            return SSLContexts.custom()
+                    .loadTrustMaterial((chain, authType) -> {
+                        if (!chain[0].equals(pinned)) {
+                            throw new CertificateException("its certificate is not the one that was expected");
+                        }
+                        return true;
+                    })
+                    .build();
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("this JDK has no TLS", e);
+        }
     }
 
     private static SSLContext contextFor(Endpoint endpoint) {

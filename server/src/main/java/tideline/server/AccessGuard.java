@@ -1,6 +1,7 @@
 package tideline.server;
 
 import io.netty.channel.Channel;
+import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +15,7 @@ import tideline.server.api.auth.AllowedOrigins;
 import tideline.server.api.auth.SameOriginPolicy;
 import tideline.server.api.auth.Tokens;
 import tideline.server.certs.Credentials;
+import tideline.server.certs.HttpsCertificate;
 import tideline.server.certs.RevocationStore;
 import tideline.server.net.Address;
 import tideline.server.net.HandshakeRecords;
@@ -28,6 +30,7 @@ final class AccessGuard {
     private final RevocationStore revocations;
     private final @Nullable WatchedFiles<Credentials> credentials;
     private final @Nullable WatchedFiles<Tokens> tokens;
+    private final @Nullable WatchedFiles<HttpsCertificate> httpCertificate;
     private final AllowedOrigins origins;
     private final Tokens noTokens;
 
@@ -45,6 +48,9 @@ final class AccessGuard {
                         "tokens",
                         List.of(tokenFile),
                         read -> Tokens.parse(tokenFile, read.getFirst().require()));
+        httpCertificate = config.security().httpCertificate() instanceof Config.CertificateFiles(Path chain, Path key)
+                ? watch("HTTPS certificate files", List.of(chain, key), _ -> HttpsCertificate.read(chain, key))
+                : null;
         origins = allowedOrigins(config.security());
         noTokens = Tokens.noneNeeded(new SameOriginPolicy(
                 ownNames(config), origins, config.security().insecure()));
@@ -61,6 +67,11 @@ final class AccessGuard {
         return credentials == null ? null : credentials.get().expiry();
     }
 
+    @Nullable
+    Instant httpCertificateExpiry() {
+        return httpCertificate == null ? null : httpCertificate.get().expiry();
+    }
+
     Revocations revocations() {
         return credentials == null ? Revocations.NONE : revocations;
     }
@@ -75,7 +86,10 @@ final class AccessGuard {
         if (credentials != null && credentials.warning() instanceof String aboutCertificates) {
             return aboutCertificates;
         }
-        return tokens == null ? null : tokens.warning();
+        if (tokens != null && tokens.warning() instanceof String aboutTokens) {
+            return aboutTokens;
+        }
+        return httpCertificate == null ? null : httpCertificate.warning();
     }
 
     Tokens tokens() {
@@ -87,8 +101,8 @@ final class AccessGuard {
     }
 
     void secureClient(Channel channel) {
-        if (httpTls && credentials != null) {
-            channel.pipeline().addFirst(credentials.get().https().newHandler(channel.alloc()));
+        if (https() instanceof SslContext context) {
+            channel.pipeline().addFirst(context.newHandler(channel.alloc()));
             HandshakeRecords.guard(channel);
         }
     }
@@ -98,10 +112,20 @@ final class AccessGuard {
         if (tokens != null) {
             tokens.refresh();
         }
+        if (httpCertificate != null) {
+            httpCertificate.refresh();
+        }
         if (credentials != null) {
             credentials.refresh();
             revocations.save();
         }
+    }
+
+    private @Nullable SslContext https() {
+        if (httpCertificate != null) {
+            return httpCertificate.get().context();
+        }
+        return httpTls && credentials != null ? credentials.get().https() : null;
     }
 
     private Credentials read(Path tls, String name) throws IOException, GeneralSecurityException {
@@ -146,10 +170,10 @@ final class AccessGuard {
 
     private static void requireNothingExposed(Config config) throws StartupException {
         Config.Security security = config.security();
-        if (security.httpTls() && security.tls() == null) {
-            throw new StartupException("--http-tls needs the certificate that --tls gives");
+        if (security.httpTls() && security.tls() == null && security.httpCertificate() == null) {
+            throw new StartupException("--http-tls needs the certificate that --tls gives, or --http-cert");
         }
-        if (security.confinesLinks()) {
+        if (security.confinesLinks() && security.httpCertificate() == null) {
             requireLoopback("--http", config.http());
         }
         if (security.confinesLinks() && !security.isolated()) {

@@ -21,6 +21,8 @@ public record Config(
         long logMaxBytes,
         Security security) {
 
+    public record CertificateFiles(Path chain, Path key) {}
+
     /**
      * @param tls the replica's certificate folder, for mutual TLS on links
      * @param httpTls whether clients too are served with that certificate
@@ -29,6 +31,7 @@ public record Config(
      * @param allowedHosts further DNS names by which clients may call a replica that has no tokens
      * @param allowedOrigins the web sites whose pages may call it
      * @param isolated whether it neither dials nor accepts links
+     * @param httpCertificate what clients are served with in place of the fleet's certificate
      */
     public record Security(
             @Nullable Path tls,
@@ -37,11 +40,12 @@ public record Config(
             boolean insecure,
             List<String> allowedHosts,
             List<String> allowedOrigins,
-            boolean isolated) {
+            boolean isolated,
+            @Nullable CertificateFiles httpCertificate) {
         public static final Security LOOPBACK_ONLY = new Security(null, false, null, false);
 
         public Security(@Nullable Path tls, boolean httpTls, @Nullable Path tokens, boolean insecure) {
-            this(tls, httpTls, tokens, insecure, List.of(), List.of(), false);
+            this(tls, httpTls, tokens, insecure, List.of(), List.of(), false, null);
         }
 
         boolean confinesLinks() {

@@ -306,7 +306,7 @@ class SecurityTest {
 
     @Test
     void withoutTokensOnlyNamesThatNoStrangerControlsAreServed() throws Exception {
-        var named = new Security(null, false, null, false, List.of("Depot.Rail.example"), List.of(), false);
+        var named = new Security(null, false, null, false, List.of("Depot.Rail.example"), List.of(), false, null);
         try (var depot = new TestServer(TestServer.config(dir, "depot-1", Role.DEPOT, named))) {
             for (String host :
                     List.of("evil.example:7400", "localhost.evil.example", "127.0.0.1.evil.example", "printer.local")) {

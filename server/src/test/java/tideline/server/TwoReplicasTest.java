@@ -116,7 +116,7 @@ class TwoReplicasTest {
             fellow.get(DEFECT + "?timeout=60s&wait_for=" + saved).expect(200);
             fellow.call("DELETE", DEFECT, "").expect(200);
 
-            var isolated = new Security(null, false, null, false, List.of(), List.of(), true);
+            var isolated = new Security(null, false, null, false, List.of(), List.of(), true, null);
             Config config = TestServer.config(dir, "depot-1", Role.DEPOT, isolated, fellow.listenAddress());
             try (var copy = Server.start(config)) {
                 assertNull(copy.listenAddress());

@@ -23,6 +23,7 @@ import tideline.cli.serve.UserPath;
 import tideline.client.Endpoint;
 import tideline.server.api.auth.Tokens;
 import tideline.server.certs.Credentials;
+import tideline.server.certs.HttpsCertificate;
 import tideline.server.net.Address;
 
 /** The flags that say which running replica a command talks to. */
@@ -77,7 +78,7 @@ public final class ReplicaOptions {
     }
 
     private Endpoint completed(Endpoint given, ConfigFile file) throws IOException {
-        String scheme = file.isOn("http-tls") ? "https://" : "http://";
+        String scheme = file.isOn("http-tls") || file.path("http-cert") != null ? "https://" : "http://";
         Endpoint own = Endpoint.at(scheme + addressIn(file));
         if (url != null && !given.host().equals(own.host())) {
             // The file says nothing of another machine, and its token must not be sent there.
@@ -89,10 +90,22 @@ public final class ReplicaOptions {
                 authority == null && file.isOn("http-tls") && file.path("tls") instanceof Path folder
                         ? folder.resolve("ca.pem")
                         : authority);
+        if (file.path("http-cert") instanceof Path chain) {
+            // That certificate is for a public name, and not for the address that the file gives.
+            return completed.pinning(leafOf(chain));
+        }
         // The file's token is for the file's replica, and not for whoever has taken its port.
         return token == null
                 ? completed.named(nameIn(file)).heeding(revocationsIn(file))
                 : completed.heeding(revocationsIn(file));
+    }
+
+    private static X509Certificate leafOf(Path chain) throws IOException {
+        try {
+            return HttpsCertificate.chainIn(chain).getFirst();
+        } catch (CertificateException e) {
+            throw new IOException(e.getMessage(), e);
+        }
     }
 
     /** A file that many replicas share leaves the name to a flag, and then its certificate tells. */

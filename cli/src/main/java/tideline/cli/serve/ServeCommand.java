@@ -183,6 +183,21 @@ public final class ServeCommand implements Callable<Integer> {
     boolean httpTls;
 
     /**
+     * Lets browsers in without installing the fleet's authority, a gain that has no figure. Off because the operator must
+     * obtain the certificate. Turn it on where pages call a replica by HTTPS. See journal/everyday-faults.md.
+     */
+    @Option(
+            names = "--http-cert",
+            paramLabel = "FILE",
+            description = "Serves clients by HTTPS with this PEM chain instead, such as one that browsers trust.")
+    @Nullable
+    Path httpCert;
+
+    @Option(names = "--http-key", paramLabel = "FILE", description = "Its PEM key (default: in the same file).")
+    @Nullable
+    Path httpKey;
+
+    /**
      * Says who may read, write and administer, a gain that has no figure. Off because the operator must make the
      * secrets, and without them only this machine is served. Turn it on before --http leaves loopback. No journal
      * entry weighs the default, but journal/browsers.md says how pages carry a token.
@@ -288,7 +303,8 @@ public final class ServeCommand implements Callable<Integer> {
                 address,
                 retention,
                 maxBytes,
-                new Config.Security(tls, httpTls, tokens, insecure, allowedHosts, allowedOrigins, isolated));
+                new Config.Security(
+                        tls, httpTls, tokens, insecure, allowedHosts, allowedOrigins, isolated, httpCertificate()));
     }
 
     private ReplicaSettings settings(@Nullable Address address) {
@@ -312,6 +328,13 @@ public final class ServeCommand implements Callable<Integer> {
                 .withTuning(SyncTuning.DEFAULT
                         .withScrubRate(parse("--scrub-rate", scrubRate, Units::bytes))
                         .withUplink(uplink == null ? 0 : parse("--uplink", uplink, Units::bytesPerSecond)));
+    }
+
+    private Config.@Nullable CertificateFiles httpCertificate() {
+        if (httpCert == null && httpKey != null) {
+            throw new ParameterException(command.commandLine(), "--http-key needs --http-cert");
+        }
+        return httpCert == null ? null : new Config.CertificateFiles(httpCert, httpKey == null ? httpCert : httpKey);
     }
 
     private List<String> neighbours() {

@@ -13,6 +13,7 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -161,6 +162,27 @@ class OperatorIT {
 
             run(0, "export", "--wait-for=current", "--timeout=60s");
         }
+    }
+
+    @Test
+    void clientsAreShownAnOutsideCertificateWhichIsRenewedWithoutARestart() throws Exception {
+        CertificateAuthority.create(dir.resolve("public"), "browsers").issue("www", List.of(), Duration.ofDays(1));
+        String address = serve("--http-cert=public/www/cert.pem", "--http-key=public/www/key.pem");
+        configure(address);
+        run(5, "status");
+        run(0, "status", "--ca=public/ca.pem", "--token=read-0123456789abcdef");
+
+        Files.writeString(dir.resolve("tideline.conf"), "http-cert = public/www/cert.pem\n", StandardOpenOption.APPEND);
+        run(0, "status");
+        CertificateAuthority.open(dir.resolve("public")).issue("www", List.of(), Duration.ofDays(2));
+        assertTrue(processes.getFirst().errorReader().lines().anyMatch(line -> line.contains("reloaded HTTPS")));
+        run(0, "status");
+
+        // The config file's token is not for whoever else holds the port, even with a certificate for that address.
+        configure("127.0.0.1:0");
+        configure(serve("--data=other"));
+        Files.writeString(dir.resolve("tideline.conf"), "http-cert = public/www/cert.pem\n", StandardOpenOption.APPEND);
+        assertTrue(run(5, "status").contains("not the one that was expected"));
     }
 
     @Test

@@ -8,8 +8,10 @@ import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.InvalidKeyException;
 import java.security.PrivateKey;
 import java.security.Signature;
+import java.security.SignatureException;
 import java.security.cert.CertificateException;
 import java.security.cert.X509CRL;
 import java.security.cert.X509Certificate;
@@ -56,7 +58,9 @@ public final class Credentials {
         if (!nameIn(certificate).equals(name)) {
             throw new CertificateException("the certificate names " + nameIn(certificate) + ", not " + name);
         }
-        requireMatch(key, certificate);
+        if (!isKeyOf(key, certificate)) {
+            throw new CertificateException(Pem.KEY + " is not the key of " + Pem.CERTIFICATE);
+        }
         if (!revocations.stream().allMatch(list -> isSigned(list, authorities))) {
             throw new CertificateException(Pem.REVOKED + " is not signed by an authority in " + Pem.AUTHORITY);
         }
@@ -72,7 +76,7 @@ public final class Credentials {
                 .trustManager(peerTrust)
                 .endpointIdentificationAlgorithm(null)
                 .protocols(TLS_1_3));
-        https = build(SslContextBuilder.forServer(key, certificate).protocols(TLS_1_3, "TLSv1.2"));
+        https = forHttps(SslContextBuilder.forServer(key, certificate));
     }
 
     public SslContext accepting() {
@@ -118,6 +122,10 @@ public final class Credentials {
         }
     }
 
+    static SslContext forHttps(SslContextBuilder server) throws IOException {
+        return build(server.protocols(TLS_1_3, "TLSv1.2"));
+    }
+
     private static SslContext build(SslContextBuilder builder) throws IOException {
         // BoringSSL where there is a build of it. The JDK's is slow until it has been compiled, which a storm cannot
         // wait for.
@@ -125,13 +133,16 @@ public final class Credentials {
         return builder.sslProvider(provider).sessionCacheSize(256).build();
     }
 
-    private static void requireMatch(PrivateKey key, X509Certificate certificate) throws GeneralSecurityException {
+    static boolean isKeyOf(PrivateKey key, X509Certificate certificate) throws GeneralSecurityException {
         var signature = Signature.getInstance(key.getAlgorithm().equals("EC") ? "SHA256withECDSA" : "SHA256withRSA");
         signature.initSign(key);
         byte[] proof = signature.sign();
-        signature.initVerify(certificate.getPublicKey());
-        if (!signature.verify(proof)) {
-            throw new CertificateException(Pem.KEY + " is not the key of " + Pem.CERTIFICATE);
+        try {
+            signature.initVerify(certificate.getPublicKey());
+            return signature.verify(proof);
+        } catch (InvalidKeyException | SignatureException _) {
+            // The two are of different kinds or sizes.
+            return false;
         }
     }
 

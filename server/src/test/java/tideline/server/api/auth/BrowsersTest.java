@@ -131,7 +131,7 @@ class BrowsersTest {
     }
 
     private TestServer start(@Nullable Path tokens, String origin) throws StartupException {
-        var security = new Security(null, false, tokens, false, List.of(), List.of(origin), false);
+        var security = new Security(null, false, tokens, false, List.of(), List.of(origin), false, null);
         return new TestServer(TestServer.config(dir, "depot-1", Role.DEPOT, security));
     }
 }

@@ -106,7 +106,7 @@ class WebSocketsTest {
     }
 
     private TestServer start(@Nullable Path tokens) throws StartupException {
-        var security = new Security(null, false, tokens, false, List.of(), List.of(CREW), false);
+        var security = new Security(null, false, tokens, false, List.of(), List.of(CREW), false, null);
         return new TestServer(TestServer.config(dir, "depot-1", Role.DEPOT, security));
     }
 
