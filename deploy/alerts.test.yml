@@ -25,3 +25,32 @@ tests:
         exp_alerts:
           - exp_labels: { replica: train-1, severity: ticket }
             exp_annotations: { summary: train-1 will need a snapshot unless it links within 10m 0s. }
+  - interval: 1m
+    input_series:
+      - { series: 'tideline_fleet_certificate_expiry_seconds{instance="depot-1", replica="train-1"}', values: 86400x40 }
+      - { series: 'tideline_fleet_certificate_expiry_seconds{instance="depot-2", replica="train-1"}', values: 86400x40 }
+      - { series: 'tideline_fleet_disk_usable_bytes{instance="depot-1", replica="train-2"}', values: 2000000x40 }
+      - { series: 'tideline_fleet_disk_full{instance="depot-1", replica="train-2"}', values: 1x40 }
+      # Its store was soon replaced, but its disk is still suspect.
+      - { series: 'tideline_fleet_damaged{instance="depot-1", replica="train-3"}', values: 1x2 }
+    alert_rule_test:
+      - eval_time: 40m
+        alertname: TidelineTrainCertificateExpiring
+        exp_alerts:
+          - exp_labels: { replica: train-1, severity: ticket }
+            exp_annotations: { summary: "The certificate of train-1 ends at 1970-01-02 00:00:00 +0000 UTC; see 'Rotating certificates'." }
+      - eval_time: 40m
+        alertname: TidelineTrainDiskLow
+        exp_alerts:
+          - exp_labels: { replica: train-2, severity: ticket }
+            exp_annotations: { summary: "train-2 has 2MB of disk left, which is under a tenth." }
+      - eval_time: 40m
+        alertname: TidelineTrainDiskFull
+        exp_alerts:
+          - exp_labels: { replica: train-2, severity: page }
+            exp_annotations: { summary: train-2 refuses writes. They resume by themselves once there is room. }
+      - eval_time: 40m
+        alertname: TidelineTrainDamaged
+        exp_alerts:
+          - exp_labels: { replica: train-3, severity: ticket }
+            exp_annotations: { summary: "train-3 has held damaged data within the last day. Replace its disk; see 'When something is wrong'." }

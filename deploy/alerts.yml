@@ -55,6 +55,32 @@ groups:
         annotations:
           summary: "{{ $value }} depots get no news from {{ $labels.replica }}, and cannot see its trains. It is down, cut off, or of release 0.1.0."
 
+      - alert: TidelineTrainCertificateExpiring
+        expr: min by (replica) (tideline_fleet_certificate_expiry_seconds)
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The certificate of {{ $labels.replica }} ends at {{ $value | humanizeTimestamp }}; see 'Rotating certificates'."
+
+      - alert: TidelineTrainDiskLow
+        expr: min by (replica) (tideline_fleet_disk_usable_bytes)
+        for: 30m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.replica }} has {{ $value | humanize }}B of disk left, which is under a tenth."
+
+      - alert: TidelineTrainDiskFull
+        expr: max by (replica) (tideline_fleet_disk_full)
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.replica }} refuses writes. They resume by themselves once there is room."
+
+      - alert: TidelineTrainDamaged
+        expr: max by (replica) (max_over_time(tideline_fleet_damaged[1d]))
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.replica }} has held damaged data within the last day. Replace its disk; see 'When something is wrong'."
+
       - alert: TidelineTrainNotKeepingUp
         expr: max by (replica) (tideline_fleet_missing_writes > 1e6 and deriv(tideline_fleet_missing_writes[10m]) > 0)
         for: 15m

@@ -28,5 +28,23 @@ public record FleetStatus(
             @JsonProperty("missing_writes") @Nullable Long missingWrites,
 
             @JsonProperty("seconds_until_snapshot") @Nullable
-            Long secondsUntilSnapshot) {}
+            Long secondsUntilSnapshot,
+
+            @Nullable Health health,
+            List<String> warnings) {
+        /** A depot of release 0.3.0 sends none. */
+        public Entry {
+            warnings = warnings == null ? List.of() : List.copyOf(warnings);
+        }
+    }
+
+    /** What a replica last said of itself. */
+    public record Health(
+            @JsonProperty("certificate_expiry_seconds") @Nullable
+            Long certificateExpirySeconds,
+
+            @JsonProperty("disk_usable_bytes") long diskUsableBytes,
+            @JsonProperty("disk_total_bytes") long diskTotalBytes,
+            @JsonProperty("disk_full") boolean diskFull,
+            boolean damaged) {}
 }

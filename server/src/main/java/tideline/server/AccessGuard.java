@@ -8,8 +8,11 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tideline.server.api.auth.AllowedOrigins;
 import tideline.server.api.auth.SameOriginPolicy;
@@ -62,14 +65,15 @@ final class AccessGuard {
         return credentials;
     }
 
+    /** Of whichever certificate ends first. */
     @Nullable
     Instant certificateExpiry() {
-        return credentials == null ? null : credentials.get().expiry();
-    }
-
-    @Nullable
-    Instant httpCertificateExpiry() {
-        return httpCertificate == null ? null : httpCertificate.get().expiry();
+        return Stream.of(
+                        credentials == null ? null : credentials.get().expiry(),
+                        httpCertificate == null ? null : httpCertificate.get().expiry())
+                .filter(Objects::nonNull)
+                .min(Comparator.naturalOrder())
+                .orElse(null);
     }
 
     Revocations revocations() {

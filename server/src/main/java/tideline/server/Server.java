@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -53,6 +54,7 @@ import tideline.sync.host.Lane;
 import tideline.sync.host.Network;
 import tideline.sync.host.Storage;
 import tideline.sync.model.ReplicaEvent;
+import tideline.sync.model.ReplicaHealth;
 import tideline.sync.model.ReplicaSettings;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.Role;
@@ -278,6 +280,7 @@ public final class Server implements AutoCloseable {
         loop.execute(this::watchHost);
         loop.schedule(PLACE_MILLIS, this::renewPlace);
         loop.execute(this::watchRoom);
+        loop.execute(this::watchHealth);
         loop.execute(this::copyTableEnds);
         loop.execute(this::removeWhatIsOwed);
         if (config.replica().neighbours().contains(ReplicaSettings.AUTO)
@@ -321,6 +324,19 @@ public final class Server implements AutoCloseable {
     private void watchHost() {
         loop.offload(Lane.LIVE, network::reviewCongestionControl);
         loop.schedule(10_000, this::watchHost);
+    }
+
+    private void watchHealth() {
+        Supplier<ReplicaHealth> look = () -> new ReplicaHealth(
+                guard.certificateExpiry() instanceof Instant expiry ? expiry.getEpochSecond() : null,
+                config.data().toFile().getUsableSpace(),
+                config.data().toFile().getTotalSpace(),
+                false,
+                !folder.quarantine().isEmpty());
+        loop.offload(Lane.LIVE, look, health -> {
+            replica.noteHealth(health);
+            loop.schedule(5_000, this::watchHealth);
+        });
     }
 
     private void watchRoom() {

@@ -1,6 +1,7 @@
 package tideline.sync;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -33,6 +34,8 @@ import tideline.sync.commit.VisibleMap;
 import tideline.sync.commit.Waiters;
 import tideline.sync.delta.LiveBroadcast;
 import tideline.sync.fleet.FleetTracker;
+import tideline.sync.health.HealthExchange;
+import tideline.sync.health.HealthTable;
 import tideline.sync.host.Connection;
 import tideline.sync.host.DiskRoom;
 import tideline.sync.host.Environment;
@@ -50,11 +53,13 @@ import tideline.sync.metadata.SavedGaps.Doubt;
 import tideline.sync.migration.Migrations;
 import tideline.sync.model.ClockMaps;
 import tideline.sync.model.FleetView;
+import tideline.sync.model.ReplicaHealth;
 import tideline.sync.model.ReplicaSettings;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.ReplicaStatus;
 import tideline.sync.model.Wait;
 import tideline.sync.model.WriteOutcome;
+import tideline.sync.previous.PreviousVersion;
 import tideline.sync.retention.LogLeases;
 import tideline.sync.retention.LogMaintenance;
 import tideline.sync.retention.Reclaimer;
@@ -90,6 +95,7 @@ public final class Replica {
     private static final long HANDOVER_POLL_MILLIS = 50;
 
     private final Environment env;
+    private final HealthTable health;
     private final Waiters waiters = new Waiters();
     private final CatchUpPermit permit;
 
@@ -127,6 +133,7 @@ public final class Replica {
 
     private Replica(ReplicaSettings settings, Host host, Storage storage, OutboxWriter outboxWriter) {
         env = new Environment(settings, host, storage, this::settleSoon);
+        health = new HealthTable(settings.name(), host.loop()::wallMillis);
         // Before the parts are made, since one may report a change at once, and the steady clock may read below zero.
         settledMillis = env.nowMillis();
         ReplicaMetadata saved = Memo.load(storage.disk());
@@ -385,6 +392,18 @@ public final class Replica {
                 fleetView().map(FleetView::absent).orElse(List.of()));
     }
 
+    /** The host calls this every few seconds with what it knows. Depots then hear of it. */
+    public void noteHealth(ReplicaHealth ofHost) {
+        env.loop().requireCurrent();
+        health.noteOwn(ofHost.withFaults(isDiskFull(), env.storeHealth().damage() != null));
+    }
+
+    /** By name. A train knows only its own. */
+    public Map<String, ReplicaHealth> fleetHealth() {
+        env.loop().requireCurrent();
+        return health.byName();
+    }
+
     /** Empty on a train, as is the next. */
     public Optional<FleetView> fleetView() {
         env.loop().requireCurrent();
@@ -451,7 +470,7 @@ public final class Replica {
     }
 
     private List<LinkFeatureFactory> linkFeatures() {
-        return List.of();
+        return List.of(PreviousVersion.unlessPrevious(session -> new HealthExchange(env, health, session.link())));
     }
 
     private ReplicaMetadata metadata() {

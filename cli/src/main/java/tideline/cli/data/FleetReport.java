@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -60,6 +61,7 @@ final class FleetReport {
             lines.add("WARNING: there is no news from %s, so any trains there may be missing or shown as last heard."
                     .formatted(String.join(", ", fleet.unreportedDepots())));
         }
+        lines.addAll(warnings(replicas, mostRows));
         lines.add("");
         var rows = new ArrayList<>(List.of(HEADINGS));
         replicas.stream().sorted(URGENCY).limit(mostRows).forEach(replica -> rows.add(cells(replica)));
@@ -68,6 +70,25 @@ final class FleetReport {
             lines.add("and " + HumanText.count(replicas.size() - mostRows) + " more; --all lists them");
         }
         return String.join("\n", lines);
+    }
+
+    /** A line for each kind, since a replica that has one may well be current, and so far down the table. */
+    private static List<String> warnings(List<Entry> replicas, int mostNames) {
+        Map<String, List<String>> names = new TreeMap<>();
+        replicas.forEach(replica -> replica.warnings()
+                .forEach(kind ->
+                        names.computeIfAbsent(kind, _ -> new ArrayList<>()).add(replica.name())));
+        return names.entrySet().stream()
+                .map(kind -> "WARNING: %s on %s%s"
+                        .formatted(
+                                kind.getKey().replace('-', ' '),
+                                kind.getValue().stream().limit(mostNames).collect(joining(", ")),
+                                kind.getValue().size() > mostNames
+                                        ? " and "
+                                                + HumanText.count(
+                                                        kind.getValue().size() - mostNames) + " more"
+                                        : ""))
+                .toList();
     }
 
     private static <K> String tally(List<Entry> replicas, Function<Entry, K> kind) {

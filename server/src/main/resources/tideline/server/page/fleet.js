@@ -62,6 +62,7 @@ function member(replica, link, status) {
     name: replica.name,
     standing: replica.linked ? (current ? "current" : "behind") : replica.uncertain ? "uncertain" : "silent",
     detail: replica.linked ? how : replica.uncertain ? "no news from its depot" : "",
+    warning: replica.warnings.join(", ").replaceAll("-", " "),
     depot: replica.role === "train" ? replica.depot : null,
     release: replica.version,
     silentSeconds: replica.last_seen_seconds,
@@ -111,7 +112,7 @@ function choose(standing) {
 
 function draw() {
   const search = byId("fleet-search").value.trim();
-  const isSought = ({ name, depot, release }) => name.includes(search) || depot === search || release === search;
+  const isSought = ({ name, depot, release, warning }) => name.includes(search) || warning?.includes(search) || depot === search || release === search;
   const matches = (replica) => isSought(replica) && (chosenStanding ?? replica.standing) === replica.standing;
   const matching = replicas.filter(matches).sort(byUrgency);
 
@@ -138,6 +139,7 @@ function byUrgency(a, b) {
   return (
     STANDINGS.indexOf(a.standing) - STANDINGS.indexOf(b.standing) ||
     isAtRisk(b) - isAtRisk(a) ||
+    Boolean(b.warning) - Boolean(a.warning) ||
     timeLeft(a) - timeLeft(b) ||
     (b.lacks ?? 0) - (a.lacks ?? 0)
   );
@@ -159,13 +161,19 @@ function drawMosaic(matches) {
 }
 
 function row(replica) {
-  const { name, standing, detail, depot, release, silentSeconds, lacks, unsafe, secondsLeft } = replica;
+  const { name, standing, detail, warning, depot, release, silentSeconds, lacks, unsafe, secondsLeft } = replica;
   const text = (value) => element("td", { className: `whole-fleet ${value ? "" : "unknown"}` }, value ?? "–");
   const number = (value, show, tone = "") =>
     element("td", { className: `number ${tone} ${value == null ? "unknown" : ""}` }, value == null ? "–" : show(value));
   const cells = [
     element("td", {}, name),
-    element("td", {}, element("span", { className: `dot ${TONES[standing]}` }, standing), element("span", { className: "quiet" }, detail && ` · ${detail}`)),
+    element(
+      "td",
+      {},
+      element("span", { className: `dot ${TONES[standing]}` }, standing),
+      element("span", { className: "quiet" }, detail && ` · ${detail}`),
+      element("span", { className: "problem" }, warning ? ` · ${warning}` : ""),
+    ),
     text(depot),
     text(release),
     number(silentSeconds, (seconds) => (seconds < 2 ? "now" : `${duration(seconds)} ago`)),

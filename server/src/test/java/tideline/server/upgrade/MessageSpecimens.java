@@ -13,11 +13,13 @@ import tideline.clock.Tag;
 import tideline.clock.Verdict;
 import tideline.record.Key;
 import tideline.sync.model.KeyInterval;
+import tideline.sync.model.ReplicaHealth;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.Role;
 import tideline.sync.model.TransferPlan;
 import tideline.sync.wire.Codec;
 import tideline.sync.wire.DeltaCost;
+import tideline.sync.wire.HealthMessage;
 import tideline.sync.wire.Membership;
 import tideline.sync.wire.Message;
 import tideline.sync.wire.ReportChanges;
@@ -111,7 +113,10 @@ final class MessageSpecimens {
             new Message.UploadsDelivered(List.of(1L)),
             new Message.EarlierRun(1),
             new Message.CheckStore(),
-            new Message.StoreChecked());
+            new Message.StoreChecked(),
+            new HealthMessage.OwnHealth(new ReplicaHealth(1L, 2, 3, true, true)),
+            new HealthMessage.HealthChanges(
+                    List.of(new HealthMessage.Entry("a", 1, new ReplicaHealth(null, 2, 3, false, true)))));
 
     private MessageSpecimens() {}
 

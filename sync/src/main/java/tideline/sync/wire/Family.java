@@ -17,7 +17,7 @@ import tideline.sync.wire.Message.Tagged;
 public record Family(char letter, Class<? extends Tagged> type, Reader reader) {
     public static final List<Family> ALL = List.of(
             // One line for each family.
-            );
+            new Family('H', HealthMessage.class, HealthMessage::read));
 
     /** Throws {@link MalformedException} for a kind that it does not know. See {@link Tagged#writeTo} for the base. */
     public interface Reader {

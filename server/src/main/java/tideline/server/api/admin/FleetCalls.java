@@ -1,6 +1,9 @@
 package tideline.server.api.admin;
 
 import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import tideline.server.api.call.BlockingReplica;
 import tideline.server.api.call.Call;
 import tideline.server.api.json.JsonOutput;
@@ -8,12 +11,27 @@ import tideline.server.http.Problem;
 import tideline.server.http.Response;
 import tideline.sync.model.FleetView;
 import tideline.sync.model.FleetView.Retirement;
+import tideline.sync.model.ReplicaHealth;
+import tideline.sync.model.ReplicaStatus;
 
 /** The calls in which a depot tells of the whole fleet. */
 public record FleetCalls(BlockingReplica replica) {
+    public record Listing(String depot, List<String> unreportedDepots, List<Row> replicas) {}
+
+    public record Row(
+            @ReplicaStatus.Inlined FleetView.Member member,
+            @Nullable ReplicaHealth health,
+            List<HealthWarning> warnings) {}
+
     public Response list() throws IOException {
         FleetView view = replica.fleetView().orElseThrow(FleetCalls::notADepot);
-        return JsonOutput.object(200, json -> JsonOutput.writeMembers(json, view));
+        Map<String, ReplicaHealth> health = replica.fleetHealth();
+        List<Row> rows = view.replicas().stream()
+                .map(member ->
+                        new Row(member, health.get(member.name()), HealthWarning.about(health.get(member.name()))))
+                .toList();
+        var listing = new Listing(view.depot(), view.unreportedDepots(), rows);
+        return JsonOutput.object(200, json -> JsonOutput.writeMembers(json, listing));
     }
 
     public Response retire(Call call) throws IOException {

@@ -13,7 +13,9 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import tideline.sync.model.FleetView;
 import tideline.sync.model.FleetView.Member;
+import tideline.sync.model.ReplicaHealth;
 import tideline.sync.model.ReplicaState;
+import tideline.sync.model.Role;
 
 /** The whole fleet, in each depot's metrics. Only a replica that needs a look has series, since every depot repeats them. */
 final class FleetMetrics {
@@ -61,6 +63,39 @@ final class FleetMetrics {
                 "replica",
                 byName(fleet.replicas(), member -> member.unsentWrites() > 0),
                 Member::unsentWrites);
+    }
+
+    /** Only of trains, since each depot is scraped itself. */
+    static void writeHealth(FleetView fleet, Map<String, ReplicaHealth> health, Scrape out) {
+        Function<HealthWarning, Map<String, ReplicaHealth>> trainsWith = warning -> fleet.replicas().stream()
+                .filter(member -> member.role() == Role.TRAIN)
+                .map(Member::name)
+                .filter(name -> health.get(name) instanceof ReplicaHealth each && warning.appliesTo(each))
+                .collect(toMap(identity(), name -> Objects.requireNonNull(health.get(name))));
+        out.gauges(
+                "fleet_certificate_expiry_seconds",
+                "When a train's certificate ends, if that is within 30 days.",
+                "replica",
+                trainsWith.apply(HealthWarning.CERTIFICATE_EXPIRING),
+                each -> Objects.requireNonNull(each.certificateExpirySeconds()));
+        out.gauges(
+                "fleet_disk_usable_bytes",
+                "Room left on a train's disk, if that is under a tenth.",
+                "replica",
+                trainsWith.apply(HealthWarning.DISK_LOW),
+                ReplicaHealth::diskUsableBytes);
+        out.gauges(
+                "fleet_disk_full",
+                "1 for a train that refuses writes for lack of room.",
+                "replica",
+                trainsWith.apply(HealthWarning.DISK_FULL),
+                _ -> 1);
+        out.gauges(
+                "fleet_damaged",
+                "1 for a train whose store is damaged, or that has set damaged data aside.",
+                "replica",
+                trainsWith.apply(HealthWarning.DAMAGED),
+                _ -> 1);
     }
 
     private static String standing(Member member) {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import tideline.base.ReleaseVersion;
 import tideline.server.http.Response;
 import tideline.sync.model.FleetView;
+import tideline.sync.model.ReplicaHealth;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.ReplicaStatus;
 
@@ -67,7 +68,8 @@ public final class Metrics {
         answers.labelValues(Integer.toString(status)).inc();
     }
 
-    Response render(ReplicaStatus status, @Nullable FleetView fleet, long usableBytes) {
+    Response render(
+            ReplicaStatus status, @Nullable FleetView fleet, Map<String, ReplicaHealth> fleetHealth, long usableBytes) {
         var out = new Scrape();
         health(status, out);
         out.gauge("disk_usable_bytes", "Room left on the data folder's disk.", usableBytes);
@@ -80,6 +82,7 @@ public final class Metrics {
         versions(status, out);
         if (fleet != null) {
             FleetMetrics.write(fleet, out);
+            FleetMetrics.writeHealth(fleet, fleetHealth, out);
         }
 
         process(out);
@@ -244,7 +247,8 @@ public final class Metrics {
         out.gauge("bbr_missing", "1 if this host keeps BBR from its links.", now.networkWarning() == null ? 0 : 1);
         out.gauge("salvage", "1 while a damaged log or store is set aside.", now.hasSalvage() ? 1 : 0);
         if (now.certificateExpiry() instanceof Instant expiry) {
-            out.gauge("certificate_expiry_seconds", "When this replica's certificate ends.", expiry.getEpochSecond());
+            out.gauge(
+                    "certificate_expiry_seconds", "When the first of its certificates ends.", expiry.getEpochSecond());
         }
         Runtime runtime = Runtime.getRuntime();
         out.gauge("heap_used_bytes", "Java heap in use.", runtime.totalMemory() - runtime.freeMemory());

@@ -55,6 +55,7 @@ public record StatusCalls(BlockingReplica replica, Metrics metrics) {
         return metrics.render(
                 replica.status(),
                 replica.fleetView().orElse(null),
+                replica.fleetHealth(),
                 replica.storage().disk().usableBytes());
     }
 

@@ -3,6 +3,7 @@ package tideline.server.api.call;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
@@ -27,6 +28,7 @@ import tideline.sync.Replica;
 import tideline.sync.host.Storage;
 import tideline.sync.model.ClockMaps;
 import tideline.sync.model.FleetView;
+import tideline.sync.model.ReplicaHealth;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.ReplicaStatus;
 import tideline.sync.model.Wait;
@@ -103,6 +105,10 @@ public final class BlockingReplica {
 
     public Optional<FleetView> fleetView() throws IOException {
         return ask(replica::fleetView);
+    }
+
+    public Map<String, ReplicaHealth> fleetHealth() throws IOException {
+        return ask(replica::fleetHealth);
     }
 
     public Optional<FleetView.Retirement> retire(String name) throws IOException {
