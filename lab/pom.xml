@@ -10,6 +10,7 @@
   <dependencies>
     <dependency><groupId>tideline</groupId><artifactId>tideline-cli</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>tideline</groupId><artifactId>tideline-simulator</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>tideline</groupId><artifactId>tideline-testkit</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>org.apache.commons</groupId><artifactId>commons-rng-sampling</artifactId><version>1.6</version></dependency>
     <dependency><groupId>com.fasterxml.jackson.core</groupId><artifactId>jackson-databind</artifactId></dependency>
     <dependency><groupId>org.hdrhistogram</groupId><artifactId>HdrHistogram</artifactId></dependency>

@@ -13,8 +13,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentSkipListMap;
 import tideline.client.Json;
-import tideline.lab.fleet.LinkProxy;
 import tideline.lab.fleet.ReplicaSpec;
+import tideline.testkit.link.LinkProxy;
 
 /**
  * Serves the page in {@code examples/crew} once for each train, on loopback, and a front page with a switch for each

@@ -6,12 +6,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import tideline.lab.fleet.LinkProxy;
-import tideline.lab.fleet.LinkShape;
 import tideline.lab.fleet.LocalFleet;
 import tideline.lab.fleet.ReplicaProcess;
 import tideline.lab.fleet.ReplicaSpec;
 import tideline.sync.model.Role;
+import tideline.testkit.link.LinkProxy;
+import tideline.testkit.link.LinkShape;
 
 /** The demo's fleet: two linked depots, and four trains that each reach one of them over a slow radio. The last two are neighbours. */
 final class DemoFleet {

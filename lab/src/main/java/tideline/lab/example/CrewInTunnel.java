@@ -16,8 +16,8 @@ import tideline.client.Saved;
 import tideline.client.Stored;
 import tideline.client.Tag;
 import tideline.client.Tideline;
-import tideline.lab.fleet.LinkProxy;
 import tideline.lab.fleet.SmallFleet;
+import tideline.testkit.link.LinkProxy;
 
 /** The Java client at work, against two real replicas. Read it from the top down. */
 @Command(

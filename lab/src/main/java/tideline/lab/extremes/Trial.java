@@ -9,7 +9,6 @@ import java.util.SplittableRandom;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
-import tideline.lab.fleet.LinkProxy;
 import tideline.lab.fleet.LocalFleet;
 import tideline.lab.fleet.ReplicaProcess;
 import tideline.lab.fleet.ReplicaSpec;
@@ -17,6 +16,7 @@ import tideline.lab.measure.Job;
 import tideline.lab.measure.Parallel;
 import tideline.lab.measure.WrongResult;
 import tideline.sync.model.Role;
+import tideline.testkit.link.LinkProxy;
 
 /** One seed: a depot and a train go through an outage, a catch-up, a crash and a snapshot, under loads and a crowd. */
 final class Trial {

@@ -9,6 +9,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import tideline.base.disk.FileTrees;
 import tideline.lab.measure.Parallel;
 import tideline.sync.model.Role;
+import tideline.testkit.link.LinkProxy;
 
 /** Replicas on this machine, the links between them, and a scratch folder. Closing it leaves nothing behind. */
 public final class LocalFleet implements AutoCloseable {

@@ -7,6 +7,7 @@ import java.util.List;
 import tideline.client.Endpoint;
 import tideline.client.Tideline;
 import tideline.sync.model.Role;
+import tideline.testkit.link.LinkProxy;
 
 /** One depot and a few trains, each with a link that can be cut, in a folder that is removed on closing. */
 public final class SmallFleet implements AutoCloseable {

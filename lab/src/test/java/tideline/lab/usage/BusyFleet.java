@@ -18,12 +18,12 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Timeout;
-import tideline.lab.fleet.LinkProxy;
-import tideline.lab.fleet.LinkShape;
 import tideline.lab.fleet.LocalFleet;
 import tideline.lab.fleet.ReplicaProcess;
 import tideline.lab.fleet.ReplicaSpec;
 import tideline.sync.model.Role;
+import tideline.testkit.link.LinkProxy;
+import tideline.testkit.link.LinkShape;
 
 /** A fleet whose clients never stop writing, and the steps that the runbook's procedures share. */
 @Timeout(600)

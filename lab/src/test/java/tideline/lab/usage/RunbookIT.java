@@ -15,10 +15,10 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import tideline.base.disk.FileTrees;
-import tideline.lab.fleet.LinkProxy;
 import tideline.lab.fleet.ReplicaProcess;
 import tideline.lab.fleet.ReplicaSpec;
 import tideline.sync.model.Role;
+import tideline.testkit.link.LinkProxy;
 
 /** The runbook's procedures that wipe a disk or bring records back, step by step, while every replica's clients go on writing. */
 class RunbookIT extends BusyFleet {

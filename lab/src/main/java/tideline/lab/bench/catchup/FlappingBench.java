@@ -19,14 +19,14 @@ import tideline.lab.bench.harness.DepotHistory;
 import tideline.lab.bench.harness.Testbed;
 import tideline.lab.bench.harness.Train;
 import tideline.lab.fleet.Api;
-import tideline.lab.fleet.Direction;
-import tideline.lab.fleet.LinkShape;
 import tideline.lab.fleet.ReplicaProcess;
 import tideline.lab.measure.BenchReport;
 import tideline.lab.measure.Progress;
 import tideline.lab.measure.Stopwatch;
 import tideline.lab.measure.WrongResult;
 import tideline.lab.workload.Ndjson;
+import tideline.testkit.link.Direction;
+import tideline.testkit.link.LinkShape;
 
 /**
  * Two trains make the same transfer, one over a link that flaps and one over a steady link. All that the steady one

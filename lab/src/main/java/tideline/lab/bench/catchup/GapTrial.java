@@ -10,7 +10,6 @@ import tideline.lab.bench.harness.CatchUpRun;
 import tideline.lab.bench.harness.DepotHistory;
 import tideline.lab.bench.harness.Testbed;
 import tideline.lab.bench.harness.Train;
-import tideline.lab.fleet.LinkShape;
 import tideline.lab.fleet.ReplicaProcess;
 import tideline.lab.fleet.ReplicaSpec;
 import tideline.lab.measure.BenchReport;
@@ -19,6 +18,7 @@ import tideline.lab.measure.WrongResult;
 import tideline.lab.prepare.HistoryArchive;
 import tideline.lab.prepare.HistoryReplay;
 import tideline.lab.workload.Ndjson;
+import tideline.testkit.link.LinkShape;
 
 /** Returns of one train, after one gap, over one kind of link. Each starts from fresh copies of the same folders. */
 final class GapTrial {

@@ -13,12 +13,12 @@ import picocli.CommandLine.Option;
 import tideline.lab.bench.harness.Benchmark;
 import tideline.lab.bench.harness.Testbed;
 import tideline.lab.bench.harness.TestbedOptions;
-import tideline.lab.fleet.LinkShape;
 import tideline.lab.measure.BenchReport;
 import tideline.lab.measure.Parallel;
 import tideline.lab.prepare.HistoryArchive;
 import tideline.lab.prepare.HistoryPlan;
 import tideline.server.text.Units;
+import tideline.testkit.link.LinkShape;
 
 @Command(
         name = "gaps",

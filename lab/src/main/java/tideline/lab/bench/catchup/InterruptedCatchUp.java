@@ -8,14 +8,14 @@ import java.util.OptionalLong;
 import tideline.lab.bench.harness.BenchClients;
 import tideline.lab.bench.harness.Testbed;
 import tideline.lab.bench.harness.Train;
-import tideline.lab.fleet.LinkProxy;
-import tideline.lab.fleet.LinkShape;
 import tideline.lab.fleet.ReplicaProcess;
 import tideline.lab.measure.FixedRateCalls;
 import tideline.lab.measure.Progress;
 import tideline.lab.measure.Stopwatch;
 import tideline.lab.measure.WrongResult;
 import tideline.lab.workload.Workload;
+import tideline.testkit.link.LinkProxy;
+import tideline.testkit.link.LinkShape;
 
 /** A train's return that meets a fault whenever so many more bytes have crossed, while the fleet's writes go on. */
 final class InterruptedCatchUp {

@@ -13,7 +13,6 @@ import tideline.lab.bench.harness.DepotHistory;
 import tideline.lab.bench.harness.Testbed;
 import tideline.lab.bench.harness.Train;
 import tideline.lab.bench.stub.StubTrain;
-import tideline.lab.fleet.Direction;
 import tideline.lab.fleet.ProcessMeter;
 import tideline.lab.fleet.ReplicaProcess;
 import tideline.lab.measure.BenchReport;
@@ -22,6 +21,7 @@ import tideline.lab.measure.Latencies;
 import tideline.lab.measure.Progress;
 import tideline.lab.measure.Stopwatch;
 import tideline.lab.workload.Workload;
+import tideline.testkit.link.Direction;
 
 @Command(
         name = "restarts",

@@ -3,13 +3,13 @@ package tideline.lab.bench.harness;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.time.Duration;
-import tideline.lab.fleet.Direction;
-import tideline.lab.fleet.LinkProxy;
 import tideline.lab.fleet.ProcessMeter;
 import tideline.lab.measure.Progress;
 import tideline.lab.measure.Stopwatch;
 import tideline.lab.measure.WrongResult;
 import tideline.lab.oracle.RecordOracle;
+import tideline.testkit.link.Direction;
+import tideline.testkit.link.LinkProxy;
 
 /**
  * One train's way from a restored link to {@code current}.

@@ -8,7 +8,6 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
-import tideline.lab.fleet.LinkShape;
 import tideline.lab.fleet.ProcessMeter;
 import tideline.lab.fleet.ReplicaProcess;
 import tideline.lab.measure.BenchReport;
@@ -17,6 +16,7 @@ import tideline.lab.measure.Job;
 import tideline.lab.measure.Parallel;
 import tideline.lab.measure.Progress;
 import tideline.lab.workload.Workload;
+import tideline.testkit.link.LinkShape;
 
 /** Trains return to a prepared depot, all at once, while it takes the fleet's writes and their own clients work. */
 public final class CatchUpRun {

@@ -1,8 +1,8 @@
 package tideline.lab.bench.harness;
 
 import picocli.CommandLine.Option;
-import tideline.lab.fleet.LinkShape;
 import tideline.lab.measure.BenchReport;
+import tideline.testkit.link.LinkShape;
 
 /** The flags that slow a train's link. */
 public final class LinkOptions {

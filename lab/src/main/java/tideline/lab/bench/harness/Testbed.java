@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
-import tideline.lab.fleet.LinkProxy;
 import tideline.lab.fleet.LocalFleet;
 import tideline.lab.fleet.ProcessMeter;
 import tideline.lab.fleet.ReplicaProcess;
@@ -20,6 +19,7 @@ import tideline.lab.oracle.RecordOracle;
 import tideline.lab.workload.Workload;
 import tideline.server.certs.CertificateAuthority;
 import tideline.sync.model.Role;
+import tideline.testkit.link.LinkProxy;
 
 /** One run's scratch folder, certificates, replicas and links. Closing it leaves nothing behind. */
 public final class Testbed implements AutoCloseable {

@@ -2,9 +2,9 @@ package tideline.lab.bench.harness;
 
 import java.util.List;
 import tideline.lab.fleet.Api;
-import tideline.lab.fleet.Direction;
-import tideline.lab.fleet.LinkProxy;
 import tideline.lab.fleet.ReplicaProcess;
+import tideline.testkit.link.Direction;
+import tideline.testkit.link.LinkProxy;
 
 /** A train's replica, and its links to its depots in order of preference. */
 public record Train(int number, ReplicaProcess replica, List<LinkProxy> links) {

@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import tideline.lab.bench.harness.Testbed;
 import tideline.lab.bench.harness.Train;
-import tideline.lab.fleet.Bottleneck;
-import tideline.lab.fleet.LinkProxy;
+import tideline.testkit.link.Bottleneck;
+import tideline.testkit.link.LinkProxy;
 
 /** Makes neighbours of some trains that have yet to start. Each has a port of 1 Gbit/s, and dials all the others. */
 final class NeighbourLinks {

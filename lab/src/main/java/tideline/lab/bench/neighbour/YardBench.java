@@ -15,8 +15,6 @@ import tideline.lab.bench.harness.LagProbe;
 import tideline.lab.bench.harness.Testbed;
 import tideline.lab.bench.harness.Train;
 import tideline.lab.bench.stub.FleetWriteStream;
-import tideline.lab.fleet.Bottleneck;
-import tideline.lab.fleet.LinkShape;
 import tideline.lab.fleet.ProcessMeter;
 import tideline.lab.fleet.ReplicaProcess;
 import tideline.lab.measure.BenchReport;
@@ -24,6 +22,8 @@ import tideline.lab.measure.FixedRateCalls;
 import tideline.lab.measure.Parallel;
 import tideline.lab.measure.Progress;
 import tideline.lab.workload.Workload;
+import tideline.testkit.link.Bottleneck;
+import tideline.testkit.link.LinkShape;
 
 @Command(name = "yard", description = "Returns neighbours together to a yard that has one link to their depot.")
 public final class YardBench extends Benchmark {

@@ -13,13 +13,13 @@ import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 import tideline.lab.bench.harness.CatchUpResult;
 import tideline.lab.bench.harness.Train;
-import tideline.lab.fleet.Direction;
-import tideline.lab.fleet.LinkProxy;
 import tideline.lab.fleet.ProcessMeter;
 import tideline.lab.measure.Parallel;
 import tideline.lab.measure.Stopwatch;
 import tideline.lab.measure.WrongResult;
 import tideline.lab.oracle.RecordOracle;
+import tideline.testkit.link.Direction;
+import tideline.testkit.link.LinkProxy;
 
 /** Restores one train's links, and times its return. */
 final class ArrivalWatch {

@@ -12,16 +12,16 @@ import tideline.lab.bench.harness.AgreementCheck;
 import tideline.lab.bench.harness.BenchClients;
 import tideline.lab.bench.harness.Testbed;
 import tideline.lab.bench.harness.Train;
-import tideline.lab.fleet.Bottleneck;
-import tideline.lab.fleet.Direction;
-import tideline.lab.fleet.LinkProxy;
-import tideline.lab.fleet.LinkShape;
 import tideline.lab.fleet.ReplicaProcess;
 import tideline.lab.measure.Parallel;
 import tideline.lab.measure.Progress;
 import tideline.lab.measure.WrongResult;
 import tideline.lab.prepare.OutageFolders;
 import tideline.lab.workload.Workload;
+import tideline.testkit.link.Bottleneck;
+import tideline.testkit.link.Direction;
+import tideline.testkit.link.LinkProxy;
+import tideline.testkit.link.LinkShape;
 
 /**
  * Three depots and their trains, running, just before the first train returns. Every train lists the home depot first and the

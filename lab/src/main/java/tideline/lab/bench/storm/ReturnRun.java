@@ -12,7 +12,6 @@ import tideline.lab.bench.harness.AgreementCheck;
 import tideline.lab.bench.harness.BenchClients;
 import tideline.lab.bench.harness.Testbed;
 import tideline.lab.bench.harness.Train;
-import tideline.lab.fleet.Direction;
 import tideline.lab.fleet.ReplicaProcess;
 import tideline.lab.measure.Distribution;
 import tideline.lab.measure.FixedRateCalls;
@@ -20,6 +19,7 @@ import tideline.lab.measure.Parallel;
 import tideline.lab.measure.Progress;
 import tideline.lab.measure.Stopwatch;
 import tideline.lab.workload.Workload;
+import tideline.testkit.link.Direction;
 
 /** The timed part: from the first train's return until the last is current, with every replica's clients writing. */
 final class ReturnRun {

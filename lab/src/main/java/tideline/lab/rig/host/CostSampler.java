@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import tideline.lab.fleet.Direction;
 import tideline.lab.fleet.ProcessUsage;
 import tideline.lab.rig.history.Entry.Footprint;
 import tideline.lab.rig.history.Entry.Received;
@@ -15,6 +14,7 @@ import tideline.lab.rig.history.Entry.Sampled;
 import tideline.lab.rig.history.Entry.Served;
 import tideline.lab.rig.scenario.Layout;
 import tideline.sync.model.Role;
+import tideline.testkit.link.Direction;
 
 /** Takes down what one replica costs, adding up its counters across restarts. */
 final class CostSampler {

@@ -5,10 +5,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import tideline.lab.fleet.Bottleneck;
-import tideline.lab.fleet.Direction;
-import tideline.lab.fleet.LinkProxy;
 import tideline.lab.rig.scenario.Step;
+import tideline.testkit.link.Bottleneck;
+import tideline.testkit.link.Direction;
+import tideline.testkit.link.LinkProxy;
 
 /**
  * The link that one replica dials to one peer. A fault at either end acts on it, on the dialler's host, and it stays cut

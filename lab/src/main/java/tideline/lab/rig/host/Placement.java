@@ -10,13 +10,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tideline.lab.fleet.LinkProxy;
 import tideline.lab.fleet.ReplicaProcess;
 import tideline.lab.fleet.ReplicaSpec;
 import tideline.lab.rig.scenario.Layout;
 import tideline.lab.rig.scenario.Scenario;
 import tideline.server.certs.CertificateAuthority;
 import tideline.sync.model.Role;
+import tideline.testkit.link.LinkProxy;
 
 /**
  * Where the replicas of a run are. The hosts agree on it without talking: a host's n-th replica listens for links on

@@ -4,10 +4,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import tideline.lab.fleet.Bottleneck;
 import tideline.lab.rig.history.Entry.Run;
 import tideline.lab.rig.history.RecordFile;
 import tideline.lab.rig.scenario.Scenario;
+import tideline.testkit.link.Bottleneck;
 
 /** What all the clients on one host share: the scenario, the time, the record, and the links that replicas share. */
 record RunContext(

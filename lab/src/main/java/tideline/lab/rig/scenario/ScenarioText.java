@@ -14,7 +14,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import tideline.lab.fleet.LinkShape;
+import tideline.testkit.link.LinkShape;
 
 /** Reads a scenario file, whose language {@code scenarios/README.md} describes. */
 public final class ScenarioText {

@@ -2,8 +2,8 @@ package tideline.lab.rig.scenario;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import tideline.lab.fleet.LinkShape;
 import tideline.sync.model.Role;
+import tideline.testkit.link.LinkShape;
 
 /**
  * One action on one replica.

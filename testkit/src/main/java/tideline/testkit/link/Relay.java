@@ -1,4 +1,4 @@
-package tideline.lab.fleet;
+package tideline.testkit.link;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -7,10 +7,13 @@ import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import tideline.lab.measure.Job;
 
 /** One connection through a {@link LinkProxy}, carried by a few virtual threads. */
 final class Relay {
+    private interface SocketWork {
+        void run() throws IOException, InterruptedException;
+    }
+
     /** How often TCP repeats an unanswered SYN at first. */
     private static final Duration DIAL_RETRY = Duration.ofSeconds(1);
 
@@ -84,12 +87,12 @@ final class Relay {
         return true;
     }
 
-    private void lastly(Job task) {
+    private void lastly(SocketWork task) {
         quietly(task);
         ended.countDown();
     }
 
-    private static void quietly(Job task) {
+    private static void quietly(SocketWork task) {
         try {
             task.run();
         } catch (IOException | InterruptedException _) {

@@ -1,4 +1,4 @@
-package tideline.lab.fleet;
+package tideline.testkit.link;
 
 /** A way along a link, as the replica that dials it sees it. */
 public enum Direction {

@@ -1,4 +1,4 @@
-package tideline.lab.fleet;
+package tideline.testkit.link;
 
 /** A link that several {@link LinkProxy proxies} share, such as a depot's or a yard's. Thread-safe. */
 public final class Bottleneck {

@@ -1,5 +1,6 @@
-package tideline.lab.fleet;
+package tideline.testkit.link;
 
+import java.io.IOException;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.ThreadLocalRandom;
@@ -15,6 +16,7 @@ final class ProxyLane {
     private final Set<Transmitter> shared = new CopyOnWriteArraySet<>();
     private volatile double lossShare;
     private boolean cut;
+    private long bytesUntilBreak = Long.MAX_VALUE;
 
     LinkShape shape() {
         return own.shape();
@@ -45,11 +47,20 @@ final class ProxyLane {
         notifyAll();
     }
 
+    synchronized void breakAfter(long bytes) {
+        bytesUntilBreak = bytes;
+    }
+
+    synchronized boolean hasBroken() {
+        return bytesUntilBreak < 0;
+    }
+
     /** Waits until the far end would have a chunk that was sent at {@code sentAtNanos}. */
-    void carry(int bytes, long sentAtNanos) throws InterruptedException {
+    void carry(int bytes, long sentAtNanos) throws IOException, InterruptedException {
         TimeUnit.NANOSECONDS.sleep(sentAtNanos + shape().oneWayNanos() + stallNanos(bytes) - System.nanoTime());
         TimeUnit.NANOSECONDS.sleep(takeTurn(bytes) - System.nanoTime());
         awaitWhole();
+        countTowardsBreak(bytes);
         deliveredBytes.add(bytes);
     }
 
@@ -74,6 +85,15 @@ final class ProxyLane {
             sentNanos = Math.max(sentNanos, transmitter.takeTurn(bytes));
         }
         return sentNanos;
+    }
+
+    private synchronized void countTowardsBreak(int bytes) throws IOException {
+        if (!hasBroken()) {
+            bytesUntilBreak -= bytes;
+            if (hasBroken()) {
+                throw new IOException("the connection was to break here");
+            }
+        }
     }
 
     private synchronized void awaitWhole() throws InterruptedException {

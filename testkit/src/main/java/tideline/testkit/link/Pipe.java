@@ -1,4 +1,4 @@
-package tideline.lab.fleet;
+package tideline.testkit.link;
 
 import java.io.IOException;
 import java.io.InputStream;

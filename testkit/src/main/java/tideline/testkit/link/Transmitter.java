@@ -1,4 +1,4 @@
-package tideline.lab.fleet;
+package tideline.testkit.link;
 
 import java.util.concurrent.TimeUnit;
 

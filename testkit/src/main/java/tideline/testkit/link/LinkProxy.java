@@ -1,4 +1,4 @@
-package tideline.lab.fleet;
+package tideline.testkit.link;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -64,6 +64,24 @@ public final class LinkProxy implements AutoCloseable {
         relays.forEach(Relay::reset);
     }
 
+    /** While it refuses, the link resets the connections that exist and every new one. */
+    public void setRefusing(boolean refusing) {
+        this.refusing = refusing;
+        if (refusing) {
+            reset();
+        }
+    }
+
+    /** Once, ends the connection that would carry more than so many further bytes in that direction. */
+    public void breakAfter(Direction direction, long bytes) {
+        lane(direction).breakAfter(bytes);
+    }
+
+    /** Whether the break that {@link #breakAfter} asked for has happened. */
+    public boolean hasBroken(Direction direction) {
+        return lane(direction).hasBroken();
+    }
+
     public void shape(LinkShape shape) {
         out.shape(shape);
         back.shape(shape);
@@ -122,10 +140,9 @@ public final class LinkProxy implements AutoCloseable {
     private void flapUntilInterrupted(Duration up, Duration down) {
         try {
             while (true) {
-                refusing = false;
+                setRefusing(false);
                 Thread.sleep(up);
-                refusing = true;
-                reset();
+                setRefusing(true);
                 Thread.sleep(down);
             }
         } catch (InterruptedException _) {

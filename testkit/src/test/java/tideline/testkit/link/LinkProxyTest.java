@@ -1,12 +1,14 @@
-package tideline.lab.fleet;
+package tideline.testkit.link;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketException;
@@ -20,7 +22,8 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(30)
 class LinkProxyTest {
     private final ServerSocket listener = new ServerSocket(0, 10, InetAddress.getLoopbackAddress());
-    private final LinkProxy link = LinkProxy.to(ReplicaSpec.loopback(listener.getLocalPort()));
+    private final LinkProxy link =
+            LinkProxy.to(new InetSocketAddress(listener.getInetAddress(), listener.getLocalPort()));
     private final Socket dialler = dial();
     private final Socket peer = listener.accept();
 
@@ -59,7 +62,8 @@ class LinkProxyTest {
         Bottleneck bottleneck = new Bottleneck();
         bottleneck.setRate(4);
         link.share(bottleneck, true);
-        try (LinkProxy second = LinkProxy.to(ReplicaSpec.loopback(listener.getLocalPort()));
+        try (LinkProxy second =
+                        LinkProxy.to(new InetSocketAddress(listener.getInetAddress(), listener.getLocalPort()));
                 Socket secondDialler = new Socket(
                         second.address().getAddress(), second.address().getPort());
                 Socket secondPeer = listener.accept()) {
@@ -122,6 +126,42 @@ class LinkProxyTest {
 
         assertThrows(SocketException.class, () -> dialler.getInputStream().read());
         assertThrows(SocketException.class, () -> peer.getInputStream().read());
+    }
+
+    @Test
+    void aRefusingLinkResetsOldAndNewConnectionsUntilItStops() throws IOException {
+        link.setRefusing(true);
+
+        assertThrows(SocketException.class, () -> peer.getInputStream().read());
+        assertThrows(SocketException.class, () -> {
+            try (Socket refused = dial()) {
+                refused.getInputStream().read();
+            }
+        });
+        link.setRefusing(false);
+        assertANewConnectionCarriesBytesBack();
+    }
+
+    @Test
+    void aBreakAfterSomeBytesEndsOneConnectionAndSparesTheNext() throws IOException {
+        link.breakAfter(Direction.BACK, 3);
+        peer.getOutputStream().write(new byte[3]);
+        assertEquals(3, dialler.getInputStream().readNBytes(3).length);
+        assertFalse(link.hasBroken(Direction.BACK));
+
+        peer.getOutputStream().write(4);
+
+        assertEquals(-1, dialler.getInputStream().read());
+        assertTrue(link.hasBroken(Direction.BACK));
+        assertANewConnectionCarriesBytesBack();
+    }
+
+    private void assertANewConnectionCarriesBytesBack() throws IOException {
+        try (Socket near = dial();
+                Socket far = listener.accept()) {
+            far.getOutputStream().write(5);
+            assertEquals(5, near.getInputStream().read());
+        }
     }
 
     private Socket dial() throws IOException {
