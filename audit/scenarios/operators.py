@@ -74,7 +74,8 @@ def rotation(trial):
     certs, tokens = fleet.folder / "certs", fleet.folder / "tokens"
     old, new = (trial.random.randbytes(16).hex() for _ in range(2))
     command("certs", "init", "--dir", certs)
-    command("certs", "issue", "--dir", certs, "--host", fleet.host, "depot", "train", "secure", "named", "misnamed")
+    command("certs", "issue", "--dir", certs, "--host", fleet.host, "depot", "train", "secure", "misnamed")
+    command("certs", "issue", "--dir", certs, "--role", "depot", "named")
     depot = fleet.depot("depot", "--tls", certs / "depot")
     train = fleet.train("train", "--tls", certs / "train").dials(depot)
     fleet.start()

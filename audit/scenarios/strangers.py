@@ -83,7 +83,8 @@ def certificates_and_tokens(trial):
     certs, foreign, tokens = (fleet.folder / name for name in ("certs", "foreign", "tokens"))
     for authority in certs, foreign:
         command("certs", "init", "--dir", authority)
-        command("certs", "issue", "--dir", authority, "depot", "train", "rogue", "guarded")
+        command("certs", "issue", "--dir", authority, "depot", "train", "rogue")
+        command("certs", "issue", "--dir", authority, "--role", "depot", "guarded")
     depot = fleet.depot("depot", "--tls", certs / "depot")
     train = fleet.train("train", "--tls", certs / "train").dials(depot)
     fleet.start()

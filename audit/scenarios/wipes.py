@@ -53,7 +53,8 @@ def wipe_the_root(trial, flags):
 def wiped_root_with_tls(trial):
     certs = trial.fleet.folder / "certs"
     command("certs", "init", "--dir", certs)
-    command("certs", "issue", "--dir", certs, "root", "branch", "train", "newcomer")
+    command("certs", "issue", "--dir", certs, "--role", "depot", "root", "branch")
+    command("certs", "issue", "--dir", certs, "train", "newcomer")
     wipe_the_root(trial, lambda name: ("--tls", certs / name))
     trial.converges("a wiped root met its old fleet, all under one authority")
 

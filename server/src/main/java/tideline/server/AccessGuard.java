@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.cert.CertificateException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -23,7 +24,9 @@ import tideline.server.certs.RevocationStore;
 import tideline.server.net.Address;
 import tideline.server.net.HandshakeRecords;
 import tideline.sync.host.Revocations;
+import tideline.sync.host.Signatures;
 import tideline.sync.model.ReplicaSettings;
+import tideline.sync.model.Role;
 
 /** Keeps strangers out: refuses a start that would leave a door open, and holds the certificates and tokens. */
 final class AccessGuard {
@@ -41,10 +44,10 @@ final class AccessGuard {
         requireNothingExposed(config);
         Path tls = config.security().tls();
         Path tokenFile = config.security().tokens();
-        String name = config.replica().name();
         httpTls = config.security().httpTls();
         revocations = new RevocationStore(config.data());
-        credentials = tls == null ? null : watch("certificates", Credentials.files(tls), _ -> read(tls, name));
+        credentials =
+                tls == null ? null : watch("certificates", Credentials.files(tls), _ -> read(tls, config.replica()));
         tokens = tokenFile == null
                 ? null
                 : watch(
@@ -78,6 +81,12 @@ final class AccessGuard {
 
     Revocations revocations() {
         return credentials == null ? Revocations.NONE : revocations;
+    }
+
+    /** Null without TLS. The answer changes when the certificate does. */
+    @Nullable
+    Signatures signatures() {
+        return credentials == null ? null : credentials.get().signatures();
     }
 
     int revokedCertificates() {
@@ -132,8 +141,13 @@ final class AccessGuard {
         return httpTls && credentials != null ? credentials.get().https() : null;
     }
 
-    private Credentials read(Path tls, String name) throws IOException, GeneralSecurityException {
-        var read = new Credentials(tls, name, revocations::isRevoked);
+    private Credentials read(Path tls, ReplicaSettings replica) throws IOException, GeneralSecurityException {
+        var read = new Credentials(tls, replica.name(), revocations::isRevoked);
+        if (read.signatures().self().role() instanceof Role stated && stated != replica.role()) {
+            throw new CertificateException(
+                    "the certificate is a %s's, and this replica is a %s: run `tideline certs issue --role %s %s`"
+                            .formatted(stated, replica.role(), replica.role(), replica.name()));
+        }
         revocations.adopt(read);
         return read;
     }

@@ -32,6 +32,8 @@ import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tideline.server.Config.Security;
 import tideline.server.certs.CertificateAuthority;
 import tideline.server.certs.Credentials;
@@ -103,14 +105,22 @@ class SecurityTest {
     }
 
     @Test
-    void aCertificateIsGoodForItsOwnNameOnly() throws Exception {
+    void aReplicaDoesNotStartWithTheCertificateOfAnotherRole() {
+        String problem = assertThrows(StartupException.class, () -> start("york", Role.DEPOT, issue(fleet, "york")))
+                .getMessage();
+
+        assertTrue(problem.contains("run `tideline certs issue --role depot york`"), problem);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "train-2, TRAIN, the name train-2 comes with a certificate for train-1",
+        "train-1, DEPOT, 'train-1 calls itself a depot, and has a train''s certificate'"
+    })
+    void aCertificateIsGoodOnlyForItsOwnNameAndRole(String name, Role role, String why) throws Exception {
         var credentials = new Credentials(issue(fleet, "train-1"), "train-1");
         var hello = new Message.Hello(
-                ProtocolVersions.NEWEST,
-                "train-2",
-                Role.TRAIN,
-                1,
-                new Membership(Membership.Stage.NEW, null, List.of()));
+                ProtocolVersions.NEWEST, name, role, 1, new Membership(Membership.Stage.NEW, null, List.of()));
         var codec = new Codec();
         var refusal = new CompletableFuture<String>();
         var loop = new ThreadedLoop(refusal::completeExceptionally);
@@ -136,7 +146,7 @@ class SecurityTest {
         try (var depot = start("depot-1", Role.DEPOT, issue(fleet, "depot-1"));
                 var network = new SocketNetwork(loop, () -> credentials, true, LinkMemory.withoutDisk())) {
             loop.execute(() -> network.dial(depot.listenAddress(), listener).send(codec.encode(hello)));
-            assertTrue(refusal.get().contains("certificate"), refusal.get());
+            assertEquals(why, refusal.get());
         }
     }
 

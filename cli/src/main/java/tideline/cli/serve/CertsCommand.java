@@ -5,14 +5,15 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tideline.server.certs.CertificateAuthority;
+import tideline.server.certs.CertificateTerms;
 import tideline.server.text.PlainNames;
+import tideline.sync.model.Role;
 
 /** {@code tideline certs}. */
 @Command(name = "certs", description = "Makes a fleet's authority, and issues and revokes certificates.")
@@ -33,25 +34,48 @@ public final class CertsCommand {
                 "Made an authority in " + folder.dir + ". Next: tideline certs issue --dir " + folder.dir + " NAME...");
     }
 
-    @Command(description = "Writes DIR/NAME, the --tls folder of replica NAME. Run it again to rotate a key.")
+    @Command(
+            description =
+                    "Writes DIR/NAME, the --tls folder of replica NAME. Run it again to rotate a key, which keeps all that no option changes.")
     void issue(
             @Mixin Folder folder,
-            @Option(names = "--host", paramLabel = "HOST", description = "A further name that HTTPS clients use.")
+            @Option(
+                            names = "--role",
+                            paramLabel = "ROLE",
+                            description =
+                                    "depot or train (default for a new name: depot if it begins with 'depot', and otherwise train).")
+                    @Nullable
+                    Role role,
+            @Option(
+                            names = "--host",
+                            paramLabel = "HOST",
+                            description =
+                                    "A further name that HTTPS clients use. Give all of them, or none to keep them.")
                     @Nullable
                     List<String> hosts,
-            @Option(names = "--days", paramLabel = "N", defaultValue = "730", description = "Validity (default: 730).")
-                    int days,
+            @Option(names = "--days", paramLabel = "N", description = "Validity (default for a new name: 730).")
+                    @Nullable
+                    Integer days,
             @Parameters(paramLabel = "NAME", arity = "1..*", description = "The replicas.") List<String> names)
             throws IOException, GeneralSecurityException {
-        if (days < 1) {
+        if (days != null && days < 1) {
             throw new IllegalArgumentException("--days must be at least 1");
         }
         names.forEach(name -> PlainNames.require("replica", name));
         CertificateAuthority authority = CertificateAuthority.open(folder.dir);
+        var request = new CertificateTerms.Request(role, hosts, days == null ? null : Duration.ofDays(days));
         for (String name : names) {
-            Path issued = authority.issue(name, Objects.requireNonNullElse(hosts, List.of()), Duration.ofDays(days));
-            System.out.println(issued);
+            CertificateAuthority.Issued issued = authority.issue(name, request);
+            // Scripts read the folders from the standard output.
+            System.out.println(issued.folder());
+            System.err.println(name + ": " + describe(issued.terms()));
         }
+    }
+
+    private static String describe(CertificateTerms terms) {
+        return (terms.role() == null ? "no role (give one with --role)" : "role " + terms.role())
+                + ", valid for " + terms.validity().toDays() + " days"
+                + (terms.hosts().isEmpty() ? "" : ", hosts " + String.join(" ", terms.hosts()));
     }
 
     @Command(description = "Revokes every certificate issued to these replicas so far.")

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import tideline.server.certs.CertificateAuthority;
+import tideline.server.certs.CertificateTerms;
 import tideline.sync.model.Role;
 
 /**
@@ -71,13 +72,19 @@ public record ReplicaSpec(
     }
 
     public ReplicaSpec withTls(CertificateAuthority authority) throws IOException {
-        return withFlags("--tls", certify(name, authority).toString());
+        return withFlags("--tls", certify(name, role, authority).toString());
     }
 
-    /** Returns the folder of a new certificate. */
+    /** Returns the folder of a new certificate for a train. */
     public static Path certify(String name, CertificateAuthority authority) throws IOException {
+        return certify(name, Role.TRAIN, authority);
+    }
+
+    private static Path certify(String name, Role role, CertificateAuthority authority) throws IOException {
         try {
-            return authority.issue(name, List.of(), Duration.ofDays(1));
+            return authority
+                    .issue(name, new CertificateTerms.Request(role, null, Duration.ofDays(1)))
+                    .folder();
         } catch (GeneralSecurityException e) {
             throw new IOException("cannot issue a certificate to " + name, e);
         }

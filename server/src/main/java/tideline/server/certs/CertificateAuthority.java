@@ -18,7 +18,6 @@ import java.security.cert.X509CRL;
 import java.security.cert.X509CRLEntry;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
@@ -27,6 +26,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.cert.X509CertificateHolder;
+import org.jspecify.annotations.Nullable;
 import tideline.server.text.PlainNames;
 
 /**
@@ -35,6 +35,7 @@ import tideline.server.text.PlainNames;
  * <pre>
  * ca.pem, ca.key   the authority; the key never goes to a replica
  * issued.txt       a line for each certificate: serial number, name
+ * .issued/         a copy of each name's last certificate, whose terms the next one keeps
  * revoked.pem      the signed list of revoked certificates
  * NAME/            what replica NAME is given as --tls
  * </pre>
@@ -42,11 +43,12 @@ import tideline.server.text.PlainNames;
 public final class CertificateAuthority {
     private static final String LEDGER = "issued.txt";
 
-    /** No replica can have this name. */
+    /** No replica can have this name, or the next. */
+    private static final String COPIES = ".issued";
+
     private static final String LOCK = ".lock~";
 
     private static final Duration VALIDITY = Duration.ofDays(20 * 365);
-    private static final List<String> LOOPBACK = List.of("localhost", "127.0.0.1", "::1");
 
     /**
      * A full disk or a crash can leave the start of a line, for which no certificate was made, and the next line then follows
@@ -54,12 +56,15 @@ public final class CertificateAuthority {
      */
     private static final Pattern ENTRY = Pattern.compile("(\\p{XDigit}{1,32}) (\\S+)\\r?\\n");
 
-    private record Issued(BigInteger serial, String name) {}
+    private record Entry(BigInteger serial, String name) {}
+
+    /** @param folder what the replica is given as {@code --tls} */
+    public record Issued(Path folder, CertificateTerms terms) {}
 
     private final Path dir;
-    private final Signer signer;
+    private final AuthorityKey signer;
 
-    private CertificateAuthority(Path dir, Signer signer) {
+    private CertificateAuthority(Path dir, AuthorityKey signer) {
         this.dir = dir;
         this.signer = signer;
     }
@@ -81,8 +86,8 @@ public final class CertificateAuthority {
                 .anyMatch(Files::exists)) {
             throw new IOException(dir + " already holds an authority; use it, or choose another folder");
         }
-        KeyPair keys = Signer.newKeys();
-        var signer = new Signer(new X500Name("O=Tideline,CN=" + fleet), keys.getPublic(), keys.getPrivate());
+        KeyPair keys = AuthorityKey.newKeys();
+        var signer = new AuthorityKey(new X500Name("O=Tideline,CN=" + fleet), keys.getPublic(), keys.getPrivate());
         byte[] certificate = signer.certifyItself(VALIDITY).getEncoded();
         Pem.write(dir.resolve(Pem.AUTHORITY), Pem.encode("CERTIFICATE", certificate));
         Pem.write(dir.resolve(Pem.REVOKED), Pem.encode("X509 CRL", signer.revocationList(Set.of())));
@@ -102,7 +107,7 @@ public final class CertificateAuthority {
                 Pem.readCertificates(dir.resolve(Pem.AUTHORITY)).getFirst();
         var name = X500Name.getInstance(certificate.getSubjectX500Principal().getEncoded());
         var key = Pem.readKey(dir.resolve(Pem.AUTHORITY_KEY), "EC");
-        var signer = new Signer(name, certificate.getPublicKey(), key);
+        var signer = new AuthorityKey(name, certificate.getPublicKey(), key);
         if (!signer.hasMatchingKeys()) {
             throw new IOException("ca.key in " + dir + " is not the key of its ca.pem, so no replica would heed it");
         }
@@ -111,9 +116,14 @@ public final class CertificateAuthority {
 
     /** Gives a replica a new key and certificate, and returns its folder. */
     public Path issue(String name, List<String> hosts, Duration validity) throws IOException, GeneralSecurityException {
+        return issue(name, new CertificateTerms.Request(null, hosts, validity)).folder();
+    }
+
+    /** Gives a replica a new key and certificate. */
+    public Issued issue(String name, CertificateTerms.Request request) throws IOException, GeneralSecurityException {
         synchronized (CertificateAuthority.class) {
             try (var _ = lock(dir)) {
-                return issueAlone(name, hosts, validity);
+                return issueAlone(name, request);
             }
         }
     }
@@ -139,32 +149,43 @@ public final class CertificateAuthority {
         }
     }
 
-    private Path issueAlone(String name, List<String> hosts, Duration validity)
+    private Issued issueAlone(String name, CertificateTerms.Request request)
             throws IOException, GeneralSecurityException {
         PlainNames.require("replica", name);
-        List<String> addresses = new ArrayList<>(hosts);
-        addresses.add(name);
-        addresses.addAll(LOOPBACK);
-        KeyPair keys = Signer.newKeys();
+        CertificateTerms terms = request.resolve(name, lastTermsOf(name));
+        KeyPair keys = AuthorityKey.newKeys();
         X509CertificateHolder certificate =
-                signer.certify(name, keys.getPublic(), familyOf(name).newSerial(), addresses, validity);
+                signer.certify(name, keys.getPublic(), familyOf(name).newSerial(), terms);
 
         // The ledger comes first, because a name that is not in it cannot be revoked.
         String entry = certificate.getSerialNumber().toString(16) + " " + name + "\n";
         Files.writeString(dir.resolve(LEDGER), entry, CREATE, APPEND, DSYNC);
+        String encoded = Pem.encode("CERTIFICATE", certificate.getEncoded());
+        Pem.write(Files.createDirectories(dir.resolve(COPIES)).resolve(name + ".pem"), encoded);
         Path folder = Files.createDirectories(dir.resolve(name));
         Pem.sync(dir);
         copyInto(folder, Pem.AUTHORITY);
         copyInto(folder, Pem.REVOKED);
         Pem.write(folder.resolve(Pem.KEY), privateKey(keys));
-        Pem.write(folder.resolve(Pem.CERTIFICATE), Pem.encode("CERTIFICATE", certificate.getEncoded()));
-        return folder;
+        Pem.write(folder.resolve(Pem.CERTIFICATE), encoded);
+        return new Issued(folder, terms);
+    }
+
+    /** Null for a new name. Release 0.3.0 kept no copies, so then only the replica's folder can tell, if it is still here. */
+    private @Nullable CertificateTerms lastTermsOf(String name) throws IOException, GeneralSecurityException {
+        for (Path file : List.of(
+                dir.resolve(COPIES).resolve(name + ".pem"), dir.resolve(name).resolve(Pem.CERTIFICATE))) {
+            if (Files.exists(file)) {
+                return CertificateTerms.of(Pem.readCertificates(file).getFirst());
+            }
+        }
+        return ledger().stream().anyMatch(entry -> entry.name().equals(name)) ? CertificateTerms.UNKNOWN : null;
     }
 
     private void revokeAlone(Collection<String> names) throws IOException, GeneralSecurityException {
         Set<BigInteger> revoked = revokedSoFar();
         Set<String> issuedTo = new TreeSet<>();
-        for (Issued entry : ledger()) {
+        for (Entry entry : ledger()) {
             issuedTo.add(entry.name());
             if (names.contains(entry.name())) {
                 revoked.add(entry.serial());
@@ -203,11 +224,11 @@ public final class CertificateAuthority {
                 .orElseThrow();
     }
 
-    private List<Issued> ledger() throws IOException {
+    private List<Entry> ledger() throws IOException {
         Path file = dir.resolve(LEDGER);
         return ENTRY.matcher(Files.exists(file) ? Files.readString(file, ISO_8859_1) : "")
                 .results()
-                .map(entry -> new Issued(new BigInteger(entry.group(1), 16), entry.group(2)))
+                .map(entry -> new Entry(new BigInteger(entry.group(1), 16), entry.group(2)))
                 .toList();
     }
 

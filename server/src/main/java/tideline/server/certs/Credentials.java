@@ -10,7 +10,6 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.InvalidKeyException;
 import java.security.PrivateKey;
-import java.security.Signature;
 import java.security.SignatureException;
 import java.security.cert.CertificateException;
 import java.security.cert.X509CRL;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
+import tideline.sync.host.Signatures;
 
 /** What a replica's certificate folder held at one moment: who it is, whom it trusts, and who is revoked. */
 public final class Credentials {
@@ -29,6 +29,7 @@ public final class Credentials {
     private final List<X509Certificate> authorities;
     private final List<X509CRL> revocations;
     private final PeerTrust peerTrust;
+    private final Signatures signatures;
     private final SslContext accepting;
     private final SslContext dialling;
     private final SslContext https;
@@ -66,6 +67,7 @@ public final class Credentials {
         }
         peerTrust =
                 new PeerTrust(authorities, isRevokedElsewhere.or(RevocationLists.EMPTY.plus(revocations)::contains));
+        signatures = new CertificateSignatures(certificate, key, authorities);
         accepting = build(SslContextBuilder.forServer(key, certificate)
                 .trustManager(peerTrust)
                 .clientAuth(ClientAuth.REQUIRE)
@@ -99,12 +101,20 @@ public final class Credentials {
         return peerTrust;
     }
 
+    public Signatures signatures() {
+        return signatures;
+    }
+
     List<X509Certificate> authorities() {
         return authorities;
     }
 
     List<X509CRL> revocations() {
         return revocations;
+    }
+
+    public static Signatures.Signer holderOf(X509Certificate certificate) throws CertificateException {
+        return new Signatures.Signer(nameIn(certificate), CertificateTerms.roleIn(certificate));
     }
 
     /** The replica that a certificate stands for: its subject's common name. */
@@ -134,7 +144,7 @@ public final class Credentials {
     }
 
     static boolean isKeyOf(PrivateKey key, X509Certificate certificate) throws GeneralSecurityException {
-        var signature = Signature.getInstance(key.getAlgorithm().equals("EC") ? "SHA256withECDSA" : "SHA256withRSA");
+        var signature = CertificateSignatures.algorithmFor(key);
         signature.initSign(key);
         byte[] proof = signature.sign();
         try {

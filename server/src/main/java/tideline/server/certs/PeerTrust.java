@@ -64,7 +64,7 @@ public final class PeerTrust implements X509TrustManager {
     }
 
     /** By its key, since a new authority may have the old one's name. */
-    private static boolean hasSigned(X509Certificate authority, X509Certificate certificate) {
+    static boolean hasSigned(X509Certificate authority, X509Certificate certificate) {
         try {
             certificate.verify(authority.getPublicKey());
             return true;

@@ -20,6 +20,7 @@ import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 import tideline.server.certs.Credentials;
 import tideline.server.certs.RevocationStore;
+import tideline.sync.host.Signatures.Signer;
 
 /** The socket's side of a link, on the socket's thread: admits the peer, and passes its frames to the loop. */
 @SuppressWarnings("FutureReturnValueIgnored") // a failed close needs no more doing
@@ -138,7 +139,7 @@ final class LinkChannelHandler extends SimpleChannelInboundHandler<ByteBuf> {
             // Again, because a resumed session skips the handshake's own check.
             certificateCheck.requireStillGood(theirs);
             certificate = theirs;
-            admit(Credentials.nameIn(theirs));
+            admit(Credentials.holderOf(theirs));
         }
     }
 
@@ -184,10 +185,10 @@ final class LinkChannelHandler extends SimpleChannelInboundHandler<ByteBuf> {
         report();
     }
 
-    private void admit(@Nullable String name) {
+    private void admit(@Nullable Signer proven) {
         admitted = true;
         String label = certificate == null ? "" : RevocationStore.labelOf(certificate);
-        loop.execute(() -> connection.admitted(channel, name, label));
+        loop.execute(() -> connection.admitted(channel, proven, label));
         observer.admitted();
     }
 

@@ -12,6 +12,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import tideline.sync.host.Connection;
 import tideline.sync.host.RateEstimator;
+import tideline.sync.host.Signatures.Signer;
+import tideline.sync.model.Role;
 
 /** The loop's side of a link. {@link LinkChannelHandler} is the socket's side, and calls this only by way of the loop. */
 @SuppressWarnings("FutureReturnValueIgnored") // a failed write or close ends the channel, which is noticed
@@ -45,7 +47,7 @@ final class SocketConnection implements Connection {
     private String endReason = "";
     private @Nullable Listener listener;
     private @Nullable Channel channel;
-    private @Nullable String provenName;
+    private @Nullable Signer proven;
     private String certificate = "";
     private @Nullable FrameWriter writer;
     private volatile boolean closed;
@@ -88,7 +90,12 @@ final class SocketConnection implements Connection {
 
     @Override
     public @Nullable String provenName() {
-        return provenName;
+        return proven == null ? null : proven.name();
+    }
+
+    @Override
+    public @Nullable Role provenRole() {
+        return proven == null ? null : proven.role();
     }
 
     @Override
@@ -156,11 +163,11 @@ final class SocketConnection implements Connection {
     }
 
     /** Nothing is sent before this, so a revoked peer is told nothing. */
-    void admitted(Channel channel, @Nullable String provenName, String certificate) {
+    void admitted(Channel channel, @Nullable Signer proven, String certificate) {
         this.certificate = certificate;
-        this.provenName = provenName;
+        this.proven = proven;
         var opened =
-                new FrameWriter(channel, new FrameEncoder(provenName == null, decoder::peerChecks), memory, this::sent);
+                new FrameWriter(channel, new FrameEncoder(proven == null, decoder::peerChecks), memory, this::sent);
         writer = opened;
         early.forEach(parts -> opened.send(parts, weight(parts)));
         early.clear();

@@ -2,6 +2,7 @@ package tideline.sync.host;
 
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
+import tideline.sync.model.Role;
 
 /**
  * An ordered, two-way stream of frames, which may be cut or fall silent at any byte. Calls in both directions happen on
@@ -23,6 +24,11 @@ public interface Connection {
     /** The name that the peer's certificate proves, known by its first frame. Null on a link without TLS. */
     @Nullable
     String provenName();
+
+    /** The role that the same certificate states. Null if it states none. */
+    default @Nullable Role provenRole() {
+        return null;
+    }
 
     /** Names that certificate to {@link Revocations#isRevoked}. Empty on a link without TLS. */
     default String certificate() {

@@ -6,6 +6,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.MalformedException;
 import tideline.clock.ClockMap;
+import tideline.sync.host.Connection;
 import tideline.sync.host.Environment;
 import tideline.sync.model.ReplicaSettings;
 import tideline.sync.model.Role;
@@ -105,11 +106,11 @@ public final class Handshake {
         return !(phase instanceof AwaitingHello || phase instanceof Greeted);
     }
 
-    /** @param provenName the name in the peer's certificate, if it has one */
-    Outcome on(Message message, @Nullable String provenName) {
-        boolean hasCertificate = provenName != null;
+    Outcome on(Message message, Connection connection) {
+        boolean hasCertificate = connection.provenName() != null;
         return switch (phase) {
-            case AwaitingHello _ -> greet(expect(Hello.class, message), provenName);
+            case AwaitingHello _ ->
+                greet(expect(Hello.class, message), connection.provenName(), connection.provenRole());
             case Greeted _ when message instanceof WaitWanted || message instanceof WaitQuoted -> new Enquiry();
             case Greeted _ -> accept(expect(MapAnnouncement.class, message), hasCertificate);
             case AwaitingMap(var sent) -> answer(expect(MapAnnouncement.class, message), () -> sent, hasCertificate);
@@ -117,12 +118,16 @@ public final class Handshake {
         };
     }
 
-    private Outcome greet(Hello theirs, @Nullable String provenName) {
+    private Outcome greet(Hello theirs, @Nullable String provenName, @Nullable Role provenRole) {
         phase = new Greeted();
         hello = theirs;
         codec.agreeOn(Math.min(theirs.version(), env.settings().linkVersion()));
         if (provenName != null && !provenName.equals(theirs.name())) {
             return new Refused("the name %s comes with a certificate for %s".formatted(theirs.name(), provenName));
+        }
+        if (provenRole != null && provenRole != theirs.role()) {
+            return new Refused("%s calls itself a %s, and has a %s's certificate"
+                    .formatted(theirs.name(), theirs.role(), provenRole));
         }
         if (peer.isNeighbour() && theirs.role() != Role.TRAIN) {
             return new Refused("a neighbour must be a train");

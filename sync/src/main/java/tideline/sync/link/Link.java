@@ -124,7 +124,7 @@ public final class Link implements Connection.Listener, Peer {
 
     /**
      * @param address null if the peer dialled
-     * @param isNeighbour settled by how the peer was reached, since a certificate proves a name and not a role
+     * @param isNeighbour settled by how the peer was reached
      * @param connect gives the connection that this link will listen to
      */
     public Link(
@@ -426,7 +426,7 @@ public final class Link implements Connection.Listener, Peer {
             deliver(message, handler);
             return;
         }
-        switch (handshake.on(message, connection.provenName())) {
+        switch (handshake.on(message, connection)) {
             case Handshake.Nothing _ -> {}
             case Handshake.Introduced _ -> owner.onGreeted(this);
             case Handshake.Enquiry _ -> owner.onEnquiry(this, message);

@@ -16,6 +16,7 @@ import java.time.Instant;
 import java.util.Collection;
 import java.util.Date;
 import java.util.List;
+import java.util.stream.Stream;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.CRLReason;
@@ -36,11 +37,8 @@ import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.IPAddress;
 
 /** The X.509 structures that an authority signs. Only issuing needs this class; a replica never loads it. */
-record Signer(X500Name name, PublicKey publicKey, PrivateKey key) {
+record AuthorityKey(X500Name name, PublicKey publicKey, PrivateKey key) {
     private static final SecureRandom RANDOM = new SecureRandom();
-
-    /** A train's wall clock may be well behind that of the machine which issues its certificate. */
-    private static final Duration BACKDATING = Duration.ofDays(30);
 
     static KeyPair newKeys() throws GeneralSecurityException {
         var generator = KeyPairGenerator.getInstance("EC");
@@ -73,19 +71,22 @@ record Signer(X500Name name, PublicKey publicKey, PrivateKey key) {
     }
 
     /** The hosts matter only to HTTPS clients. Links go by the common name, whatever address was dialled. */
-    X509CertificateHolder certify(
-            String replica, PublicKey replicaKey, BigInteger serial, List<String> hosts, Duration validity)
+    X509CertificateHolder certify(String replica, PublicKey replicaKey, BigInteger serial, CertificateTerms terms)
             throws IOException, GeneralSecurityException {
         KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
-        GeneralName[] addresses = hosts.stream()
+        Stream<GeneralName> hosts = Stream.of(terms.hosts(), List.of(replica), CertificateTerms.LOOPBACK)
+                .flatMap(List::stream)
+                .distinct()
                 .map(host ->
-                        new GeneralName(IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName, host))
-                .toArray(GeneralName[]::new);
-        return draft(new X500Name("CN=" + replica), replicaKey, serial, validity)
+                        new GeneralName(IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName, host));
+        Stream<GeneralName> role = Stream.ofNullable(terms.role())
+                .map(stated -> new GeneralName(GeneralName.uniformResourceIdentifier, CertificateTerms.uriOf(stated)));
+        GeneralName[] names = Stream.concat(hosts, role).toArray(GeneralName[]::new);
+        return draft(new X500Name("CN=" + replica), replicaKey, serial, terms.validity())
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
                 .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
-                .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(addresses))
+                .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names))
                 .build(signature());
     }
 
@@ -99,7 +100,7 @@ record Signer(X500Name name, PublicKey publicKey, PrivateKey key) {
     private X509v3CertificateBuilder draft(X500Name subject, PublicKey subjectKey, BigInteger serial, Duration validity)
             throws IOException, GeneralSecurityException {
         Instant now = Instant.now();
-        Date from = Date.from(now.minus(BACKDATING));
+        Date from = Date.from(now.minus(CertificateTerms.BACKDATING));
         Date until = Date.from(now.plus(validity));
         var ids = new JcaX509ExtensionUtils();
         return new JcaX509v3CertificateBuilder(name, serial, from, until, subject, subjectKey)

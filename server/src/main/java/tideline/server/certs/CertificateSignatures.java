@@ -1,0 +1,97 @@
+package tideline.server.certs;
+
+import java.io.ByteArrayInputStream;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.security.GeneralSecurityException;
+import java.security.Key;
+import java.security.PrivateKey;
+import java.security.PublicKey;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import tideline.sync.host.Signatures;
+
+/** {@link Signatures} by one key, under one set of authorities. */
+final class CertificateSignatures implements Signatures {
+    /** The same key signs in TLS handshakes, whose signed bytes never begin like this. */
+    private static final byte[] PURPOSE = "Tideline statement\0".getBytes(StandardCharsets.US_ASCII);
+
+    private static final int MOST_REMEMBERED = 1_024;
+
+    private record Member(Signer signer, PublicKey key) {}
+
+    private final Signer self;
+    private final byte[] certificate;
+    private final PrivateKey key;
+    private final List<X509Certificate> authorities;
+
+    /** By the bytes of their certificates, each of which would otherwise double the cost of verifying. */
+    private final Map<ByteBuffer, Member> members = new ConcurrentHashMap<>();
+
+    CertificateSignatures(X509Certificate certificate, PrivateKey key, List<X509Certificate> authorities)
+            throws CertificateException {
+        self = Credentials.holderOf(certificate);
+        this.certificate = certificate.getEncoded();
+        this.key = key;
+        this.authorities = authorities;
+    }
+
+    @Override
+    public Signer self() {
+        return self;
+    }
+
+    @Override
+    public Signature sign(byte[] statement) {
+        try {
+            var signing = algorithmFor(key);
+            signing.initSign(key);
+            signing.update(PURPOSE);
+            signing.update(statement);
+            return new Signature(certificate, signing.sign());
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("a key that could sign when it was read no longer can", e);
+        }
+    }
+
+    @Override
+    public @Nullable Signer verify(byte[] statement, Signature signature) {
+        try {
+            Member member = memberOf(signature.certificate());
+            var verifying = algorithmFor(member.key());
+            verifying.initVerify(member.key());
+            verifying.update(PURPOSE);
+            verifying.update(statement);
+            return verifying.verify(signature.value()) ? member.signer() : null;
+        } catch (GeneralSecurityException _) {
+            return null;
+        }
+    }
+
+    static java.security.Signature algorithmFor(Key key) throws GeneralSecurityException {
+        return java.security.Signature.getInstance(
+                key.getAlgorithm().equals("EC") ? "SHA256withECDSA" : "SHA256withRSA");
+    }
+
+    private Member memberOf(byte[] encoded) throws CertificateException {
+        if (members.get(ByteBuffer.wrap(encoded)) instanceof Member known) {
+            return known;
+        }
+        var theirs = (X509Certificate)
+                CertificateFactory.getInstance("X.509").generateCertificate(new ByteArrayInputStream(encoded));
+        if (authorities.stream().noneMatch(authority -> PeerTrust.hasSigned(authority, theirs))) {
+            throw new CertificateException("it is from no authority of this fleet");
+        }
+        var member = new Member(Credentials.holderOf(theirs), theirs.getPublicKey());
+        if (members.size() >= MOST_REMEMBERED) {
+            members.clear();
+        }
+        members.put(ByteBuffer.wrap(theirs.getEncoded()), member);
+        return member;
+    }
+}
