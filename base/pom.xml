@@ -7,6 +7,10 @@
   <artifactId>tideline-base</artifactId>
   <description>Bytes, files, and the limits on requests, memory and disk.</description>
 
+  <dependencies>
+    <dependency><groupId>commons-io</groupId><artifactId>commons-io</artifactId><version>2.22.0</version></dependency>
+  </dependencies>
+
   <build>
     <resources>
       <resource><directory>src/main/resources</directory><filtering>true</filtering></resource>

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
-import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -16,6 +15,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tideline.base.text.UserText;
 
 /** A value read from small files that an operator may replace under a running replica. One thread refreshes it. */
 final class WatchedFiles<T> implements Supplier<T> {
@@ -117,7 +117,7 @@ final class WatchedFiles<T> implements Supplier<T> {
         List<Reading> readings = new ArrayList<>();
         for (Path file : files) {
             try {
-                readings.add(new Reading(Files.readString(file, ISO_8859_1), null));
+                readings.add(new Reading(UserText.read(file, ISO_8859_1), null));
             } catch (IOException failure) {
                 readings.add(new Reading(null, explain(failure)));
             }

@@ -17,6 +17,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
+import tideline.base.text.UserText;
 import tideline.cli.serve.ConfigFile;
 import tideline.cli.serve.ServeCommand;
 import tideline.cli.serve.UserPath;
@@ -111,7 +112,7 @@ public final class ReplicaOptions {
     /** A file that many replicas share leaves the name to a flag, and then its certificate tells. */
     private static @Nullable String nameIn(ConfigFile file) throws IOException {
         if (file.path("tls") instanceof Path folder && Files.isReadable(folder.resolve("cert.pem"))) {
-            try (InputStream pem = Files.newInputStream(folder.resolve("cert.pem"))) {
+            try (InputStream pem = UserText.asciiBytes(folder.resolve("cert.pem"))) {
                 return Credentials.nameIn((X509Certificate)
                         CertificateFactory.getInstance("X.509").generateCertificate(pem));
             } catch (CertificateException _) {

@@ -1,7 +1,6 @@
 package tideline.cli.data;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
@@ -11,6 +10,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import tideline.base.text.UserText;
 import tideline.client.Edit;
 import tideline.client.Json;
 import tideline.client.Saved;
@@ -82,8 +82,8 @@ public abstract sealed class WriteCommand extends DataCommand {
         if (!body.equals("-")) {
             return Json.parse(body);
         }
-        var input = ByteBuffer.wrap(System.in.readAllBytes());
-        return Json.parse(StandardCharsets.UTF_8.newDecoder().decode(input).toString());
+        return Json.parse(UserText.reader(System.in, "standard input", StandardCharsets.UTF_8)
+                .readAllAsString());
     }
 
     @Command(name = "put", description = "Replaces a record, and prints the write's tag.")

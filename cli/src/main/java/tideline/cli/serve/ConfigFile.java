@@ -1,7 +1,8 @@
 package tideline.cli.serve;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import tideline.base.text.UserText;
 
 /**
  * The flags of {@code tideline serve}, as lines of {@code flag = value}.
@@ -24,7 +26,7 @@ public record ConfigFile(Map<String, List<String>> settings) {
     public static ConfigFile read(Path file) {
         Map<String, List<String>> settings = new LinkedHashMap<>();
         try {
-            for (String line : Files.readAllLines(file)) {
+            for (String line : UserText.read(file, UTF_8).lines().toList()) {
                 String setting = COMMENT.matcher(line).replaceFirst("").strip();
                 String[] entry = setting.split("\\s*=\\s*", 2);
                 if (entry.length == 2 && entry[1].isEmpty()) {
@@ -35,6 +37,8 @@ public record ConfigFile(Map<String, List<String>> settings) {
                     throw unusable(file, "'" + line + "' is not 'flag = value'");
                 }
             }
+        } catch (UserText.EncodingException e) {
+            throw new IllegalArgumentException("cannot use the config file: " + e.getMessage(), e);
         } catch (IOException e) {
             throw unusable(file, e instanceof NoSuchFileException ? "there is no such file" : e.toString());
         }

@@ -27,6 +27,7 @@ import java.util.stream.Stream;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.jspecify.annotations.Nullable;
+import tideline.base.text.UserText;
 import tideline.server.text.PlainNames;
 
 /**
@@ -226,7 +227,7 @@ public final class CertificateAuthority {
 
     private List<Entry> ledger() throws IOException {
         Path file = dir.resolve(LEDGER);
-        return ENTRY.matcher(Files.exists(file) ? Files.readString(file, ISO_8859_1) : "")
+        return ENTRY.matcher(Files.exists(file) ? UserText.read(file, ISO_8859_1) : "")
                 .results()
                 .map(entry -> new Entry(new BigInteger(entry.group(1), 16), entry.group(2)))
                 .toList();
@@ -254,7 +255,7 @@ public final class CertificateAuthority {
     }
 
     private void copyInto(Path folder, String file) throws IOException {
-        Pem.write(folder.resolve(file), Files.readString(dir.resolve(file)));
+        Pem.write(folder.resolve(file), UserText.read(dir.resolve(file), ISO_8859_1));
     }
 
     private static String privateKey(KeyPair keys) {

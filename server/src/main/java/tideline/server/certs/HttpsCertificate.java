@@ -6,7 +6,6 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.io.StringReader;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyException;
@@ -24,6 +23,7 @@ import org.bouncycastle.openssl.PEMKeyPair;
 import org.bouncycastle.openssl.PEMParser;
 import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
 import org.bouncycastle.pkcs.PKCS8EncryptedPrivateKeyInfo;
+import tideline.base.text.UserText;
 
 /**
  * A certificate from outside the fleet, such as one that browsers already trust. Only clients are shown it. The files are
@@ -76,7 +76,7 @@ public record HttpsCertificate(SslContext context, Instant expiry) {
     }
 
     private static List<Object> partsOf(Path file) throws IOException {
-        var pem = new PEMParser(new StringReader(Files.readString(file, ISO_8859_1)));
+        var pem = new PEMParser(new StringReader(UserText.read(file, ISO_8859_1)));
         try (pem) {
             List<Object> parts = new ArrayList<>();
             for (Object part = pem.readObject(); part != null; part = pem.readObject()) {

@@ -1,5 +1,6 @@
 package tideline.server.certs;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
@@ -21,6 +22,7 @@ import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
+import tideline.base.text.UserText;
 
 /** The PEM files of a certificate folder, and how each is read and written. */
 final class Pem {
@@ -34,7 +36,7 @@ final class Pem {
 
     /** Never empty. */
     static List<X509Certificate> readCertificates(Path file) throws IOException, GeneralSecurityException {
-        try (InputStream in = Files.newInputStream(file)) {
+        try (InputStream in = UserText.asciiBytes(file)) {
             var certificates = CertificateFactory.getInstance("X.509").generateCertificates(in);
             if (certificates.isEmpty()) {
                 throw new CertificateException(file + " holds no certificate");
@@ -45,7 +47,7 @@ final class Pem {
 
     /** Never empty: a fleet with nothing revoked has a signed list that says so. */
     static List<X509CRL> readRevocations(Path file) throws IOException, GeneralSecurityException {
-        try (InputStream in = Files.newInputStream(file)) {
+        try (InputStream in = UserText.asciiBytes(file)) {
             var lists = CertificateFactory.getInstance("X.509").generateCRLs(in);
             if (lists.isEmpty()) {
                 throw new CertificateException(file + " holds no revocation list");
@@ -55,7 +57,7 @@ final class Pem {
     }
 
     static PrivateKey readKey(Path file, String algorithm) throws IOException, GeneralSecurityException {
-        String base64 = Files.readString(file, US_ASCII).replaceAll("-----[A-Z ]+-----", "");
+        String base64 = UserText.read(file, ISO_8859_1).replaceAll("-----[A-Z ]+-----", "");
         try {
             var spec = new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(base64));
             return KeyFactory.getInstance(algorithm).generatePrivate(spec);

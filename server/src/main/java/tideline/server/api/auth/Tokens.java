@@ -1,9 +1,9 @@
 package tideline.server.api.auth;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -14,6 +14,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.Checksums;
+import tideline.base.text.UserText;
 import tideline.server.api.json.JsonOutput;
 import tideline.server.http.Problem;
 import tideline.server.http.Request;
@@ -58,7 +59,8 @@ public final class Tokens {
 
     /** Reads lines such as {@code write SECRET}. Blank lines and those that start with '#' are skipped. */
     public static Map<String, Access> secretsIn(Path file) throws IOException {
-        return secretsIn(file, Files.readString(file));
+        // Secrets are ASCII, so the encoding of the comments does not matter.
+        return secretsIn(file, UserText.read(file, ISO_8859_1));
     }
 
     private static Map<String, Access> secretsIn(Path file, String text) throws IOException {

@@ -1,0 +1,2 @@
+/** Text that people have saved, with whatever editor. */
+package tideline.base.text;

@@ -1,0 +1,94 @@
+package tideline.cli.formats;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The flags that say how another program's file becomes records. */
+public final class FormatOptions {
+    @Option(
+            names = "--collection",
+            paramLabel = "NAME",
+            description = "Where the records of a CSV, JSON or GeoJSON file go. A MongoDB dump names its own.")
+    @Nullable
+    String collection;
+
+    @Option(
+            names = "--id-field",
+            paramLabel = "NAME",
+            description = "The field with each id. Default: _id, or else id.")
+    @Nullable
+    String idField;
+
+    @Option(names = "--numbered", description = "For records that have no ids: call them 1, 2, 3 and so on.")
+    boolean numbered;
+
+    @Option(
+            names = "--format",
+            paramLabel = "FORMAT",
+            description = "csv, json (GeoJSON too) or bson. Default: as the file's name or start shows.")
+    private @Nullable String format;
+
+    @Option(names = "--text", paramLabel = "COLUMN", description = "Keep this CSV column as text. May be repeated.")
+    List<String> textColumns = new ArrayList<>();
+
+    @Option(
+            names = "--decimal",
+            paramLabel = "MARK",
+            description = "point or comma, for a CSV file whose numbers could be read in either way.")
+    private @Nullable String decimal;
+
+    /** Null if the input is Tideline's own lines, which name their collections and ids. */
+    @Nullable
+    RecordSource sourceOf(ImportFile file, List<String> notes) throws IOException {
+        String named = format != null ? format : formatByName(file);
+        if (collection == null && !"bson".equals(named)) {
+            if (named != null || idField != null || numbered || decimal != null || !textColumns.isEmpty()) {
+                throw new IllegalArgumentException("give the collection for these records, with --collection NAME");
+            }
+            return null;
+        }
+        if (numbered && idField != null) {
+            throw new IllegalArgumentException("give --id-field or --numbered, not both");
+        }
+        file.makeRepeatable();
+        String chosen = named != null ? named : startsLikeJson(file) ? "json" : "csv";
+        if (!chosen.equals("csv") && (decimal != null || !textColumns.isEmpty())) {
+            throw new IllegalArgumentException("--text and --decimal are only for CSV");
+        }
+        return switch (chosen) {
+            case "csv" -> new CsvRecords(file, textColumns, decimal == null ? null : DecimalMark.named(decimal), notes);
+            case "json" -> new JsonRecords(file, format != null);
+            case "bson" -> new MongoDump(file, notes);
+            default -> throw new IllegalArgumentException("--format is csv, json or bson, and not '" + chosen + "'");
+        };
+    }
+
+    private static @Nullable String formatByName(ImportFile file) throws IOException {
+        if (file.folder() != null || file.startsWith(MongoDump.ARCHIVE_MAGIC)) {
+            return "bson";
+        }
+        return switch (file.fileName().toLowerCase(Locale.ROOT).replaceFirst("^[^.]*$|.*\\.", "")) {
+            case "bson" -> "bson";
+            case "csv", "tsv" -> "csv";
+            case "geojson" -> "json";
+            case "xls", "xlsx", "ods" ->
+                throw new IllegalArgumentException(file.name() + " is a spreadsheet. Save it as CSV, in UTF-8");
+            default -> null;
+        };
+    }
+
+    private static boolean startsLikeJson(ImportFile file) throws IOException {
+        try (var text = new BufferedReader(file.text())) {
+            int first = text.read();
+            while (Character.isWhitespace(first)) {
+                first = text.read();
+            }
+            return first == '{' || first == '[';
+        }
+    }
+}

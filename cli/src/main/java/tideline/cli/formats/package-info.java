@@ -1,0 +1,2 @@
+/** Reads other programs' files as records, for {@code tideline import}: CSV, JSON, GeoJSON and MongoDB's dumps. */
+package tideline.cli.formats;

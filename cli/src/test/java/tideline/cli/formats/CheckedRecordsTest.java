@@ -1,0 +1,191 @@
+package tideline.cli.formats;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.zip.GZIPInputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
+
+/** Files are written here on one line, with ~ for each line's end and single quotes for double ones. */
+class CheckedRecordsTest {
+    /** Made by mongodump and mongoexport 100.13, from MongoDB 8.3. */
+    private static final Path MONGODB = Path.of("src/test/resources/mongodb");
+
+    private static final List<String> DEFECTS = List.of(
+            "defects/65a1b2c3d4e5f60718293a4b {'kind':'Riß','at':'2026-03-01T06:00:00.000Z','n':9007199254740993,"
+                    + "'cost':12.50,'wear':0.25,'odd':'NaN','key':'00112233-4455-6677-8899-aabbccddeeff','photo':'AQID',"
+                    + "'parts':[{'by':'65a1b2c3d4e5f60718293a4c','built':'1969-12-31T00:00:00.000Z'}],'none':null}",
+            "defects/7 {'kind':'wear'}");
+
+    @TempDir
+    Path folder;
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            a~1~-2.50~0~1.5E+10~.5~ 7 ~−3       |                 | {'a':1} {'a':-2.50} {'a':0} {'a':1.5E+10} {'a':0.5} {'a':7} {'a':-3}
+            a~10115~01067                       |                 | {'a':'10115'} {'a':'01067'}
+            a~+4930123~4930124                  |                 | {'a':'+4930123'} {'a':'4930124'}
+            a~612 345 678                       |                 | {'a':'612 345 678'}
+            a~12E3~14                           |                 | {'a':'12E3'} {'a':'14'}
+            a~9007199254740992                  |                 | {'a':9007199254740992}
+            a~1~9007199254740993                |                 | {'a':'1'} {'a':'9007199254740993'}
+            a~0.1000000000000000055511          |                 | {'a':0.1000000000000000055511}
+            a,b~1,NA~N/A,DE~,FR                 |                 | {'a':1,'b':'NA'} {'b':'DE'} {'b':'FR'}
+            a,b~TRUE,true~false,maybe           |                 | {'a':true,'b':'true'} {'a':false,'b':'maybe'}
+            a~2026-03-01~01/02/2026             |                 | {'a':'2026-03-01'} {'a':'01/02/2026'}
+            a,b~1.234,'1,234.5'                 |                 | {'a':1.234,'b':1234.5}
+            a;b~1,5;1.234~2;5                   |                 | {'a':1.5,'b':1234} {'a':2,'b':5}
+            a;b~1.234,56;x~1 234,5;y            |                 | {'a':1234.56,'b':'x'} {'a':1234.5,'b':'y'}
+            a;b~1,5;52.51                       |                 | {'a':1.5,'b':52.51}
+            a;b~1.234;x                         | --decimal=comma | {'a':1234,'b':'x'}
+            a;b~1.234;x                         | --decimal=point | {'a':1.234,'b':'x'}
+            a,b~'1,5',x                         | --decimal=comma | {'a':1.5,'b':'x'}
+            a,b~1.10,2                          | --text=a        | {'a':'1.10','b':2}
+            sep=;~a;b~~;~x,y;'say ''hi''~now'   |                 | {'a':'x,y','b':'say \\'hi\\'\\nnow'}
+            a\tb, c~1\tx, y                     |                 | {'a':1,'b, c':'x, y'}
+            , a ,~0,x,                          |                 | {'index':0,'a':'x'}
+            """)
+    void aCsvColumnGetsOneTypeThatChangesNoValue(String text, String flag, String bodies) throws IOException {
+        String flags = "--collection=c --numbered" + (flag == null ? "" : " " + flag);
+
+        List<String> found = read(write("f.csv", text), flags).stream()
+                .map(record -> record.split(" ", 2)[1])
+                .toList();
+
+        assertEquals(bodies, String.join(" ", found));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            f.csv     | ID,a~007,x                                |              | c/007 {'ID':'007','a':'x'}
+            f.txt     | no;a~1.50;x                               | --id-field=no | c/1.50 {'no':1.50,'a':'x'}
+            f.json    | [{'id':1,'n':1.10},~{'_id':'b','id':2}]   |              | c/1 {'id':1,'n':1.10} c/b {'id':2}
+            f.ndjson  | {'k':'a'}~{'k':'b','features':[{'x':1},2]} | --id-field=k | c/a {'k':'a'} c/b {'k':'b','features':[{'x':1},2]}
+            f.json    | []                                        |              | ``
+            f.geojson | {'features':[],'type':'FeatureCollection'} |             | ``
+            f.geojson | {'type':'Feature','id':4,'geometry':null,'properties':null} | | c/4 {'id':4,'geometry':null}
+            f.json    | {'features':[{'type':'Feature','id':4,'geometry':{},'properties':{'id':'x','type':'t'}}],'type':'FeatureCollection'} | | c/4 {'id':'x','type':'t','geometry':{}}
+            f.json    | {'type':'FeatureCollection','features':[{'type':'Feature','geometry':{},'properties':{'k':'a'}}]} | --id-field=k | c/a {'k':'a','geometry':{}}
+            """)
+    void eachRecordGetsItsIdAsTheFileSpellsIt(String name, String text, String flag, String records)
+            throws IOException {
+        assertEquals(
+                records,
+                String.join(" ", read(write(name, text), "--collection=c" + (flag == null ? "" : " " + flag))));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            f.csv  | id;a~1;1.234                  | the column 'a' has '1.234' on line 2, which can be read in more than one way
+            f.csv  | id,a~1,'1,234'                | the column 'a' has '1,234' on line 2
+            f.csv  | id,a~1,'1,2'                  | the column 'a' has '1,2' on line 2
+            f.csv  | id,a~1,x~2                    | line 3 has 1 cells, but line 1 names 2 columns
+            f.csv  | Defects~id,a~1,x              | line 2 has 2 cells, but line 1 names 1 columns
+            f.csv  | id,a~1,'x~2,y                 | bad CSV
+            f.csv  | id,a,a~1,x,y                  | line 1: two columns are named 'a'
+            f.csv  | id,a~1,x~id,a~2,y             | line 3 repeats the header
+            f.csv  | id,a~1,x~,y                   | line 3 has no value in 'id'
+            f.csv  | no,a~1,x                      | --id-field
+            f.csv  | id,a~1,x~2,y~1,z              | line 4: an earlier record has the id '1' too
+            f.csv  | ``                            | is empty
+            f.xlsx | PK                            | is a spreadsheet
+            f.json | [{'id':1},~{'id':2}           | line 2, column 9: bad JSON
+            f.json | [{'id':1},~3]                 | record 2 (line 2) is not a JSON object
+            f.json | [{'id':1,'a':1,'a':2}]        | has 'a' twice
+            f.json | [{'id':1},{'id':'1'}]         | an earlier record has the id '1' too
+            f.json | {'_id':{'$oid':'xyz'}}        | record 1 (line 1): bad Extended JSON
+            f.json | {'collection':'a','id':'1','body':{}} | Leave out --collection
+            f.json | {'type':'Feature','id':1,'geometry':{},'properties':{'geometry':1}} | both have 'geometry'
+            f.bson | {'id':1}                      | is cut short, or is not BSON
+            """)
+    void aFileThatCannotBeReadWithCertaintyIsRefusedWithThePlace(String name, String text, String reason)
+            throws IOException {
+        assertRefused(reason, write(name, text), "--collection=c");
+    }
+
+    @Test
+    void aFieldThatNoWriteCouldHoldIsRefusedBeforeAnythingIsSaved() throws IOException {
+        Path file = write("f.csv", "id,a~1,x~2," + "é".repeat(1 << 19));
+
+        assertRefused("line 3: the field 'a' is larger than 1 MiB", file, "--collection=c");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"relaxed.json", "canonical-array.json", "dump/rail/defects.bson"})
+    void mongoDbsTypesBecomePlainJsonFromEachKindOfFile(String name) throws IOException {
+        assertEquals(DEFECTS, sorted(read(MONGODB.resolve(name), "--collection=defects")));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"dump", "dump/rail", "dump.archive.gz"})
+    void aDumpNamesItsCollectionsAndMongoDbsOwnAreLeftOut(String name) throws IOException {
+        assertEquals(
+                List.of(DEFECTS.get(0), DEFECTS.get(1), "workcrews/north {}"), sorted(read(MONGODB.resolve(name), "")));
+        assertRefused("several collections", MONGODB.resolve(name), "--collection=c");
+    }
+
+    @Test
+    void anArchiveThatIsCutShortAnywhereIsRefused() throws IOException {
+        byte[] whole;
+        try (var in = new GZIPInputStream(Files.newInputStream(MONGODB.resolve("dump.archive.gz")))) {
+            whole = in.readAllBytes();
+        }
+        for (int size = MongoDump.ARCHIVE_MAGIC.length; size < whole.length; size++) {
+            assertRefused("cut short", Files.write(folder.resolve("cut"), Arrays.copyOf(whole, size)), "");
+        }
+    }
+
+    @Test
+    void twoDatabasesCollectionsOfOneNameAreNotMixed() throws IOException {
+        for (String database : List.of("a", "b")) {
+            Path copy = Files.createDirectory(folder.resolve(database)).resolve("defects.bson");
+            Files.copy(MONGODB.resolve("dump/rail/defects.bson"), copy);
+        }
+        assertRefused("a.defects and b.defects would both become 'defects'", folder, "");
+    }
+
+    private Path write(String name, String text) throws IOException {
+        return Files.writeString(folder.resolve(name), text.replace('~', '\n').replace('\'', '"'));
+    }
+
+    private static void assertRefused(String reason, Path file, String flags) {
+        String message = assertThrows(IllegalArgumentException.class, () -> {
+                    try (var input = new ImportFile(file, UTF_8)) {
+                        CheckedRecords.of(input, optionsOf(flags));
+                    }
+                })
+                .getMessage();
+        assertTrue(message.contains(reason), message);
+    }
+
+    private static List<String> read(Path file, String flags) throws IOException {
+        List<String> records = new ArrayList<>();
+        try (var input = new ImportFile(file, UTF_8)) {
+            CheckedRecords.of(input, optionsOf(flags))
+                    .forEach((_, edit) ->
+                            records.add((edit.collection() + "/" + edit.id() + " " + edit.body()).replace('"', '\'')));
+        }
+        return records;
+    }
+
+    private static FormatOptions optionsOf(String flags) {
+        return CommandLine.populateCommand(new FormatOptions(), flags.isEmpty() ? new String[0] : flags.split(" "));
+    }
+
+    private static List<String> sorted(List<String> records) {
+        return records.stream().sorted().toList();
+    }
+}
