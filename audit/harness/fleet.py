@@ -1,5 +1,4 @@
 """Real replica processes, known only by their flags, their ports and their data folders."""
-import functools
 import hashlib
 import os
 import random
@@ -9,6 +8,7 @@ import subprocess
 import time
 from pathlib import Path
 
+from harness.launcher import Processes, has_flag
 from harness.link import Link
 from harness.web import call, ndjson
 
@@ -26,11 +26,6 @@ def until(condition, seconds, pause=0.05):
 
 def command(*arguments, seconds=60):
     return subprocess.run([TIDELINE, *map(str, arguments)], capture_output=True, text=True, timeout=seconds)
-
-
-@functools.cache
-def knows_flag(program, flag):
-    return flag in subprocess.run([program, "serve", "--help"], capture_output=True, text=True).stdout
 
 
 class Replica:
@@ -60,15 +55,13 @@ class Replica:
         flags += ["--listen", "%s:%d" % self.listen] if self.role == "depot" or any(map(self.is_neighbour, self.links)) else []
         for peer, link in self.links.items():
             flags += ["--neighbour" if self.is_neighbour(peer) else "--peer", link.address]
-        if self.may_found and knows_flag(self.program, "--new-fleet"):
+        if self.may_found and has_flag(self.program, "--new-fleet"):
             flags.append("--new-fleet")
         return [str(flag) for flag in flags + self.flags]
 
     def launch(self, arguments=None):
-        with open(self.output, "a") as output:
-            self.process = subprocess.Popen(
-                [self.program, "serve", *(self.arguments() if arguments is None else arguments)],
-                stdout=output, stderr=output, env={**os.environ, **self.environment})
+        flags = self.arguments() if arguments is None else arguments
+        self.process = self.fleet.processes.serve(self.program, flags, self.output, self.environment)
         self.may_found = False
         return self
 
@@ -84,8 +77,7 @@ class Replica:
 
     def kill(self, how=signal.SIGKILL):
         self.fleet.note("process", replica=self.label, running=False)
-        self.process.send_signal(how)
-        return self.process.wait(60)
+        return self.fleet.processes.end(self.process, how, 60)
 
     def pause(self):
         self.fleet.note("process", replica=self.label, running=False)
@@ -154,7 +146,7 @@ class Fleet:
     def __init__(self, folder):
         # A loopback address of its own lets every fleet use the same ports.
         self.host = "127.%d.%d.%d" % tuple(random.SystemRandom().randrange(1, 255) for _ in range(3))
-        self.folder, self.replicas, self.history = folder, [], []
+        self.folder, self.replicas, self.history, self.processes = folder, [], [], Processes()
 
     def note(self, kind, **facts):
         self.history.append({"kind": kind, "at": time.time(), **facts})
@@ -189,6 +181,10 @@ class Fleet:
     def stop(self):
         for replica in self.running():
             replica.kill()
+
+    def close(self):
+        self.stop()
+        self.processes.close()
 
 
 def converged(replicas):

@@ -1,101 +1,62 @@
-"""A TCP proxy for one dialled link, which can lose, slow and reset its traffic."""
-import contextlib
+"""A scenario's handle on one dialled link, whose proxy runs on a thread of the checker."""
+import asyncio
 import socket
-import struct
 import threading
-import time
+from collections.abc import Callable
+
+from harness.proxy import DOWN, UP, Address, Proxy
+
+WAYS = {"up": UP, "down": DOWN}
 
 
-def spawn(work, *args):
+def spawn(work: Callable, *args) -> threading.Thread:
     thread = threading.Thread(target=work, args=args, daemon=True)
     thread.start()
     return thread
 
 
-def abort(connection):
-    with contextlib.suppress(OSError):
-        connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
-        connection.shutdown(socket.SHUT_RDWR)
-    connection.close()
+class Link(Proxy):
+    """`up` is the way from the dialler to its peer, and `down` the way back. A fault has taken effect on return."""
 
+    piece = 4096  # A busy checker cannot keep a high rate with small pieces.
 
-class Bottleneck:
-    """One rate that several links share on their way down, in order of arrival."""
+    def __init__(self, host: str, target: Address, on_change: Callable[[bool], None]):
+        super().__init__((host, 0), target)
+        self.on_change, self._is_cut, self._loop = on_change, False, asyncio.new_event_loop()
+        spawn(self._loop.run_forever)
+        self._on_loop(self.block, ())
+        self.address = "%s:%d" % self._on_loop(self.listen)
 
-    def __init__(self, bytes_per_second):
-        self.bytes_per_second, self.free_at, self.lock = bytes_per_second, 0, threading.Lock()
+    @property
+    def carried(self) -> dict[str, int]:
+        return {name: self.passed[way] for name, way in WAYS.items()}
 
-    def carry(self, count):
-        with self.lock:
-            self.free_at = through = max(self.free_at, time.time()) + count / self.bytes_per_second
-        time.sleep(max(0, through - time.time()))
+    def black_hole(self, *ways: str) -> None:
+        """Blocks those ways, or both."""
+        blocked = {WAYS[name] for name in ways or WAYS}
+        self._on_loop(self.block, blocked)
+        self.on_change(len(blocked) == 1)
 
-
-class Link:
-    """`up` is the way from the dialler to its peer, and `down` the way back."""
-
-    def __init__(self, host, target, on_change):
-        self.target, self.on_change = target, on_change
-        self.blocked, self.refusing, self.bytes_per_second = set(), False, None
-        self.piece = 4096  # What a slow link passes at a time. A busy checker cannot keep a high rate with small pieces.
-        self.bottleneck = None
-        self.carried = {"up": 0, "down": 0}
-        self.sockets = []
-        self.listener = socket.create_server((host, 0))
-        self.address = "%s:%d" % self.listener.getsockname()
-        spawn(self._accept)
-
-    def black_hole(self, *ways):
-        """Nothing passes and nothing is closed. As with TCP, held bytes arrive if the link heals in time."""
-        self.blocked = set(ways or ("up", "down"))
-        self.on_change(len(self.blocked) == 1)
-
-    def cut(self):
-        self.refusing = True
+    def cut(self) -> None:
+        """Resets its connections, and every new one until it heals."""
+        self._is_cut = True
         self.reset()
         self.on_change(False)
 
-    def reset(self):
-        doomed, self.sockets = self.sockets, []
-        for connection in doomed:
-            abort(connection)
+    def reset(self) -> None:
+        self._on_loop(self.reset_connections)
 
-    def heal(self, bytes_per_second=None):
+    def heal(self, bytes_per_second: float | None = None) -> None:
         self.on_change(True)
-        self.blocked, self.refusing, self.bytes_per_second = set(), False, bytes_per_second
+        self._is_cut, self.bytes_per_second = False, bytes_per_second
+        self._on_loop(self.block, ())
 
-    def _accept(self):
-        while True:
-            near, _ = self.listener.accept()
-            try:
-                if self.refusing:
-                    raise ConnectionRefusedError
-                far = socket.create_connection(self.target)
-            except OSError:
-                abort(near)
-                continue
-            for end in near, far:
-                end.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            self.sockets += [near, far]
-            spawn(self._pump, near, far, "up")
-            spawn(self._pump, far, near, "down")
+    async def _connect(self, near: socket.socket, far: socket.socket) -> None:
+        if self._is_cut:
+            raise ConnectionRefusedError
+        await super()._connect(near, far)
 
-    def _pump(self, source, sink, way):
-        with contextlib.suppress(OSError):
-            while data := source.recv(self.piece if self.bytes_per_second or self.bottleneck else 65536):
-                self._wait_while_blocked(way)
-                if rate := self.bytes_per_second:
-                    time.sleep(len(data) / rate)
-                if self.bottleneck and way == "down":
-                    self.bottleneck.carry(len(data))
-                if self.refusing:
-                    break
-                self.carried[way] += len(data)
-                sink.sendall(data)
-        self._wait_while_blocked(way)
-        abort(source)
-        abort(sink)
-
-    def _wait_while_blocked(self, way):
-        while way in self.blocked:
-            time.sleep(0.02)
+    def _on_loop(self, action: Callable, *args):
+        async def call():
+            return action(*args)
+        return asyncio.run_coroutine_threadsafe(call(), self._loop).result()

@@ -93,12 +93,12 @@ def rotation(trial):
             return repr(failure), 0
 
     trial.check("rotation", until(lambda: visit(old)[1] == 200, 60), f"HTTPS: {visit(old)}")
-    serial, sockets = visit(old)[0], list(train.links[depot].sockets)
+    serial, connections = visit(old)[0], train.links[depot].connections
     tokens.write_text(f"read {new}\n")
     command("certs", "issue", "--dir", certs, "--host", fleet.host, "depot", "train", "secure")
     trial.check("rotation", until(lambda: (visit(old)[1], visit(new)[1]) == (401, 200), 5), "a changed token")
     trial.check("rotation", until(lambda: visit(new)[0] != serial and "reloaded certificates" in depot.output.read_text(), 5), "a new key")
-    trial.check("rotation", depot.shows(mark(train, "same link"), 5) and train.links[depot].sockets == sockets, "a link was dropped")
+    trial.check("rotation", depot.shows(mark(train, "same link"), 5) and train.links[depot].connections == connections, "a link was dropped")
     train.links[depot].reset()
     trial.check("rotation", depot.shows(mark(train, "new link"), 15), "no link with the new keys")
 

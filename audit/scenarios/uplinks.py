@@ -5,8 +5,9 @@ import time
 from harness.data import fill, mark
 from harness.expect import never_current_without
 from harness.fleet import until
-from harness.link import Bottleneck, spawn
+from harness.link import spawn
 from harness.overwrites import Overwrites
+from harness.proxy import Bottleneck
 from harness.trial import scenario
 from scenarios.long_gaps import part
 
