@@ -26,7 +26,7 @@ The tester only read the change, and ran its script again. Nothing more was foun
 
 A second tester tried 29 endings of the URL. In `client-js`, a wrong path with a `?` or `#`, or the collection `..`, still gave no record. Those are now a `RangeError`, with a test that failed first.
 
-Two more found proxies that drop `/v1`, or double or drop a slash. A path that begins with `/records` now gets 400 too, and both clients no longer take "There is no such call" for a missing record (`TidelineTest.norDoesAPathThatAProxyHasSpoilt`, and a test in `client-js`, which both failed first).
+Two more found proxies that drop `/v1`, or double or drop a slash. A path that begins with `/records` now gets 400 too, and both clients no longer take "There is no such call" for a missing record (`TidelineTest.aPathThatAProxyHasSpoiltIsNotTakenForAMissingRecord`, and a test in `client-js`, which both failed first).
 An nginx that rewrites a prefix also decodes `%2F`, and so asks for another id. No replica can see that, so the API's page says that a proxy must pass the path on unchanged.
 
 ## Cost

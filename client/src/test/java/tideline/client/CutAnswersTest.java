@@ -33,7 +33,7 @@ class CutAnswersTest {
     }
 
     @Test
-    void norOfARecord() throws Exception {
+    void noPartOfARecordPassesForTheWhole() throws Exception {
         String answer = HEAD + "Content-Length: %d\r\n\r\n%s".formatted(RECORD.length(), RECORD);
         Function<Tideline, Long> get =
                 client -> client.records("c", Json.class).get("1").stream().count();

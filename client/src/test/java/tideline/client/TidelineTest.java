@@ -219,7 +219,7 @@ class TidelineTest {
     }
 
     @Test
-    void norDoesAPathThatAProxyHasSpoilt() {
+    void aPathThatAProxyHasSpoiltIsNotTakenForAMissingRecord() {
         replica.answers(404, "{\"detail\":\"There is no such call. /openapi.json lists them.\"}");
 
         assertThrows(Refused.class, () -> defects.get("D1"));

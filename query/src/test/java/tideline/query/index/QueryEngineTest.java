@@ -118,7 +118,7 @@ class QueryEngineTest {
         }
 
         @Test
-        void soItDoesInAnIndexThatWasBuiltInBetween() {
+        void anEarlyTombstoneRemovesItsValueFromAnIndexThatWasBuiltInBetween() {
             store.apply(earlyDelete());
             define();
             ask();
@@ -126,7 +126,7 @@ class QueryEngineTest {
         }
 
         @Test
-        void soItDoesAfterARestartInBetween() {
+        void anEarlyTombstoneRemovesItsValueAfterARestartInBetween() {
             define();
             ask();
             store.apply(earlyDelete());
@@ -138,7 +138,7 @@ class QueryEngineTest {
         }
 
         @Test
-        void soItDoesIfItCameInASnapshot() {
+        void anEarlyTombstoneThatCameInASnapshotRemovesItsValue() {
             define();
             ask();
             freeBytes.set(0);
@@ -148,7 +148,7 @@ class QueryEngineTest {
         }
 
         @Test
-        void soItDoesIfItsValueComesInASnapshot() {
+        void anEarlyTombstoneRemovesAValueThatComesInASnapshot() {
             define();
             ask();
             store.apply(earlyDelete());
@@ -283,7 +283,7 @@ class QueryEngineTest {
 
     abstract class EitherWay {
         @Test
-        void itIsNotBuiltOnADiskThatIsNearlyFull() {
+        void anIndexIsNotBuiltOnADiskThatIsNearlyFull() {
             freeBytes.set(100 << 20);
             define();
             assertEquals(BY_SCAN, ask());
@@ -291,7 +291,7 @@ class QueryEngineTest {
         }
 
         @Test
-        void itGivesWayToAWriteAndIsBuiltAgainOnceThereIsRoom() throws Exception {
+        void anIndexGivesWayToAWriteAndIsBuiltAgainOnceThereIsRoom() throws Exception {
             define();
             assertEquals(BY_INDEX, ask());
             assertTrue(indexBytes() > 0);
@@ -309,7 +309,7 @@ class QueryEngineTest {
         }
 
         @Test
-        void itGoesOnFromItsCheckpointAndTheLogWithoutABuild() {
+        void anIndexGoesOnFromItsCheckpointAndTheLogWithoutABuild() {
             define();
             ask();
             engine.close();
@@ -415,7 +415,7 @@ class QueryEngineTest {
         }
 
         @Test
-        void itFollowsASnapshotThatGoesOnFromCachedFiles() {
+        void anIndexFollowsASnapshotThatGoesOnFromCachedFiles() {
             define();
             ask();
             lineage.add(new Clock(2, "source", List.of()));

@@ -84,7 +84,7 @@ class WebSocketsTest {
     }
 
     @Test
-    void theyCountTowardsTheLimitUntilTheyAreClosed() throws Exception {
+    void webSocketsCountTowardsTheLimitUntilTheyAreClosed() throws Exception {
         try (var depot = start(null)) {
             List<Page> pages = new ArrayList<>();
             while (pages.size() < Limit.LIVE_QUERIES.max()) {
