@@ -245,7 +245,7 @@ class SecurityTest {
     }
 
     @Test
-    void norDoesAReadKeepItsPlaceUntilItsWaitIsOver() throws Exception {
+    void aWaitingReadIsRefusedAsSoonAsItsTokenIsWithdrawn() throws Exception {
         Path tokens = Files.writeString(dir.resolve("tokens"), "admin the-thieves-secret\nadmin the-admins-secret\n");
         try (var depot = new TestServer(
                         TestServer.config(dir, "depot-1", Role.DEPOT, new Security(null, false, tokens, false)));
