@@ -74,17 +74,13 @@ final class RocksFailures {
     }
 
     /**
-     * Nobody else deletes RocksDB's files, so one that is gone from its folder was lost, or its name was garbled. If the
-     * file is there, or the whole folder cannot be found, the fault is in the path and says nothing about the store.
+     * Nobody else deletes RocksDB's files, so one that is gone was lost, or its name was garbled. But if Java can find the
+     * file, RocksDB has looked in the wrong place, which says nothing about the store.
      */
     private static boolean namesLostFile(RocksDBException failure) {
         Matcher missing = Pattern.compile(": (/.*?): " + Pattern.quote(SystemError.NO_SUCH_FILE.text()))
                 .matcher(String.valueOf(failure.getMessage()));
-        if (!missing.find()) {
-            return false;
-        }
-        File file = new File(missing.group(1));
-        return !file.exists() && file.getParentFile() instanceof File folder && folder.isDirectory();
+        return missing.find() && !new File(missing.group(1)).exists();
     }
 
     private static StoreDamagedException corruption(RocksDBException failure) {

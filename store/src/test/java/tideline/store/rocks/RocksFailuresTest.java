@@ -64,9 +64,9 @@ class RocksFailuresTest {
     }
 
     @Test
-    void aMissingFileIsDamageOnlyIfItIsGoneFromItsFolder(@TempDir Path folder) throws IOException {
+    void aMissingFileIsDamageOnlyIfItIsReallyGone(@TempDir Path folder) throws IOException {
         assertInstanceOf(StoreDamagedException.class, notFound(folder.resolve("MANIFEST-000005")));
-        assertInstanceOf(UncheckedIOException.class, notFound(folder.resolve("moved/MANIFEST-000005")));
+        assertInstanceOf(StoreDamagedException.class, notFound(folder.resolve("deleted-folder/000007.sst")));
         assertInstanceOf(UncheckedIOException.class, notFound(Files.createFile(folder.resolve("CURRENT"))));
     }
 
