@@ -1,8 +1,10 @@
 # L12. A depot refuses a train's only copies for six hours
 
-Status: partly mended
+Status: mended
 
-Scripts: `only-copies-wait-behind-a-fellows-snapshot after`
+Scripts: none. `ParcelsTest`, `AbsentFellowTest` and `DestroyedDepotIT` hold it.
+
+A train's only copies now come [as parcels](../parcel-exchange.md), which a depot saves at once, whatever snapshot it is taking. The rest of this page describes the mends of release 0.3.0, which that replaced.
 
 Found by: the owner's list of bugs, and then the helpers who attacked its mends.
 

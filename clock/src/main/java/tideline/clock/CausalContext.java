@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * lineage learns of it, so the answers are then a lower bound.
  */
 public final class CausalContext {
+    private static final Lineage NO_LINEAGE = new Lineage();
+
     private final Lineage lineage;
 
     /** How far each clock is held, as far as has been worked out. */
@@ -56,6 +58,11 @@ public final class CausalContext {
         this.lineage = lineage;
         this.ticks = ticks;
         this.inherited = inherited;
+    }
+
+    /** One in which a clock's ticks imply nothing of its ancestors'. */
+    public static CausalContext ofTicks(ClockMap ticks) {
+        return new CausalContext(NO_LINEAGE, ticks);
     }
 
     /** An independent copy, which may be handed to another thread. */

@@ -138,6 +138,7 @@ class RecoveryFromDamageTest {
         try (var depot = TestServer.depot(dir, "depot")) {
             String before = sendSomeAndKeepSome(depot, 2, 1L << 30);
             FileTrees.delete(file("log"));
+            FileTrees.delete(file("outbox"));
             try (var _ = train(depot.listenAddress())) {
                 eventually("the depot has the unsent writes", () -> before.equals(export(depot)));
             }
@@ -261,6 +262,7 @@ class RecoveryFromDamageTest {
             write(train, 1, "");
         }
         FileTrees.delete(file("log"));
+        FileTrees.delete(file("outbox"));
         Files.writeString(file("store/CURRENT"), "MANIFEST-999999\n");
         train(NOBODY).close();
         try (DataFolder folder = DataFolder.open(file(""), "train")) {
@@ -286,6 +288,7 @@ class RecoveryFromDamageTest {
             write(train, 1, "");
         }
         FileTrees.delete(file("log"));
+        FileTrees.delete(file("outbox"));
         try (DataFolder folder = DataFolder.open(file(""), "train")) {
             folder.quarantine()
                     .awaitWrites(StoreRemains.byLabels(TableRemains.tablesIn(file("store")))
@@ -365,6 +368,7 @@ class RecoveryFromDamageTest {
             train.put("/v1/records/c/made", "{\"a\":2}").expect(200);
         }
         FileTrees.delete(file("log"));
+        FileTrees.delete(file("outbox"));
         Files.move(earlier, file("log"));
         spoil(file(FIRST_SEGMENT), 50);
         Files.writeString(file("store/CURRENT"), "MANIFEST-999999\n");
@@ -447,6 +451,7 @@ class RecoveryFromDamageTest {
             train.put("/v1/records/c/patched", "{\"a\":1,\"b\":1}").expect(200);
         }
         FileTrees.delete(file("log"));
+        FileTrees.delete(file("outbox"));
         Files.delete(file("store/CURRENT"));
         try (var train = train(NOBODY)) {
             train.call("PATCH", "/v1/records/c/patched", "{\"a\":2}").expect(200);
@@ -469,6 +474,7 @@ class RecoveryFromDamageTest {
             train.put(path, "{\"a\":1}").expect(200);
         }
         FileTrees.delete(file("log"));
+        FileTrees.delete(file("outbox"));
         Files.delete(file("store/CURRENT"));
         train(NOBODY).close();
 
@@ -532,6 +538,7 @@ class RecoveryFromDamageTest {
         }
         new TableEnds(file("store")).review();
         FileTrees.delete(file("log"));
+        FileTrees.delete(file("outbox"));
         Files.writeString(file("store/CURRENT"), "MANIFEST-999999\n");
         train(NOBODY).close();
         try (FileChannel table = FileChannel.open(largestTable(file("salvage/0001-store")), WRITE)) {
@@ -811,8 +818,9 @@ class RecoveryFromDamageTest {
         }
     }
 
-    /** As if the replica had been killed before its first flush, so that only the log has its writes. */
+    /** As if the replica had been killed before its first flush, and had lost its outbox, so that only the log has its writes. */
     private void loseFlushes() throws IOException {
+        FileTrees.delete(file("outbox"));
         FileTrees.delete(file("store"));
     }
 

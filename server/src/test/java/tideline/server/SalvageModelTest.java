@@ -159,6 +159,7 @@ class SalvageModelTest {
 
     private void damage(int kind) throws Exception {
         Path train = dir.resolve("train");
+        FileTrees.delete(train.resolve("outbox"));
         if (kind == 0) {
             FileTrees.delete(train.resolve("log"));
         } else {

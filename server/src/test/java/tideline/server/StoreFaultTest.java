@@ -159,6 +159,7 @@ class StoreFaultTest {
             train.put("/v1/records/photos/1", photo).expect(200);
         }
         FileTrees.delete(file("log"));
+        FileTrees.delete(file("outbox"));
         Files.writeString(file("store/CURRENT"), "MANIFEST-999999\n");
         try (var table = new RandomAccessFile(
                 RecoveryFromDamageTest.largestTable(file("store")).toFile(), "rw")) {
@@ -195,6 +196,7 @@ class StoreFaultTest {
         }
         Files.copy(RecoveryFromDamageTest.largestTable(file("store")), file("store/000999.sst"));
         FileTrees.delete(file("log"));
+        FileTrees.delete(file("outbox"));
 
         try (var train = train(NOBODY)) {
             train.get("/v1/records/notes/0?allow_partial=true").expect(200);
@@ -439,6 +441,7 @@ class StoreFaultTest {
                 write(train, "work", "");
             }
             FileTrees.delete(file("log"));
+            FileTrees.delete(file("outbox"));
             Files.move(dir.resolve("older"), file("log"));
             Files.writeString(file("store/CURRENT"), "MANIFEST-999999\n");
 
@@ -498,6 +501,7 @@ class StoreFaultTest {
                 train.put("/v1/records/c/null", "{\"a\":null}").expect(200);
             }
             FileTrees.delete(file("log"));
+            FileTrees.delete(file("outbox"));
             Files.delete(file("store/CURRENT"));
             try (var train = train(depot.listenAddress())) {
                 eventually("it has its depot's", () -> statusOf(train, "/v1/records/c/put?allow_partial=true") == 200);
@@ -548,6 +552,7 @@ class StoreFaultTest {
                         .tag();
             }
             FileTrees.delete(file("log"));
+            FileTrees.delete(file("outbox"));
             Files.delete(file("store/CURRENT"));
             try (var train = train(depot.listenAddress())) {
                 train.get("/v1/records/c/put?allow_partial=true&timeout=60s&wait_for=" + last)

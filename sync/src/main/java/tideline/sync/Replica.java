@@ -26,12 +26,12 @@ import tideline.sync.commit.GroupCommitter;
 import tideline.sync.commit.InvariantChecker;
 import tideline.sync.commit.OutboxUpkeep;
 import tideline.sync.commit.OutboxWriter;
-import tideline.sync.commit.ParcelRelease;
 import tideline.sync.commit.Salvager;
 import tideline.sync.commit.StoreRecovery;
 import tideline.sync.commit.TrackedMap;
 import tideline.sync.commit.VisibleMap;
 import tideline.sync.commit.Waiters;
+import tideline.sync.custody.OutboxRelease;
 import tideline.sync.delta.LiveBroadcast;
 import tideline.sync.fleet.FleetTracker;
 import tideline.sync.health.HealthExchange;
@@ -41,6 +41,7 @@ import tideline.sync.host.DiskRoom;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Host;
 import tideline.sync.host.Storage;
+import tideline.sync.link.CreditExchange;
 import tideline.sync.link.LinkFeatureFactory;
 import tideline.sync.link.SessionFactory;
 import tideline.sync.metadata.FleetMembership;
@@ -59,6 +60,8 @@ import tideline.sync.model.ReplicaState;
 import tideline.sync.model.ReplicaStatus;
 import tideline.sync.model.Wait;
 import tideline.sync.model.WriteOutcome;
+import tideline.sync.parcel.Admission;
+import tideline.sync.parcel.ParcelExchange;
 import tideline.sync.previous.PreviousVersion;
 import tideline.sync.retention.LogLeases;
 import tideline.sync.retention.LogMaintenance;
@@ -103,7 +106,8 @@ public final class Replica {
     private final Applier applier;
     private final GroupCommitter committer;
     private final OutboxUpkeep outboxUpkeep;
-    private final ParcelRelease parcelRelease;
+    private final OutboxRelease outboxRelease;
+    private final Admission admission;
     private final VisibleMap visible;
     private final TrackedMap readable;
     private final InvariantChecker invariants;
@@ -142,6 +146,7 @@ public final class Replica {
 
         confirmations = new Confirmations(
                 env,
+                outboxWriter,
                 saved == null ? ClockMap.EMPTY : saved.confirmed(),
                 saved == null ? "" : saved.confirmer(),
                 saved == null ? ClockMap.EMPTY : saved.doubted(),
@@ -152,7 +157,8 @@ public final class Replica {
         var followUps = new FollowUps(env);
         committer = new GroupCommitter(env, outboxWriter, applier, confirmations, followUps);
         outboxUpkeep = new OutboxUpkeep(env, outboxWriter);
-        parcelRelease = new ParcelRelease(env, confirmations);
+        outboxRelease = new OutboxRelease(env, confirmations.unsettled(), confirmations.parked());
+        admission = new Admission(env, committer, confirmations);
         visible = new VisibleMap(env, confirmations);
         readable = new TrackedMap(storage.lineage(), visible::map);
         invariants = new InvariantChecker(env, visible);
@@ -187,7 +193,7 @@ public final class Replica {
                 stateTracker,
                 scrubber,
                 installation);
-        handover = new Handover(env, links::heldElsewhere, confirmations::areInDoubt);
+        handover = new Handover(env, links::heldElsewhere, confirmations);
     }
 
     /** Blocks while it replays the log into the store, so that the first reader sees every saved write. */
@@ -372,6 +378,7 @@ public final class Replica {
                 links.source(),
                 maps().newest().size(),
                 unsentWrites(),
+                confirmations.describeOutbox(),
                 handover.handedOverAgoMillis(),
                 salvager.holdsWaitingWrites(),
                 Math.max(0, Stamps.millis(env.counters().highestStampReceived) - wallMillis),
@@ -443,6 +450,11 @@ public final class Replica {
                 && gaps.open().stream().anyMatch(claim -> claim.kind().isBacklog());
     }
 
+    /** One that is restoring may have forgotten the others. */
+    private boolean isOnlyDepot() {
+        return env.isDepot() && !links.knowsOfDepots() && !depots.hasFellows() && !stateTracker.isRestoring();
+    }
+
     private long unsentWrites() {
         return confirmations.unsentWrites() + stateTracker.ownWritesInSalvage();
     }
@@ -466,11 +478,15 @@ public final class Replica {
                 applier,
                 reclaimer,
                 readable,
-                linkFeatures());
+                linkFeatures(unlogged));
     }
 
-    private List<LinkFeatureFactory> linkFeatures() {
-        return List.of(PreviousVersion.unlessPrevious(session -> new HealthExchange(env, health, session.link())));
+    private List<LinkFeatureFactory> linkFeatures(UnloggedBytes unlogged) {
+        return List.of(
+                PreviousVersion.unlessPrevious(session -> new HealthExchange(env, health, session.link())),
+                PreviousVersion.unlessPrevious(session -> new CreditExchange(env, session, unlogged)),
+                PreviousVersion.parcels(
+                        ParcelExchange.factory(env, confirmations, admission, unlogged), env, confirmations));
     }
 
     private ReplicaMetadata metadata() {
@@ -496,8 +512,9 @@ public final class Replica {
             logMaintenance.expectFellowDepots(env.isDepot() && links.knowsOfDepots());
             committer.lookForRoom();
             outboxUpkeep.tick();
-            parcelRelease.tick();
+            confirmations.unsettled().tick(isOnlyDepot());
             boolean needsRoom = committer.isDiskFull() || applier.foundDiskFull() || outboxUpkeep.lacksRoom();
+            outboxRelease.tick(needsRoom);
             logMaintenance.tick(needsRoom, !snapshots.isEmpty());
             snapshots.tick(needsRoom);
             installation.tick(permit.isTaken());
@@ -533,6 +550,7 @@ public final class Replica {
             if (mustCopiesWait()) {
                 confirmations.disputes().postpone();
             }
+            admission.advance();
             applier.applyNext();
             committer.commitNext();
             installation.advance(links);

@@ -47,6 +47,14 @@ final class StatusReport {
         long toSend = Math.max(number(status, "unsent_writes"), largest(links, "peer_missing_writes"));
         lines.add(backlog("to send", toSend, largest(links, "peer_eta_seconds")));
         lines.add(line("not yet safe", writes(number(status, "unsent_writes")) + " of its own that no peer has"));
+        if (number(status, "unsettled_writes") > 0) {
+            lines.add(
+                    line("unsettled", writes(number(status, "unsettled_writes")) + " kept until two depots have them"));
+        }
+        if (number(status, "parked_writes") > 0) {
+            lines.add(
+                    line("parked", writes(number(status, "parked_writes")) + " saved, and waiting for earlier writes"));
+        }
         lines.add(line(
                 "received",
                 traffic(status.path("received")) + ", compacted " + number(status.path("received"), "compacted")));

@@ -10,6 +10,7 @@ import java.util.List;
 import tideline.clock.Clock;
 import tideline.clock.ClockMap;
 import tideline.clock.Tag;
+import tideline.clock.TickSet;
 import tideline.clock.Verdict;
 import tideline.record.Key;
 import tideline.sync.model.KeyInterval;
@@ -18,10 +19,12 @@ import tideline.sync.model.ReplicaState;
 import tideline.sync.model.Role;
 import tideline.sync.model.TransferPlan;
 import tideline.sync.wire.Codec;
+import tideline.sync.wire.CreditMessage;
 import tideline.sync.wire.DeltaCost;
 import tideline.sync.wire.HealthMessage;
 import tideline.sync.wire.Membership;
 import tideline.sync.wire.Message;
+import tideline.sync.wire.ParcelMessage;
 import tideline.sync.wire.ReportChanges;
 import tideline.sync.wire.Sighting;
 import tideline.sync.wire.TransferProgress;
@@ -116,13 +119,23 @@ final class MessageSpecimens {
             new Message.StoreChecked(),
             new HealthMessage.OwnHealth(new ReplicaHealth(1L, 2, 3, true, true)),
             new HealthMessage.HealthChanges(
-                    List.of(new HealthMessage.Entry("a", 1, new ReplicaHealth(null, 2, 3, false, true)))));
+                    List.of(new HealthMessage.Entry("a", 1, new ReplicaHealth(null, 2, 3, false, true)))),
+            new CreditMessage.Credit(1),
+            new ParcelMessage.Unsettled(false, ticks()),
+            new ParcelMessage.Offer(ticks(), ticks(), List.of(new byte[] {1})),
+            new ParcelMessage.Receipt(ticks(), ticks().lastTags(), ticks().lastTags(), true, true, 1));
 
     private MessageSpecimens() {}
 
     /** For record.py. Writes a line for each frame. */
     public static void main(String[] args) throws IOException {
         Files.write(Path.of(args[0]), ALL.stream().map(MessageSpecimens::inHex).toList());
+    }
+
+    private static TickSet ticks() {
+        var ticks = new TickSet();
+        ticks.add(1, 2, 3);
+        return ticks;
     }
 
     /** As the first message of a link. */

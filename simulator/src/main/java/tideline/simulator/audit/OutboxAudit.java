@@ -1,5 +1,6 @@
 package tideline.simulator.audit;
 
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -7,8 +8,11 @@ import tideline.clock.ClockMap;
 import tideline.log.Log;
 import tideline.log.outbox.Outbox;
 import tideline.simulator.model.Ledger;
+import tideline.simulator.model.Milestone;
+import tideline.simulator.model.MilestoneCounts;
 import tideline.simulator.model.WriteSet;
 import tideline.sync.model.ReplicaSettings;
+import tideline.sync.model.Role;
 
 /**
  * Holds one process's outbox against its log, at every step: the shown map has all that peers can be told of, no write
@@ -16,7 +20,9 @@ import tideline.sync.model.ReplicaSettings;
  */
 public final class OutboxAudit {
     private final Ledger ledger;
+    private final MilestoneCounts milestones;
     private final String name;
+    private final Role role;
     private final Outbox outbox;
     private final Log log;
 
@@ -24,12 +30,17 @@ public final class OutboxAudit {
     private final Map<Long, WriteSet> parcels = new TreeMap<>();
 
     private WriteSet everInParcels = WriteSet.EMPTY;
+    private WriteSet inParcels = WriteSet.EMPTY;
+    private WriteSet parked = WriteSet.EMPTY;
+    private @Nullable WriteSet checkedHeld;
     private long readThrough;
     private long checkedBytes;
     private @Nullable ClockMap checkedNewest;
     private ClockMap checkedShown = ClockMap.EMPTY;
 
-    public OutboxAudit(Ledger ledger, ReplicaSettings settings, Outbox outbox, Log log) {
+    public OutboxAudit(Ledger ledger, MilestoneCounts milestones, ReplicaSettings settings, Outbox outbox, Log log) {
+        this.milestones = milestones;
+        this.role = settings.role();
         this.ledger = ledger;
         this.name = settings.name();
         this.outbox = outbox;
@@ -41,7 +52,8 @@ public final class OutboxAudit {
         ledger.requireWithin(acknowledged, everInParcels, "writes were acknowledged without a parcel");
     }
 
-    public void check() {
+    /** @param held what the log holds or has held */
+    public void check(WriteSet held) {
         ClockMap newest = log.extent().newest();
         ClockMap shown = outbox.shown();
         // A start on a full disk may find the outbox behind the log, which then stands still.
@@ -58,6 +70,20 @@ public final class OutboxAudit {
             checkReleased(outbox.sizeBytes() < checkedBytes);
             checkedBytes = outbox.sizeBytes();
         }
+        checkCustody(held);
+    }
+
+    private void checkCustody(WriteSet held) {
+        if (checkedHeld != null) {
+            ledger.requireWithin(
+                    ledger.needingParcels(held.minus(checkedHeld)),
+                    inParcels,
+                    "an unsettled write is logged without its parcel");
+        }
+        checkedHeld = held;
+        milestones.countIf(!parked.within(held).isEmpty(), Milestone.PARCEL_ADMITTED);
+        ledger.requireWithin(parked, inParcels.plus(held), "a parked parcel was dropped");
+        parked = inParcels.minus(held);
     }
 
     private void checkReleased(boolean hasShrunk) {
@@ -66,10 +92,18 @@ public final class OutboxAudit {
             parcels.entrySet().removeIf(parcel -> {
                 boolean isGone = !outbox.holds(parcel.getKey());
                 if (isGone) {
-                    ledger.requireWithin(parcel.getValue(), ledger.onSecondDisk(), "the outbox dropped an only copy");
+                    ledger.requireWithin(
+                            parcel.getValue(),
+                            ledger.onSecondDisk().plus(ledger.settled()),
+                            "the outbox dropped an only copy");
+                    ledger.requireWithin(
+                            ledger.needingParcels(parcel.getValue()),
+                            WriteSet.EMPTY,
+                            "the outbox dropped an unsettled write");
                 }
                 return isGone;
             });
+            inParcels = WriteSet.union(List.copyOf(parcels.values()));
         }
     }
 
@@ -84,6 +118,8 @@ public final class OutboxAudit {
                         .flatMap(block -> block.writes().stream())
                         .mapToInt(write -> ledger.logged(write, name)));
                 everInParcels = everInParcels.plus(writes);
+                inParcels = inParcels.plus(writes);
+                ledger.reachedDisk(writes.minus(ledger.writtenBy(name, writes)), role);
                 parcels.put(entry.position(), writes);
             }
             readThrough = read.next();

@@ -2,6 +2,7 @@ package tideline.simulator.audit;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
@@ -25,6 +26,8 @@ public final class StorageAudit {
     private final Ledger ledger;
     private final String name;
     private final Role role;
+    private final List<String> peers;
+    private final Set<String> retired;
     private final Log log;
     private final AuditedStore store;
     private final CausalContext nothing = new CausalContext(new Lineage(), ClockMap.EMPTY);
@@ -40,7 +43,10 @@ public final class StorageAudit {
     private ClockMap checkedApplied = ClockMap.EMPTY;
 
     /** @param held what this disk was known to hold before the process started */
-    public StorageAudit(Ledger ledger, ReplicaSettings settings, Log log, AuditedStore store, WriteSet held) {
+    public StorageAudit(
+            Ledger ledger, ReplicaSettings settings, Log log, AuditedStore store, WriteSet held, Set<String> retired) {
+        this.retired = retired;
+        this.peers = settings.peers();
         this.ledger = ledger;
         this.name = settings.name();
         this.role = settings.role();
@@ -126,6 +132,9 @@ public final class StorageAudit {
             WriteSet claimed = ledger.claimedBy(extent.newest());
             ledger.requireWithin(held, claimed, "writes that were durable are gone");
             ledger.reachedDisk(claimed.minus(held), role);
+            if (role == Role.DEPOT) {
+                ledger.loggedByDepot(claimed.minus(held), retired.containsAll(peers));
+            }
             held = claimed;
         }
         if (checkedExtent == null || !extent.oldest().equals(checkedExtent.oldest())) {

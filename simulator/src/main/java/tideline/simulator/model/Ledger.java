@@ -29,6 +29,9 @@ public final class Ledger {
     private WriteSet onSomeDisk = WriteSet.EMPTY;
     private WriteSet onSecondDisk = WriteSet.EMPTY;
     private WriteSet onDepot = WriteSet.EMPTY;
+    private WriteSet loggedByDepot = WriteSet.EMPTY;
+    private WriteSet settled = WriteSet.EMPTY;
+    private boolean hasMemberWithoutOutbox;
 
     /** Notes writes that are about to be logged. If the disk refuses them, their tags are free again. */
     public void propose(List<Write> writes, String writer, WriteSet shown) {
@@ -64,6 +67,27 @@ public final class Ledger {
         onDepot = role == Role.DEPOT ? onDepot.plus(writes) : onDepot;
         onSecondDisk = onSecondDisk.plus(writes.within(onSomeDisk));
         onSomeDisk = onSomeDisk.plus(writes);
+    }
+
+    /** @param mayBeOnlyDepot whether it may rightly take itself for the fleet's only depot */
+    public void loggedByDepot(WriteSet writes, boolean mayBeOnlyDepot) {
+        settled = settled.plus(mayBeOnlyDepot ? writes : writes.within(loggedByDepot));
+        loggedByDepot = loggedByDepot.plus(writes);
+    }
+
+    /** The writes that two depots' disks have logged at some time, or a fleet's only depot. */
+    public WriteSet settled() {
+        return settled;
+    }
+
+    /** One of the previous release, or one that has lost its outbox, which hands on unsettled writes without saying so. */
+    public void noteMemberWithoutOutbox() {
+        hasMemberWithoutOutbox = true;
+    }
+
+    /** Those of some writes whose holder must keep their parcels. */
+    public WriteSet needingParcels(WriteSet held) {
+        return hasMemberWithoutOutbox ? WriteSet.EMPTY : held.minus(settled);
     }
 
     /** The writes that some peer of their writer's has had, durably, at some time. */

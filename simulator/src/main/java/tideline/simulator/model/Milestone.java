@@ -27,6 +27,8 @@ public enum Milestone {
     FOLLOWED_NEIGHBOUR,
     /** A train gave a depot writes of another train's that no depot had. */
     DELIVERED_FOR_NEIGHBOUR,
+    /** Writes were logged that had been parked in the outbox. */
+    PARCEL_ADMITTED,
     OLD_DISK_NOTICED,
     COMPARED_AMID_WRITES,
     FORK,

@@ -80,6 +80,11 @@ public record Convergence(Fleet fleet) {
         if (!fleet.machines().stream().allMatch(machine -> machine.status().unsentWrites() == 0)) {
             return Optional.of("some writes are said to be unsent");
         }
+        if (fleet.disksLost() == 0
+                && fleet.machines().stream()
+                        .anyMatch(machine -> machine.status().outbox().parkedWrites() > 0)) {
+            return Optional.of("some parcels are still parked");
+        }
         return fleet.clients().allAnswered() ? Optional.empty() : Optional.of("a write has no answer");
     }
 

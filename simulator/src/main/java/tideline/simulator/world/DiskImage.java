@@ -34,6 +34,10 @@ public record DiskImage(
         return new Subfolder(disk, OUTBOX);
     }
 
+    static void deleteOutbox(MemoryDisk disk) {
+        disk.list().stream().filter(name -> name.startsWith(OUTBOX)).forEach(disk::delete);
+    }
+
     DiskImage copy() {
         return new DiskImage(
                 disk.copy(),

@@ -23,6 +23,7 @@ import tideline.sync.Replica;
 import tideline.sync.host.Connection;
 import tideline.sync.host.Host;
 import tideline.sync.host.Storage;
+import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.ReplicaEvent;
 import tideline.testkit.MemoryDisk;
 
@@ -46,6 +47,9 @@ public final class SimulatedProcess {
         this.fleet = fleet;
         this.machine = machine;
         this.atStart = atStart;
+        if (machine.settings().linkVersion() < ProtocolVersions.NEWEST) {
+            fleet.ledger().noteMemberWithoutOutbox();
+        }
         loop = new VirtualLoop(fleet.timeline(), machine, fleet.random());
         store = switch (atStart.store() instanceof StoreImage.Blank ? fleet.newStore() : atStart.store()) {
             case StoreImage.Blank() -> inMemory(StoreContents.EMPTY);
@@ -64,8 +68,9 @@ public final class SimulatedProcess {
         store.prepareSnapshots(fleet.preparesSnapshots());
         Outbox outbox =
                 Outbox.open(atStart.outboxFolder(), lineage, machine.limits().segmentBytes());
-        storageAudit = new StorageAudit(fleet.ledger(), machine.settings(), log, store, atStart.held());
-        outboxAudit = new OutboxAudit(fleet.ledger(), machine.settings(), outbox, log);
+        storageAudit =
+                new StorageAudit(fleet.ledger(), machine.settings(), log, store, atStart.held(), fleet.retired());
+        outboxAudit = new OutboxAudit(fleet.ledger(), fleet.milestones(), machine.settings(), outbox, log);
         Host host = new Host(
                 loop,
                 machine,
@@ -88,7 +93,7 @@ public final class SimulatedProcess {
     /** Time alone can make a state untrue, so this also runs before each step. */
     void auditState() {
         if (replica != null) {
-            Objects.requireNonNull(outboxAudit).check();
+            Objects.requireNonNull(outboxAudit).check(held());
             stateAudit.check(replica.state(), store.shown().writes(), fleet.nowMillis());
         }
     }

@@ -78,6 +78,16 @@ public abstract class Script {
         return fleet.addDepot("depot-1");
     }
 
+    /** A depot that lists only this one, so that writes settle while the others are away, and can leave every outbox. */
+    public Machine addSettlingDepot(String peer) {
+        return fleet.addDepot("settling-depot", peer);
+    }
+
+    /** Runs until a replica has released every parcel. */
+    public void runUntilOutboxIsEmpty(Machine machine) {
+        fleet.runUntil(() -> machine.status().outbox().outboxBytes() == 0);
+    }
+
     /** From now on these replicas, and no others, write steadily. */
     public void keepWriting(Machine... machines) {
         writers.clear();

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.MalformedException;
 import tideline.clock.CausalContext;
@@ -46,6 +47,7 @@ import tideline.sync.wire.Message.SnapshotSent;
 import tideline.sync.wire.Message.ToRequester;
 import tideline.sync.wire.Message.VerdictReply;
 import tideline.sync.wire.Message.Writes;
+import tideline.sync.wire.ParcelMessage.Unsettled;
 import tideline.sync.wire.Peer;
 
 /**
@@ -122,6 +124,16 @@ public final class Inbound implements CatchUpPermit.Holder {
     private boolean isUrgent;
     private boolean hasHadVerdict;
 
+    /** Whether the last verdict was followed by anything but a delta. */
+    private boolean lacksDelta;
+
+    /** Among the writes of the next message, and of any message that is not marked. */
+    private Unsettled unsettled = Unsettled.NONE;
+
+    private Unsettled unmarked = Unsettled.NONE;
+    private ClockMap askedWith = ClockMap.EMPTY;
+    private Predicate<ClockMap> mayParcelsCloseGap = _ -> false;
+
     public Inbound(
             Environment env,
             Peer peer,
@@ -167,7 +179,29 @@ public final class Inbound implements CatchUpPermit.Holder {
         }
     }
 
+    public void on(Unsettled next) {
+        unsettled = next;
+    }
+
+    /** For a peer that marks no writes, and may be sending the only copies. */
+    public void assumeUnsettled() {
+        unmarked = Unsettled.ALL;
+        unsettled = unmarked;
+    }
+
+    /** @param mayCloseGap is given the map to which a snapshot has been offered */
+    public void putOffSnapshotsWhile(Predicate<ClockMap> mayCloseGap) {
+        mayParcelsCloseGap = mayCloseGap;
+    }
+
+    /** Whether the peer's writes cannot be taken from its log for now. */
+    public boolean isHeldUp() {
+        return lacksDelta || installation.isUnderWay();
+    }
+
     public void on(ToRequester message) {
+        Unsettled marked = unsettled;
+        unsettled = unmarked;
         if (message.stream() != stream || phase instanceof Idle) {
             peer.forgetPayload();
             return;
@@ -178,11 +212,12 @@ public final class Inbound implements CatchUpPermit.Holder {
             case VerdictReply given -> {
                 hasHadVerdict = true;
                 consider(given);
+                lacksDelta = !(isTakingDelta() || phase instanceof Estimating);
             }
             case PlanChosen chosen -> on(chosen);
             case SalvageOffer offer -> on(offer);
             case Writes writes when phase instanceof Receiving(TailReceiver tail) -> tail.on(writes);
-            case Writes writes -> take(writes);
+            case Writes writes -> take(writes, marked);
             case Estimate estimate -> considerCompacting(estimate);
             case Queued news -> queued = news.place() == 0 ? null : news;
             case KeyReached reached -> receiver(SnapshotReceiver.class).on(reached);
@@ -368,11 +403,11 @@ public final class Inbound implements CatchUpPermit.Holder {
         close();
     }
 
-    private void take(Writes writes) {
+    private void take(Writes writes, Unsettled marked) {
         if (!(logging() instanceof DeltaReceiver receiver)) {
             throw new MalformedException("a message that does not fit the verdict");
         }
-        if (!receiver.take(writes)) {
+        if (!receiver.take(writes, marked)) {
             peer.forgetPayload();
             // No cancel is sent, so the peer's lease keeps the delta possible.
             close();
@@ -435,6 +470,7 @@ public final class Inbound implements CatchUpPermit.Holder {
             peer.send(resume);
         }
         ClockMap newest = env.newest();
+        askedWith = newest;
         ClockMap theirs = newest.writtenBy(peer.name(), env.lineage());
         peer.send(new Request(stream, newest, theirs, staged.snapshotId(), staged.snapshotChunks()));
     }
@@ -521,6 +557,7 @@ public final class Inbound implements CatchUpPermit.Holder {
     private boolean mayStage(boolean belowCutoff) {
         return !installation.isUnderWay()
                 && installation.hasRoom()
+                && !mayParcelsCloseGap.test(askedWith)
                 && (!belowCutoff || link.settlesForSnapshot(belowCutoffSinceMillis));
     }
 

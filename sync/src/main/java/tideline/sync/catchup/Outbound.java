@@ -13,6 +13,7 @@ import tideline.clock.TickRanges;
 import tideline.clock.Verdict;
 import tideline.log.LogExtent;
 import tideline.sync.commit.Confirmations;
+import tideline.sync.custody.PeerCustody;
 import tideline.sync.delta.DeltaSender;
 import tideline.sync.delta.PeerFrontier;
 import tideline.sync.delta.SalvageSender;
@@ -87,6 +88,9 @@ public final class Outbound {
     private boolean isSalvageOver;
 
     private final MapFootnotes footnotes;
+    private final PeerCustody custody;
+    private Runnable beforeSnapshot = () -> {};
+    private long creditBytes = Long.MAX_VALUE;
     private Phase phase = new Idle();
     private long stream;
 
@@ -114,6 +118,7 @@ public final class Outbound {
         this.methodRule = methodRule;
         this.confirmations = confirmations;
         frontier = new PeerFrontier(env);
+        custody = new PeerCustody(env, peer, confirmations.unsettled());
         footnotes = new MapFootnotes(env.lineage());
     }
 
@@ -198,6 +203,37 @@ public final class Outbound {
 
     public boolean hasJudgedBelowCutoff() {
         return verdict != null && verdict.kind() == Verdict.Kind.BELOW_CUTOFF;
+    }
+
+    public PeerCustody peerCustody() {
+        return custody;
+    }
+
+    /** Whether the last verdict was one that no delta follows. */
+    public boolean offersSnapshot() {
+        return method != null && method != CatchUpMethod.DELTA;
+    }
+
+    /** The action runs just before each such verdict is sent. */
+    public void beforeOfferingSnapshot(Runnable action) {
+        beforeSnapshot = action;
+    }
+
+    /** The peer's credit, for this delta and later ones. */
+    public void limitUnconfirmedBytes(long bytes) {
+        creditBytes = bytes;
+        if (phase instanceof Sending(DeltaSender delta)) {
+            delta.limitUnconfirmedBytes(bytes);
+        }
+    }
+
+    /** The peer has logged these writes too, and has sent them as parcels. */
+    public void noteAlsoHeld(ClockMap writes) {
+        if (tracksFrontier()) {
+            frontier.peerHolds(writes);
+        }
+        ClockMap safe = footnotes.safePartOf(writes);
+        notePeerHolds(held -> held.add(safe));
     }
 
     /** The peer has sent these writes, so it must not be sent them back. */
@@ -363,19 +399,23 @@ public final class Outbound {
             phase = judging;
             return;
         }
-        if (!isSalvageOver && senders.startFromSalvage(peer, stream, held) instanceof SalvageSender sender) {
+        if (!isSalvageOver && senders.startFromSalvage(peer, stream, held, custody) instanceof SalvageSender sender) {
             phase = new Salvaging(sender);
             return;
         }
         Verdict given = Verdict.of(request.newest(), held, extent.oldest(), extent.newest(), env.logged());
         long relayed = obtainableElsewhere(given.missingWrites(), held);
         TransferNeed need = TransferNeed.of(given, held, judging.resume(), extent, methodRule.allowsCompacting());
-        if (senders.start(peer, request, hints.stream() == stream ? hints : ResumeHints.NONE, need, frontier)
+        if (senders.start(peer, request, hints.stream() == stream ? hints : ResumeHints.NONE, need, frontier, custody)
                 instanceof StreamSender<?> sender) {
             phase = new Sending(sender);
+            limitUnconfirmedBytes(creditBytes);
         }
         verdict = given;
         method = need.method();
+        if (offersSnapshot()) {
+            beforeSnapshot.run();
+        }
         if (judging.resume() != null) {
             peer.send(new PlanChosen(stream, need.plan()));
         }

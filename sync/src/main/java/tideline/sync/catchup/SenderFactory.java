@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import tideline.clock.CausalContext;
 import tideline.sync.commit.Confirmations;
 import tideline.sync.commit.Salvager;
+import tideline.sync.custody.PeerCustody;
 import tideline.sync.delta.DeltaSender;
 import tideline.sync.delta.LiveBroadcast;
 import tideline.sync.delta.PeerFrontier;
@@ -58,19 +59,25 @@ public final class SenderFactory {
 
     /** Null unless the peer may lack writes of this replica's that a set-aside log must give it before any newer ones. */
     @Nullable
-    SalvageSender startFromSalvage(Peer peer, long stream, CausalContext held) {
+    SalvageSender startFromSalvage(Peer peer, long stream, CausalContext held, PeerCustody custody) {
         salvageSenders.removeIf(SalvageSender::isClosed);
         if (held.covers(salvager.overtakable()) || salvageSenders.size() >= MOST_SALVAGE_SENDERS) {
             return null;
         }
-        salvageSenders.add(new SalvageSender(env, peer, stream, held, salvager, confirmations));
+        salvageSenders.add(new SalvageSender(env, peer, stream, held, salvager, confirmations, custody));
         return salvageSenders.getLast();
     }
 
     /** Null if there is nothing that this peer can be sent. */
     @Nullable
-    StreamSender<?> start(Peer peer, Request request, ResumeHints hints, TransferNeed need, PeerFrontier frontier) {
-        var outlet = new StreamSender.Outlet(peer, request.stream(), scheduler, leases);
+    StreamSender<?> start(
+            Peer peer,
+            Request request,
+            ResumeHints hints,
+            TransferNeed need,
+            PeerFrontier frontier,
+            PeerCustody custody) {
+        var outlet = new StreamSender.Outlet(peer, request.stream(), scheduler, leases, custody);
         return switch (need.plan()) {
             case DELTA, TAIL -> new DeltaSender(env, outlet, need, frontier, broadcast, confirmations, logMaintenance);
             case SNAPSHOT -> new SnapshotSender(env, outlet, need, request, hints, snapshots, confirmations);

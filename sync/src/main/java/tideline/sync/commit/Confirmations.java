@@ -8,11 +8,16 @@ import org.jspecify.annotations.Nullable;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.clock.Tag;
+import tideline.clock.TickSet;
 import tideline.log.SalvagedLog;
 import tideline.record.block.Block;
+import tideline.sync.custody.ParkedParcels;
+import tideline.sync.custody.UnsettledWrites;
 import tideline.sync.host.Environment;
 import tideline.sync.metadata.LastContact;
 import tideline.sync.metadata.SavedGaps;
+import tideline.sync.model.ReplicaStatus;
+import tideline.sync.model.Role;
 import tideline.sync.wire.Peer;
 
 /**
@@ -35,6 +40,11 @@ public final class Confirmations {
     private final StrandedWrites stranded;
     private final DeliveredWrites delivered;
     private final TagDisputes disputes;
+    private final UnsettledWrites unsettled;
+    private final ParkedParcels parked;
+
+    /** What each linked depot keeps of the unsettled writes. One that links again is asked afresh, since it may be empty. */
+    private final Map<Peer, TickSet> keptByDepot = new LinkedHashMap<>();
 
     /** Writes whose tags a peer holds, and which it has yet to show to be the same. */
     private final Map<Peer, ClockMap> unchecked = new LinkedHashMap<>();
@@ -56,6 +66,7 @@ public final class Confirmations {
 
     public Confirmations(
             Environment env,
+            OutboxWriter outbox,
             ClockMap confirmed,
             String confirmer,
             ClockMap doubted,
@@ -63,6 +74,8 @@ public final class Confirmations {
             SavedGaps gaps,
             boolean isRestoring) {
         this.env = env;
+        unsettled = new UnsettledWrites(env, outbox::mayBeBehind);
+        parked = new ParkedParcels(env);
         this.written = ownPartOf(env.newest());
         this.confirmed = confirmed.meet(env.causalContext(written));
         this.unattributed = ClockMap.EMPTY;
@@ -92,6 +105,74 @@ public final class Confirmations {
     /** See {@link HandedOutWrites#toSave}. */
     public @Nullable LastContact lastContact() {
         return handedOut.toSave(disputes.unfinished(confirmed));
+    }
+
+    public UnsettledWrites unsettled() {
+        return unsettled;
+    }
+
+    public ParkedParcels parked() {
+        return parked;
+    }
+
+    /** Two depots have logged these writes. During a doubt, they may only have logged others under the same tags. */
+    public void settle(CausalContext known) {
+        if (!areInDoubt()) {
+            unsettled.settle(known);
+        }
+    }
+
+    /** On a depot: another has logged these writes. */
+    public void noteLoggedByPeerDepot(CausalContext held) {
+        if (!unsettled.isEmpty()) {
+            settle(env.causalContext(
+                    unsettled.all().within(env.logged()).within(held).lastTags()));
+        }
+    }
+
+    /** The peer keeps these unsettled writes durably, though it may not have logged them. */
+    public void noteKept(Peer peer, TickSet kept) {
+        if (peer.role() == Role.DEPOT) {
+            keptByDepot.put(peer, kept);
+        }
+        // An own write counts as sent only with all the earlier ones, or the log could drop some that a wiped depot
+        // lacks.
+        List<Tag> sent = new ArrayList<>();
+        List<Tag> onPeer = new ArrayList<>();
+        boolean hasHole = false;
+        for (TickSpan span :
+                TickSpan.between(env.causalContext(confirmed), written.meet(env.causalContext(handedOut.map())), env)) {
+            long settledTick = Math.max(span.afterTick(), unsettled.settledTick(span.clock(), span.lastTick()));
+            long keptTick = Math.min(span.lastTick(), kept.reachAfter(span.clock(), settledTick));
+            hasHole |= settledTick > span.afterTick();
+            if (keptTick > settledTick) {
+                (hasHole ? onPeer : sent).add(new Tag(span.clock(), keptTick));
+            }
+            if (keptTick < span.lastTick()) {
+                break;
+            }
+        }
+        confirm(peer, ClockMap.of(sent));
+        if (!onPeer.isEmpty() && !areInDoubt()) {
+            onNeighbours = join(onNeighbours, ClockMap.of(onPeer));
+        }
+    }
+
+    /** Its link has ended. */
+    public void forgetKept(Peer peer) {
+        keptByDepot.remove(peer);
+    }
+
+    /** Those of the writes that are unsettled, and that no linked depot has said that it keeps. */
+    public TickSet keptOnlyHere(TickSet writes) {
+        return keptByDepot.values().stream().reduce(writes.within(unsettled.all()), TickSet::minus);
+    }
+
+    public ReplicaStatus.Outbox describeOutbox() {
+        return new ReplicaStatus.Outbox(
+                unsettled.all().writeCount(),
+                parked.writes().writeCount(),
+                env.outbox().sizeBytes());
     }
 
     public HandedOutWrites handedOut() {
@@ -327,6 +408,9 @@ public final class Confirmations {
     }
 
     public void noteHeldByDepot(CausalContext held) {
+        if (env.isDepot()) {
+            noteLoggedByPeerDepot(held);
+        }
         heldByDepots = heldByDepots.join(env.newest().meet(held), env.lineage());
     }
 

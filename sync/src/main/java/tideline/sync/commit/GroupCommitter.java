@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -382,7 +383,8 @@ public final class GroupCommitter {
         if (leftMillis <= 0
                 || deliveries.isEmpty()
                 || deliveries.getLast().backlog()
-                || deliveries.getFirst().backlog()) {
+                || deliveries.getFirst().backlog()
+                || fillsASlice()) {
             return false;
         }
         if (!wakeIsScheduled) {
@@ -393,6 +395,15 @@ public final class GroupCommitter {
             });
         }
         return true;
+    }
+
+    /** Uploads of a few large writes are no backlog by their count, and resting would cap them at a slice for each rest. */
+    private boolean fillsASlice() {
+        long bytes = 0;
+        for (Iterator<RemoteBatch> waiting = deliveries.iterator(); bytes < MAX_REMOTE_BYTES && waiting.hasNext(); ) {
+            bytes += waiting.next().sizeBytes();
+        }
+        return bytes >= MAX_REMOTE_BYTES;
     }
 
     private Attempt tryCommit(

@@ -26,6 +26,7 @@ import tideline.store.api.Draft;
 import tideline.store.api.StoreFailedException;
 import tideline.store.api.View;
 import tideline.sync.commit.RemoteBatch.Sender;
+import tideline.sync.custody.OutboxRoom;
 import tideline.sync.host.Environment;
 import tideline.sync.host.MapGrowth;
 import tideline.sync.model.RunningClock;
@@ -172,12 +173,14 @@ final class LogWriter {
 
         List<RemoteBatch.Outcome> outcomes = new ArrayList<>();
         List<RemoteBatch.Origin> rejected = new ArrayList<>();
+        var streamed = new StreamedParcel();
         long logEnd = env.log().extent().end() + writes.size();
         for (RemoteBatch batch : deliveries) {
             try {
                 MalformedException.unless(!rejected.contains(batch.origin()), "follows a rejected block");
                 List<Block> fresh = fit(batch, blocks);
                 blocks.addAll(fresh);
+                streamed.add(fresh, batch.unsettled());
                 long freshWrites = Blocks.writeCount(fresh);
                 logEnd += freshWrites;
                 outcomes.add(new RemoteBatch.Logged(fresh, Blocks.writeCount(batch.blocks()) - freshWrites, logEnd));
@@ -187,7 +190,7 @@ final class LogWriter {
                 forgetAllBut(blocks);
             }
         }
-        append(blocks, local);
+        append(blocks, local, streamed.toParcels(env.newest()));
         return new Commit(writes, spans, answers, outcomes);
     }
 
@@ -229,7 +232,7 @@ final class LogWriter {
             }
             receipts.write(receiptsOf(drafted.group(), answers));
             noteBlindEdits(drafted.blind(), finished.blocks(), now);
-            append(finished.blocks(), finished.blocks());
+            append(finished.blocks(), finished.blocks(), List.of());
             forgetAllBut(List.of());
         }
         return new Commit(
@@ -302,11 +305,13 @@ final class LogWriter {
     }
 
     /** @param local those of the blocks that are the running clock's */
-    private void append(List<Block> blocks, List<Block> local) {
+    private void append(List<Block> blocks, List<Block> local, List<Parcel> streamed) {
         long localWrites = Blocks.writeCount(local);
-        List<Parcel> parcels = parcelOf(local, runningHash);
+        List<Parcel> parcels = new ArrayList<>(parcelOf(local, runningHash));
+        parcels.addAll(streamed);
         running.useThrough(lastTick + localWrites);
         try {
+            OutboxRoom.FOR_STREAMS.require(streamed, env);
             appendAfterAllThatIsShown(blocks, parcels);
         } catch (DiskFullException e) {
             running.useThrough(lastTick);

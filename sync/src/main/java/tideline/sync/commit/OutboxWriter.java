@@ -44,7 +44,7 @@ public final class OutboxWriter {
     }
 
     /** From any thread. */
-    boolean mayBeBehind() {
+    public boolean mayBeBehind() {
         return mayBeBehind;
     }
 

@@ -5,13 +5,16 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
+import tideline.sync.wire.ParcelMessage.Unsettled;
 
 /**
  * Verified blocks from a peer, on their way into the log.
  *
+ * @param unsettled those of the writes that must be saved as a parcel too
  * @param backlog whether much more is on its way, so that applying can wait for a larger batch
  */
-public record RemoteBatch(Origin origin, List<Block> blocks, boolean backlog, Consumer<Outcome> done) {
+public record RemoteBatch(
+        Origin origin, List<Block> blocks, Unsettled unsettled, boolean backlog, Consumer<Outcome> done) {
     /** The stream that they came by. Its deliveries are logged in order, and none after one is rejected. */
     public interface Origin {
         boolean isClosed();

@@ -17,6 +17,7 @@ import tideline.sync.host.DiskRoom;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
 import tideline.sync.model.ReplicaEvent;
+import tideline.sync.wire.ParcelMessage.Unsettled;
 
 /**
  * Takes back the writes in logs that were set aside after damage, as if a peer had sent them, and knows which are still
@@ -322,7 +323,7 @@ public final class Salvager {
 
     private void place(List<Block> blocks, boolean caughtUp) {
         placing = true;
-        committer.deliver(new RemoteBatch(() -> false, blocks, false, outcome -> {
+        committer.deliver(new RemoteBatch(() -> false, blocks, Unsettled.NONE, false, outcome -> {
             switch (outcome) {
                 case RemoteBatch.Logged logged -> {
                     placedThrough = logged.logEnd();

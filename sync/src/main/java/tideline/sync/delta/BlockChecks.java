@@ -15,7 +15,7 @@ import tideline.sync.host.Lane;
  * Verifies one stream's messages, several at once. A kilobyte can unpack to 32 MB, so the work goes to the lanes in
  * slices, a few at a time. Other streams then have their turns, and nothing is left to do once this one has ended.
  */
-final class BlockChecks {
+public final class BlockChecks {
     /** Verifying so little takes the loop less time than waking another thread would. */
     private static final int TINY_BYTES = 1 << 10;
 
@@ -25,11 +25,11 @@ final class BlockChecks {
     /** Enough for every thread of a lane. */
     private static final int MOST_SLICES = 16;
 
-    sealed interface Checked {}
+    public sealed interface Checked {}
 
-    record Sound(List<Block> blocks) implements Checked {}
+    public record Sound(List<Block> blocks) implements Checked {}
 
-    record Unsound(String problem) implements Checked {}
+    public record Unsound(String problem) implements Checked {}
 
     private static final class Job {
         final List<Block> sound = new ArrayList<>();
@@ -50,12 +50,12 @@ final class BlockChecks {
     private final Deque<Job> waiting = new ArrayDeque<>();
     private final List<Job> running = new ArrayList<>();
 
-    BlockChecks(Environment env) {
+    public BlockChecks(Environment env) {
         this.env = env;
     }
 
     /** @param then may run at once, and does not run after {@link #cancel} */
-    void check(List<byte[]> blocks, long sizeBytes, boolean isBacklog, Consumer<Checked> then) {
+    public void check(List<byte[]> blocks, long sizeBytes, boolean isBacklog, Consumer<Checked> then) {
         if (blocks.isEmpty() || (!isBacklog && sizeBytes <= TINY_BYTES && rawBytes(blocks) <= TINY_RAW_BYTES)) {
             then.accept(checkFirst(blocks, TINY_RAW_BYTES));
         } else {
@@ -64,7 +64,7 @@ final class BlockChecks {
         }
     }
 
-    void cancel() {
+    public void cancel() {
         waiting.clear();
         running.forEach(job -> job.blocks = List.of());
         running.clear();

@@ -10,6 +10,7 @@ import tideline.log.LogRead;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
 import tideline.sync.commit.Confirmations;
+import tideline.sync.wire.ParcelMessage.Unsettled;
 
 /**
  * Chooses the form in which a stretch of log goes to one peer. Large blocks that are wholly missing go as they are,
@@ -20,7 +21,7 @@ import tideline.sync.commit.Confirmations;
  * @param betweenDepots whether bytes matter less than work. Each write is relayed over several such links, and would
  *     otherwise be packed again for every one.
  */
-record BlockPacker(Lineage lineage, String peer, boolean allowsEcho, boolean betweenDepots) {
+public record BlockPacker(Lineage lineage, String peer, boolean allowsEcho, boolean betweenDepots) {
     private static final int LARGE_WRITES = 2_000;
     private static final int LARGE_WRITES_BETWEEN_DEPOTS = 200;
     private static final int LARGE_BYTES = 64 << 10;
@@ -33,7 +34,7 @@ record BlockPacker(Lineage lineage, String peer, boolean allowsEcho, boolean bet
      * @param wasTiny whether the blocks were all tiny as they were stored
      * @param isPartial whether some of what was read is left for the next message
      */
-    record Batch(LogRead read, ClockMap ownWrites, boolean wasTiny, boolean isPartial) {}
+    record Batch(LogRead read, ClockMap ownWrites, Unsettled unsettled, boolean wasTiny, boolean isPartial) {}
 
     /**
      * Packs what a read found, and adds it to what the peer holds.
@@ -42,7 +43,7 @@ record BlockPacker(Lineage lineage, String peer, boolean allowsEcho, boolean bet
      */
     Batch pack(LogRead read, CausalContext held, Confirmations confirmations, int mostBytes) {
         if (!(read instanceof LogRead.Found(var stored, long next))) {
-            return new Batch(read, ClockMap.EMPTY, false, false);
+            return new Batch(read, ClockMap.EMPTY, Unsettled.NONE, false, false);
         }
         List<Block> part = partOfFirst(stored, held, mostBytes);
         int fitting = part.isEmpty() ? countFitting(stored, held) : 0;
@@ -51,6 +52,7 @@ record BlockPacker(Lineage lineage, String peer, boolean allowsEcho, boolean bet
         return new Batch(
                 new LogRead.Found(blocks, next),
                 confirmations.ownPartOf(blocks),
+                confirmations.unsettled().among(blocks),
                 ReadSize.areTiny(stored),
                 fitting < stored.size());
     }
@@ -116,7 +118,7 @@ record BlockPacker(Lineage lineage, String peer, boolean allowsEcho, boolean bet
     }
 
     /** Joins each run of small blocks, for a peer that lacks them all. */
-    static List<Block> joinSmall(List<Block> blocks) {
+    public static List<Block> joinSmall(List<Block> blocks) {
         List<Block> packed = new ArrayList<>();
         int runStart = 0;
         for (int i = 0; i < blocks.size(); i++) {

@@ -12,6 +12,7 @@ import tideline.clock.Tag;
 import tideline.clock.TickRanges;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
+import tideline.sync.wire.ParcelMessage.Unsettled;
 
 /**
  * A stretch of a depot's log, packed once for all its trains.
@@ -23,9 +24,10 @@ import tideline.record.block.Blocks;
  * @param next the log's position after it
  * @param newest the log's map at that position, if it is known
  * @param ownWrites those that the depot itself made
+ * @param unsettled as they were when it was made
  */
 record BroadcastBatch(
-        List<Block> blocks, long next, @Nullable ClockMap newest, ClockMap ownWrites) {
+        List<Block> blocks, long next, @Nullable ClockMap newest, ClockMap ownWrites, Unsettled unsettled) {
     /**
      * Joins a stretch's blocks, with the uploads first.
      *
@@ -83,7 +85,7 @@ record BroadcastBatch(
             }
         }
         return echoed == 0 || (allowsEcho && BlockPacker.isSmallEcho(echoed, Blocks.writeCount(blocks)))
-                ? new BroadcastBatch(wanted, next, newest, ownWrites)
+                ? new BroadcastBatch(wanted, next, newest, ownWrites, unsettled)
                 : null;
     }
 

@@ -27,6 +27,7 @@ import tideline.sync.stream.StreamReceiver;
 import tideline.sync.stream.UnloggedBytes;
 import tideline.sync.wire.Message.VerdictReply;
 import tideline.sync.wire.Message.Writes;
+import tideline.sync.wire.ParcelMessage.Unsettled;
 import tideline.sync.wire.Peer;
 
 /**
@@ -41,6 +42,9 @@ public final class DeltaReceiver implements StreamReceiver, RemoteBatch.Origin {
 
     /** What a message takes of the heap besides its bytes, and each block in it too. */
     private static final int OVERHEAD_BYTES = 256;
+
+    /** So many usually fit the credit that every stream has. */
+    private static final int FEW_WRITES = 200;
 
     /** The rest of the link, as far as a delta concerns it. */
     public interface Listener {
@@ -86,11 +90,13 @@ public final class DeltaReceiver implements StreamReceiver, RemoteBatch.Origin {
         final boolean backlog;
         final long sizeBytes;
         final long heldBytes;
+        final Unsettled unsettled;
 
         @Nullable
         Checked checked;
 
-        Arrival(Writes writes) {
+        Arrival(Writes writes, Unsettled unsettled) {
+            this.unsettled = unsettled;
             through = writes.through();
             backlog = writes.backlog();
             sizeBytes =
@@ -159,6 +165,7 @@ public final class DeltaReceiver implements StreamReceiver, RemoteBatch.Origin {
         if (reply.verdict().missingWrites() > 0) {
             env.counters().deltasReceived++;
         }
+        noteAnyBacklog();
     }
 
     /** For what a {@link SalvageSender} sends. */
@@ -175,9 +182,10 @@ public final class DeltaReceiver implements StreamReceiver, RemoteBatch.Origin {
     }
 
     /** False if there is no room for them, and the stream must end. */
-    public boolean take(Writes writes) {
-        Arrival arrival = new Arrival(writes);
+    public boolean take(Writes writes, Unsettled unsettled) {
+        Arrival arrival = new Arrival(writes, confirmations.unsettled().isOnlyDepot() ? Unsettled.NONE : unsettled);
         window.received(arrival.sizeBytes);
+        noteAnyBacklog();
         if (!unlogged.take(peer, unloggedBytes, arrival.heldBytes)) {
             return false;
         }
@@ -268,6 +276,12 @@ public final class DeltaReceiver implements StreamReceiver, RemoteBatch.Origin {
         committer.dropOrphans();
     }
 
+    private void noteAnyBacklog() {
+        if (hasBacklog() && missingWrites() > FEW_WRITES) {
+            unlogged.noteBacklog(peer);
+        }
+    }
+
     private void onChecked(Arrival arrival, Checked checked) {
         arrival.checked = checked;
         while (!arrivals.isEmpty() && arrivals.element().checked instanceof Checked next) {
@@ -275,8 +289,8 @@ public final class DeltaReceiver implements StreamReceiver, RemoteBatch.Origin {
             switch (next) {
                 case Sound(var blocks) -> {
                     blocks.forEach(block -> link.onSent(block.ranges()));
-                    var batch =
-                            new RemoteBatch(this, blocks, first.backlog, outcome -> onLogged(first, blocks, outcome));
+                    var batch = new RemoteBatch(
+                            this, blocks, first.unsettled, first.backlog, outcome -> onLogged(first, blocks, outcome));
                     committer.deliver(batch);
                 }
                 case Unsound(var problem) -> peer.drop(problem);
@@ -328,8 +342,7 @@ public final class DeltaReceiver implements StreamReceiver, RemoteBatch.Origin {
         loggedWrites += writes;
         recentFresh = recentFresh / 2 + writes;
         recentDuplicates = recentDuplicates / 2 + duplicates;
-        counters.writesReceived += writes;
-        counters.duplicates += duplicates;
+
         link.onCounted(writes, duplicates);
         long stamp = fresh.stream().mapToLong(Block::highestStamp).max().orElse(0);
         long aheadMillis = Stamps.millis(stamp) - env.loop().wallMillis();
@@ -337,6 +350,6 @@ public final class DeltaReceiver implements StreamReceiver, RemoteBatch.Origin {
         if (leaps && aheadMillis > STAMPS_AHEAD_MILLIS) {
             env.report(new ReplicaEvent.StampsAhead(peer.name(), aheadMillis));
         }
-        counters.highestStampReceived = Math.max(counters.highestStampReceived, stamp);
+        counters.countReceived(fresh, duplicates);
     }
 }

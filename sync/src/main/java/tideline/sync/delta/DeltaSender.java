@@ -24,6 +24,7 @@ import tideline.sync.stream.EtaEstimator;
 import tideline.sync.stream.StreamSender;
 import tideline.sync.stream.TransferNeed;
 import tideline.sync.wire.Message.Writes;
+import tideline.sync.wire.ParcelMessage.Unsettled;
 
 /**
  * Sends a peer what it lacks of the log, in log order, for as long as the link lasts. Catching up and streaming live
@@ -36,8 +37,11 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
     /** With no more than so many messages left, a stream is sent whatever the queue. */
     private static final long UNSCHEDULED_READS = 2;
 
-    /** @param through the position up to which the peer has the log, once it confirms this message */
-    record Sent(long through, long writes, ClockMap ownWrites) {}
+    /**
+     * @param through the position up to which the peer has the log, once it confirms this message
+     * @param settledByIt between depots, the writes that two depots then hold for the first time
+     */
+    record Sent(long through, long writes, ClockMap ownWrites, ClockMap settledByIt) {}
 
     private enum Phase {
         /** Sends as soon as there is something to send, and room for it. */
@@ -91,6 +95,9 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
 
     /** Whether the last confirmation left the peer more than a live stream's worth behind. */
     private boolean lagging;
+
+    /** A tail's next message, while the peer has yet to keep the parcels of its unsettled writes. */
+    private BlockPacker.@Nullable Batch awaitingParcels;
 
     public DeltaSender(
             Environment env,
@@ -156,6 +163,11 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
         if (phase != Phase.READY || !hasRoom()) {
             return;
         }
+        if (awaitingParcels instanceof BlockPacker.Batch batch) {
+            awaitingParcels = null;
+            onRead(batch, env.log().extent().end());
+            return;
+        }
         long end = followsBroadcast ? broadcast.end() : env.log().extent().end();
         boolean backlog = end - position > env.tuning().liveWrites();
         // A few writes can be many bytes, and the link is filled by bytes.
@@ -195,6 +207,9 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
             confirmedThrough = sent.through();
             unconfirmedBacklog -= sent.writes();
             confirmations.confirm(peer, isLoggedByPeer ? sent.ownWrites() : ClockMap.EMPTY);
+            if (!sent.settledByIt().isEmpty()) {
+                confirmations.settle(env.causalContext(sent.settledByIt()));
+            }
         });
         // Only a confirmation shows a live stream to be slow rather than cut, and a cut one must pin nothing.
         lagging = env.log().extent().end() - confirmedThrough > env.tuning().liveWrites();
@@ -268,7 +283,7 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
         position = batch.next();
         peerWrites.sentThrough(Objects.requireNonNull(batch.newest()));
         if (!batch.blocks().isEmpty()) {
-            send(batch.blocks(), batch.ownWrites());
+            send(batch.blocks(), batch.ownWrites(), batch.unsettled());
         }
         pump();
         return true;
@@ -311,12 +326,14 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
 
     private void onRead(BlockPacker.Batch batch, long end) {
         switch (batch.read()) {
+            case LogRead.Found(var blocks, long _)
+            when !isLoggedByPeer && !custody.keepsParcelsOf(lastTagsOf(blocks)) -> awaitingParcels = batch;
             case LogRead.Found(var blocks, long next) -> {
                 position = batch.isPartial() ? position : next;
                 partlySentThrough = Math.max(partlySentThrough, next);
                 isSkipping = blocks.isEmpty() && position < end;
                 if (!blocks.isEmpty()) {
-                    send(blocks, batch.ownWrites());
+                    send(blocks, batch.ownWrites(), batch.unsettled());
                     readSize.noteSent(batch.wasTiny(), !peer.isWritable());
                 }
                 if (position >= end && !followsBroadcast) {
@@ -350,19 +367,32 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
     /** Tells the peer that it lacked nothing in a stretch of log, but no more often than it is waiting to hear. */
     private void reportProgress() {
         if (window.hasRoom() && !isStuck() && position > reportedThrough && reportedThrough < announcedEnd) {
-            send(List.of(), ClockMap.EMPTY);
+            send(List.of(), ClockMap.EMPTY, Unsettled.NONE);
         }
     }
 
-    private void send(List<Block> blocks, ClockMap ownWrites) {
+    private static ClockMap lastTagsOf(List<Block> blocks) {
+        return ClockMap.of(blocks.stream()
+                .flatMap(block -> block.ranges().lastTags().stream())
+                .toList());
+    }
+
+    private void send(List<Block> blocks, ClockMap ownWrites, Unsettled unsettled) {
         Invariant.require(position <= env.log().extent().end(), "a stream at %d has passed the durable log", position);
         long writes = Blocks.writeCount(blocks);
         List<byte[]> bytes = blocks.stream().map(Block::bytes).toList();
         boolean backlog = env.log().extent().end() - position > env.tuning().liveWrites();
+        boolean isBetweenDepots = env.isDepot() && peer.role() == Role.DEPOT;
+        ClockMap settledByIt = !(isBetweenDepots && isLoggedByPeer)
+                ? ClockMap.EMPTY
+                : unsettled.isAll() ? lastTagsOf(blocks) : unsettled.writes().lastTags();
+        if (isLoggedByPeer) {
+            custody.warnOf(unsettled);
+        }
         window.sent(
                 bytes.stream().mapToLong(block -> block.length).sum(),
                 env.nowMillis(),
-                new Sent(position, writes, ownWrites));
+                new Sent(position, writes, ownWrites, settledByIt));
         reportedThrough = position;
         confirmations.handedOut().add(ownWrites);
         env.counters().writesSent += writes;

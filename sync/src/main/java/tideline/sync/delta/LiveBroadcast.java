@@ -15,6 +15,7 @@ import tideline.log.LogRead;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
 import tideline.sync.commit.Confirmations;
+import tideline.sync.custody.UnsettledWrites;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
 
@@ -59,6 +60,11 @@ public final class LiveBroadcast {
     private long restUntilMillis = Long.MIN_VALUE;
     private boolean joining;
 
+    /** The log as it was when the next batch fell due, while that waits to settle. */
+    private @Nullable LogExtent settling;
+
+    private long settlingSinceMillis;
+
     public LiveBroadcast(Environment env, Confirmations confirmations) {
         this.confirmations = confirmations;
         this.env = env;
@@ -67,19 +73,18 @@ public final class LiveBroadcast {
     /** Makes a batch, if there is news and the last was long enough ago. */
     public void advance() {
         long from = end;
-        LogExtent log = env.log().extent();
-        long to = log.end();
-        if (env.nowMillis() < restUntilMillis || joining || to == from) {
+        if (env.nowMillis() < restUntilMillis || joining || !(takeSettledLog() instanceof LogExtent log)) {
             return;
         }
+        long to = log.end();
         // A snapshot leaves a gap in its writers' ticks, and the blocks on either side of it cannot be joined.
-        boolean spansInstall = from < log.raisedAt();
+        boolean spansInstall = from < env.log().extent().raisedAt();
         if (followers.isEmpty() || spansInstall || to - from > env.tuning().liveWrites()) {
             end = to;
             return;
         }
-        restUntilMillis = env.nowMillis() + INTERVAL_MILLIS;
-        env.loop().schedule(INTERVAL_MILLIS, env::changed);
+        restUntilMillis = settlingSinceMillis + INTERVAL_MILLIS;
+        env.loop().schedule(Math.max(0, restUntilMillis - env.nowMillis()), env::changed);
         joining = true;
         List<Tag> independent = followers.stream()
                 .map(follower -> follower.independentFrom(from))
@@ -151,6 +156,28 @@ public final class LiveBroadcast {
         return Objects.requireNonNullElse(batches.higherKey(position), end);
     }
 
+    /**
+     * The log as far as the next batch goes, or null if there is none yet. A train keeps two more copies of every unsettled
+     * write that it is sent, so a batch waits for a second depot to log it, unless that has proved to take too long.
+     */
+    private @Nullable LogExtent takeSettledLog() {
+        if (settling == null) {
+            if (env.log().extent().end() == end) {
+                return null;
+            }
+            settling = env.log().extent();
+            settlingSinceMillis = env.nowMillis();
+        }
+        LogExtent log = settling;
+        UnsettledWrites unsettled = confirmations.unsettled();
+        boolean waits = !followers.isEmpty()
+                && !unsettled.isSettlingLate()
+                && env.nowMillis() - settlingSinceMillis < UnsettledWrites.OVERDUE_MILLIS
+                && !unsettled.areAllSettled(log.newest());
+        settling = waits ? log : null;
+        return waits ? null : log;
+    }
+
     private void keep(long from, BroadcastBatch batch) {
         batches.put(from, batch);
         keptBytes += batch.sizeBytes();
@@ -185,6 +212,13 @@ public final class LiveBroadcast {
         }
         List<Block> blocks = List.copyOf(BroadcastBatch.arrange(logged, independent, allowsEcho));
         ClockMap newest = next == log.end() ? log.newest() : null;
-        return new Joined(next, new BroadcastBatch(blocks, next, newest, confirmations.ownPartOf(blocks)));
+        return new Joined(
+                next,
+                new BroadcastBatch(
+                        blocks,
+                        next,
+                        newest,
+                        confirmations.ownPartOf(blocks),
+                        confirmations.unsettled().among(blocks)));
     }
 }

@@ -14,6 +14,7 @@ import tideline.record.block.Block;
 import tideline.record.block.Blocks;
 import tideline.sync.commit.Confirmations;
 import tideline.sync.commit.Salvager;
+import tideline.sync.custody.PeerCustody;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
 import tideline.sync.model.Role;
@@ -44,6 +45,7 @@ public final class SalvageSender {
     private final long stream;
     private final Salvager salvager;
     private final Confirmations confirmations;
+    private final PeerCustody custody;
 
     /** With all that it has been sent. */
     private final CausalContext held;
@@ -63,7 +65,9 @@ public final class SalvageSender {
             long stream,
             CausalContext held,
             Salvager salvager,
-            Confirmations confirmations) {
+            Confirmations confirmations,
+            PeerCustody custody) {
+        this.custody = custody;
         this.env = env;
         this.peer = peer;
         this.stream = stream;
@@ -164,6 +168,7 @@ public final class SalvageSender {
         window.sent(Blocks.sizeBytes(blocks), env.nowMillis(), ownWrites);
         confirmations.handedOut().add(ownWrites);
         env.counters().writesSent += Blocks.writeCount(blocks);
+        custody.warnOf(confirmations.unsettled().among(blocks));
         peer.send(new Writes(
                 stream, 0, !unsent.isEmpty(), blocks.stream().map(Block::bytes).toList()));
     }

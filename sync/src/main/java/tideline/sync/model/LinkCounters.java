@@ -1,5 +1,9 @@
 package tideline.sync.model;
 
+import java.util.List;
+import tideline.record.block.Block;
+import tideline.record.block.Blocks;
+
 /** Totals since the process started. */
 public final class LinkCounters {
     public long deltasReceived;
@@ -15,6 +19,13 @@ public final class LinkCounters {
     public long writesSent;
     public long bytesSent;
     public long highestStampReceived;
+
+    /** For remote blocks that have been logged. */
+    public void countReceived(List<Block> fresh, long duplicateWrites) {
+        writesReceived += Blocks.writeCount(fresh);
+        duplicates += duplicateWrites;
+        highestStampReceived = fresh.stream().mapToLong(Block::highestStamp).reduce(highestStampReceived, Math::max);
+    }
 
     public ReplicaStatus.Received received(long moreSnapshots, long moreCompacted) {
         return new ReplicaStatus.Received(

@@ -16,7 +16,7 @@ import tideline.record.Key;
  * @param waitingFor what keeps it from being current, apart from backlogs that are on their way
  * @param depotCutOff whether a train's depot has peers and can reach none of them
  * @param source the peer that a train gets the fleet's writes from, which is its depot or a neighbour
- * @param unsentWrites this replica's writes that no peer has confirmed, not counting a train's neighbours
+ * @param unsentWrites this replica's writes of which no peer has custody, not counting a train's neighbours
  * @param handedOverAgoMillis all that it held this long ago, whoever made it, is on another depot's disk; or for a fleet's
  *     only depot, on a train's. Null if no such moment is known.
  * @param salvageWaiting whether what was set aside after damage has intact writes that are not back
@@ -36,6 +36,7 @@ public record ReplicaStatus(
         @Nullable String source,
         int clockMapEntries,
         long unsentWrites,
+        @Inlined Outbox outbox,
         @Nullable Long handedOverAgoMillis,
         boolean salvageWaiting,
         long stampsAheadMillis,
@@ -89,6 +90,15 @@ public record ReplicaStatus(
             long bytesPerSecond,
             @Nullable Integer queuePlace,
             @Nullable Long startsInSeconds) {}
+
+    /**
+     * What the replica keeps in two more copies, whoever made it.
+     *
+     * @param unsettledWrites those that it does not know two depots to hold
+     * @param parkedWrites those that it has yet to apply, usually because it lacks earlier writes
+     * @param outboxBytes of each copy
+     */
+    public record Outbox(long unsettledWrites, long parkedWrites, long outboxBytes) {}
 
     public record LogSize(long writes, long bytes, long oldestAgeSeconds, int leases) {}
 

@@ -1,5 +1,7 @@
 package tideline.sync.previous;
 
+import tideline.sync.commit.Confirmations;
+import tideline.sync.host.Environment;
 import tideline.sync.link.LinkFeature;
 import tideline.sync.link.LinkFeatureFactory;
 import tideline.sync.model.ProtocolVersions;
@@ -23,6 +25,10 @@ public final class PreviousVersion {
     /** For a feature that has nothing to say to the previous release, and that no other code looks for. */
     public static LinkFeatureFactory unlessPrevious(LinkFeatureFactory current) {
         return either(current, _ -> _ -> false);
+    }
+
+    public static LinkFeatureFactory parcels(LinkFeatureFactory current, Environment env, Confirmations confirmations) {
+        return either(current, session -> new PreviousParcels(env, session, confirmations));
     }
 
     static boolean isSpokenBy(Peer peer) {

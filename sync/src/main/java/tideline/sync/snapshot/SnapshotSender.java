@@ -128,7 +128,9 @@ public final class SnapshotSender extends StreamSender<Integer> implements Snaps
                 phase = new Serving(snapshot, Step.READING);
                 snapshot.chunks().read(nextChunk, this::send);
             }
-        } else if (snapshot.isComplete()) {
+        } else if (snapshot.isComplete()
+                && custody.keepsParcelsOf(snapshot.scope().map())) {
+            // The peer installs nothing before this message, and so holds no unsettled write without its parcel.
             phase = new Serving(snapshot, Step.ALL_SENT);
             // A delta follows.
             leaveQueue(true);

@@ -2,12 +2,13 @@ package tideline.sync.state;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
+import tideline.clock.TickSet;
 import tideline.log.LogExtent;
+import tideline.sync.commit.Confirmations;
 import tideline.sync.host.Environment;
 
 /**
@@ -22,22 +23,22 @@ public final class Handover {
      * come back empty.
      *
      * @param confirmedThrough one of them holds all that this log has, or had, before this position; -1 if none is known to
+     *
      */
     public record Elsewhere(CausalContext held, long confirmedThrough) {}
 
-    private record Moment(long atMillis, ClockMap held, long logEnd) {}
+    private record Moment(long atMillis, ClockMap held, long logEnd, TickSet parked) {}
 
     private final Environment env;
     private final Supplier<Elsewhere> elsewhere;
-    private final BooleanSupplier isInDoubt;
+    private final Confirmations confirmations;
 
     /** Oldest first. */
     private final List<Moment> moments = new ArrayList<>();
 
-    /** @param isInDoubt whether a peer may hold only the tags of some writes that it seems to hold */
-    public Handover(Environment env, Supplier<Elsewhere> elsewhere, BooleanSupplier isInDoubt) {
+    public Handover(Environment env, Supplier<Elsewhere> elsewhere, Confirmations confirmations) {
         this.env = env;
-        this.isInDoubt = isInDoubt;
+        this.confirmations = confirmations;
         this.elsewhere = elsewhere;
     }
 
@@ -48,7 +49,7 @@ public final class Handover {
 
     /** All that it held this long ago is on a peer's disk. Null if that is not known of any moment at which it was asked. */
     public @Nullable Long handedOverAgoMillis() {
-        if (isInDoubt.getAsBoolean()) {
+        if (confirmations.areInDoubt()) {
             moments.clear();
             return null;
         }
@@ -56,11 +57,18 @@ public final class Handover {
             moments.removeLast();
         }
         LogExtent log = env.log().extent();
-        moments.add(new Moment(env.nowMillis(), log.newest(), log.end()));
+        moments.add(new Moment(
+                env.nowMillis(), log.newest(), log.end(), confirmations.parked().writes()));
         Elsewhere safe = elsewhere.get();
         for (int i = moments.size() - 1; i >= 0; i--) {
             Moment moment = moments.get(i);
-            if (moment.logEnd() <= safe.confirmedThrough() || safe.held().covers(moment.held())) {
+            boolean isLogSafe =
+                    moment.logEnd() <= safe.confirmedThrough() || safe.held().covers(moment.held());
+            if (isLogSafe
+                    && confirmations
+                            .keptOnlyHere(moment.parked())
+                            .minus(safe.held())
+                            .isEmpty()) {
                 moments.subList(0, i).clear();
                 return env.nowMillis() - moment.atMillis();
             }

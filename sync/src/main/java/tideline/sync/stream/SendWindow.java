@@ -30,6 +30,7 @@ public final class SendWindow<T> {
     private final long minBytes;
     private final Deque<Sent<T>> unconfirmed = new ArrayDeque<>();
     private long limitBytes;
+    private long creditBytes = MAX_BYTES;
     private long unconfirmedBytes;
     private long confirmedMessages;
     private boolean open;
@@ -49,7 +50,17 @@ public final class SendWindow<T> {
         long behindOldest = unconfirmed.isEmpty()
                 ? 0
                 : unconfirmedBytes - unconfirmed.element().bytes();
-        return open && behindOldest < limitBytes && unconfirmedBytes < MAX_BYTES && unconfirmed.size() < MAX_MESSAGES;
+        return open && behindOldest < limitBytes && unconfirmedBytes < creditBytes && unconfirmed.size() < MAX_MESSAGES;
+    }
+
+    /** The receiver's own bound on what may be unconfirmed. One message may always be. */
+    void limitTo(long bytes) {
+        creditBytes = Math.clamp(bytes, 1, MAX_BYTES);
+    }
+
+    /** Two such messages fit the receiver's bound, so that one can cross while the other is being logged. */
+    int creditedMessageBytes() {
+        return creditBytes == MAX_BYTES ? Integer.MAX_VALUE : (int) Math.ceilDiv(creditBytes, 2);
     }
 
     /** Falls back to the least, and grows from there as usual. */

@@ -1,6 +1,7 @@
 package tideline.sync.stream;
 
 import org.jspecify.annotations.Nullable;
+import tideline.sync.custody.PeerCustody;
 import tideline.sync.host.Environment;
 import tideline.sync.retention.LogLeases;
 import tideline.sync.uplink.BacklogSender;
@@ -17,12 +18,13 @@ public abstract class StreamSender<T> implements BacklogSender {
     /** Nothing is kept for the sake of a receiver that has confirmed nothing for this long. */
     public static final long STALL_MILLIS = 300_000;
 
-    /** Where a stream goes, and the two things that it shares with all the others. */
-    public record Outlet(Peer peer, long stream, UplinkScheduler scheduler, LogLeases leases) {}
+    /** Where a stream goes, the two things that it shares with all the others, and what the peer keeps. */
+    public record Outlet(Peer peer, long stream, UplinkScheduler scheduler, LogLeases leases, PeerCustody custody) {}
 
     protected final Environment env;
     protected final Peer peer;
     protected final SendWindow<T> window;
+    protected final PeerCustody custody;
     private final long stream;
     private final UplinkScheduler scheduler;
     private final LogLeases leases;
@@ -34,6 +36,7 @@ public abstract class StreamSender<T> implements BacklogSender {
         stream = outlet.stream();
         scheduler = outlet.scheduler();
         leases = outlet.leases();
+        custody = outlet.custody();
         window = new SendWindow<>(env.tuning().minWindowBytes());
         progressMillis = env.nowMillis();
     }
@@ -74,9 +77,13 @@ public abstract class StreamSender<T> implements BacklogSender {
         window.restart();
     }
 
+    public final void limitUnconfirmedBytes(long bytes) {
+        window.limitTo(bytes);
+    }
+
     /** How large the next message should be at most. On a narrow link, a usual one can take many seconds. */
     protected final int mostMessageBytes() {
-        return scheduler.goesInSmallSteps(this) ? window.smallMessageBytes() : Integer.MAX_VALUE;
+        return scheduler.goesInSmallSteps(this) ? window.smallMessageBytes() : window.creditedMessageBytes();
     }
 
     protected final boolean hasRoom() {

@@ -9,9 +9,9 @@ import tideline.sync.host.Environment;
 import tideline.sync.wire.Peer;
 
 /**
- * Bounds what all inbound deltas hold between them, from when a message arrives until it is logged. Each sender keeps to
- * a window of its own, which no receiver can narrow, so a stream that brings more than there is room for is ended, and
- * asked for again in its turn. That wastes bytes only while links are faster than the log.
+ * Bounds what peers' writes take of the heap, from when a message arrives until it is logged or parked. A depot divides
+ * the room among the trains that are uploading, and gives each its share as credit. A stream that brings more than there is
+ * room for all the same, with one very large write or from a peer that knows no credit, is ended, and asked for again in its turn.
  *
  * <p>Nothing is set aside for a stream, so no slow link can keep another waiting. On the loop.
  */
@@ -30,10 +30,17 @@ public final class UnloggedBytes {
     /** If the queue has stood still for this long, the streams that fill the room go to the back of it. */
     private static final long LONGEST_STANDSTILL_MILLIS = 2_000;
 
+    /** A peer counts as uploading for this long after it last had a backlog, or held half of its free bytes. */
+    private static final long UPLOADING_MILLIS = 5_000;
+
     private final Environment env;
     private final long mostBytes;
     private final SequencedSet<Peer> waiting = new LinkedHashSet<>();
     private final SequencedMap<Peer, Long> expectedSinceMillis = new LinkedHashMap<>();
+
+    /** Least recent first. */
+    private final SequencedMap<Peer, Long> uploadedMillis = new LinkedHashMap<>();
+
     private long heldBytes;
     private long movedMillis;
 
@@ -49,6 +56,7 @@ public final class UnloggedBytes {
      */
     public boolean take(Peer peer, long ownBytes, long moreBytes) {
         expectedSinceMillis.remove(peer);
+        noteHeld(peer, ownBytes + moreBytes);
         boolean isInTheWay = !waiting.isEmpty()
                 && heldBytes > mostBytes / 2
                 && env.nowMillis() - movedMillis > LONGEST_STANDSTILL_MILLIS;
@@ -59,6 +67,27 @@ public final class UnloggedBytes {
         }
         heldBytes += moreBytes;
         return true;
+    }
+
+    /** For an offer of parcels, which is simply declined if there is no room. */
+    public boolean takeIfRoom(Peer peer, long bytes) {
+        noteHeld(peer, bytes);
+        boolean hasRoom = heldBytes < mostBytes || bytes <= FREE_BYTES;
+        heldBytes += hasRoom ? bytes : 0;
+        return hasRoom;
+    }
+
+    /**
+     * How much a peer should have on its way at most. A message may overshoot that by as much again. It is a power of two, so
+     * that it seldom changes.
+     */
+    public long creditBytesOf(Peer peer) {
+        while (!uploadedMillis.isEmpty()
+                && env.nowMillis() - uploadedMillis.firstEntry().getValue() > UPLOADING_MILLIS) {
+            uploadedMillis.pollFirstEntry();
+        }
+        long shareBytes = Long.highestOneBit(mostBytes / 2 / Math.max(1, uploadedMillis.size()));
+        return uploadedMillis.containsKey(peer) ? Math.max(FREE_BYTES / 2, shareBytes) : 2 * FREE_BYTES;
     }
 
     public void release(long bytes) {
@@ -90,6 +119,17 @@ public final class UnloggedBytes {
     public void forget(Peer peer) {
         if (waiting.remove(peer)) {
             env.changed();
+        }
+    }
+
+    /** The peer has many writes still to send, however few bytes it has brought so far. */
+    public void noteBacklog(Peer peer) {
+        uploadedMillis.putLast(peer, env.nowMillis());
+    }
+
+    private void noteHeld(Peer peer, long bytes) {
+        if (bytes > FREE_BYTES / 2) {
+            noteBacklog(peer);
         }
     }
 }

@@ -255,7 +255,8 @@ public final class Codec {
     /** @throws MalformedException after which the link must end */
     public Message decode(byte[] frame) {
         MalformedException.unless(
-                frame.length <= MAX_PLAIN_BYTES || "WSk".indexOf(frame[0]) >= 0, "a message is too large");
+                frame.length <= MAX_PLAIN_BYTES || "WSk".indexOf(frame[0]) >= 0 || Family.carriesBlocks(frame),
+                "a message is too large");
         ByteReader in = new ByteReader(frame);
         Message message = switch (in.oneByte()) {
             case 'H' -> readHello(in);

@@ -17,7 +17,9 @@ import tideline.sync.wire.Message.Tagged;
 public record Family(char letter, Class<? extends Tagged> type, Reader reader) {
     public static final List<Family> ALL = List.of(
             // One line for each family.
-            new Family('H', HealthMessage.class, HealthMessage::read));
+            new Family('C', CreditMessage.class, CreditMessage::read),
+            new Family('H', HealthMessage.class, HealthMessage::read),
+            new Family('P', ParcelMessage.class, ParcelMessage::read));
 
     /** Throws {@link MalformedException} for a kind that it does not know. See {@link Tagged#writeTo} for the base. */
     public interface Reader {
@@ -30,6 +32,11 @@ public record Family(char letter, Class<? extends Tagged> type, Reader reader) {
                 .findFirst()
                 .orElseThrow();
         message.writeTo(new FieldWriter(out.oneByte(family.letter).oneByte(message.kind())), base);
+    }
+
+    /** Whether a frame is of the one family that carries blocks, and so may be as large as any. */
+    static boolean carriesBlocks(byte[] frame) {
+        return frame[0] == '#' && frame[1] == 'P';
     }
 
     static Tagged read(ClockMap base, ByteReader in) {

@@ -100,6 +100,10 @@ public final class Metrics {
         }
         out.gauge("depot_cut_off", "1 if this train's depot reaches no other.", status.depotCutOff() ? 1 : 0);
         out.gauge("unsent_writes", "Writes made here that no peer has confirmed.", status.unsentWrites());
+        ReplicaStatus.Outbox outbox = status.outbox();
+        out.gauge("unsettled_writes", "Writes kept here until two depots have them.", outbox.unsettledWrites());
+        out.gauge("parked_writes", "Writes saved here that wait for earlier ones.", outbox.parkedWrites());
+        out.gauge("outbox_bytes", "Size of each of the outbox's two copies.", outbox.outboxBytes());
         out.gauge("clock_map_entries", "Entries in the newest map.", status.clockMapEntries());
         out.gauge("stamps_ahead_seconds", "How far stamps lead this wall clock.", status.stampsAheadMillis() / 1e3);
         out.gauge("disk_full", "1 while writes are refused for lack of room.", status.diskFull() ? 1 : 0);

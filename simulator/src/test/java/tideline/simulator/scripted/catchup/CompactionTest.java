@@ -162,6 +162,7 @@ class CompactionTest extends Script {
     void aSourceWithNoRoomForASnapshotOffersNone() {
         leave();
         missRewrites();
+        runUntilOutboxIsEmpty(depot);
         depot.leaveRoomFor(2_000);
         returnOver(RADIO);
         assertEveryWriteArrives();

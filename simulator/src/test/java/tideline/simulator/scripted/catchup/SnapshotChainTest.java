@@ -1,6 +1,7 @@
 package tideline.simulator.scripted.catchup;
 
 import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -20,16 +21,15 @@ import tideline.sync.model.ReplicaEvent;
 import tideline.sync.wire.Message;
 
 /**
- * A train whose log was damaged can pass its unsent writes on only as a snapshot. A depot that installs one puts all its
+ * A train that has lost its log and its outbox can pass its unsent writes on only as a snapshot. A depot that installs one puts all its
  * peers below its cutoff, so each such train sends a round of snapshots through the fleet.
  */
 class SnapshotChainTest extends Script {
     private Machine depot;
-    private Machine fellow;
-    private Machine last;
 
     @RepeatedTest(SEEDS)
     void trainsGoOnSharingScansWhenTheirDepotInstallsASnapshotMeanwhile() {
+        fleet.loseOutboxesWithLogs();
         depot = addDepotWithWitness();
         Machine damaged = fleet.addTrain("damaged", "depot-1");
         List<Machine> trains = IntStream.range(0, 4)
@@ -62,44 +62,25 @@ class SnapshotChainTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
-    void aTrainsOnlyCopiesDoNotWaitForTheSnapshotsAmongDepots() {
-        offerFromFellowAmidUpload(200);
-        fleet.runUntil(() -> installs(depot) == 2);
-
-        assertTrue(depot.shown().containsAll(last.shown()), fleet::toString);
-        finish();
-    }
-
-    @RepeatedTest(SEEDS)
-    void aSlowTrainKeepsItsDepotFromAFellowsSnapshotOnlyForAWhile() {
-        offerFromFellowAmidUpload(1_200);
-        fleet.runFor(ofSeconds(35));
-
-        assertTrue(depot.shown().containsAll(fellow.shown()), fleet::toString);
-        assertFalse(depot.shown().containsAll(last.shown()));
-        finish();
-    }
-
-    /** Two trains come to one depot. While the second is uploading, a third comes to the other depot. */
-    private void offerFromFellowAmidUpload(int records) {
+    void theUnsentWritesOfDamagedLogsCostNoDepotASnapshotAndWaitForNoSlowerTrain() {
         List<Machine> depots = addDepots(2);
         depot = depots.getFirst();
-        fellow = depots.getLast();
         Machine first = fleet.addTrain("first", "depot-1");
-        last = fleet.addTrain("last", "depot-1");
+        Machine slow = fleet.addTrain("slow", "depot-1");
         Machine other = fleet.addTrain("other", "depot-2");
         fleet.converge();
-        Runnable firstArrives = loseLogOfUnsent(first, 50);
-        Runnable lastArrives = loseLogOfUnsent(last, records);
-        Runnable otherArrives = loseLogOfUnsent(other, 50);
+        List<Runnable> arrivals =
+                List.of(loseLogOfUnsent(first, 50), loseLogOfUnsent(slow, 1_200), loseLogOfUnsent(other, 50));
         fleet.network().setRoute(depot, first, NetworkRoute.slow(2));
-        fleet.network().setRoute(depot, last, NetworkRoute.slow(2));
-        firstArrives.run();
-        runUntilReceived(depot, 1, Message.Chunk.class::isInstance);
-        lastArrives.run();
-        fleet.runUntil(() -> installs(depot) == 1);
-        otherArrives.run();
-        fleet.runUntil(() -> fellow.shown().containsAll(other.shown()));
+        fleet.network().setRoute(depot, slow, NetworkRoute.slow(2));
+
+        arrivals.forEach(Runnable::run);
+        fleet.runFor(ofSeconds(15));
+
+        assertTrue(depot.shown().containsAll(first.shown().plus(other.shown())), fleet::toString);
+        assertFalse(depot.shown().containsAll(slow.shown()));
+        finish();
+        assertEquals(0, installs(depot) + installs(depots.getLast()));
     }
 
     /** Returns what brings it back from its tunnel. */

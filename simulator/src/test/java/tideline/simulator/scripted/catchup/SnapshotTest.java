@@ -104,6 +104,7 @@ class SnapshotTest extends Script {
     @RepeatedTest(SEEDS)
     void aFeedThatIsHeldUpAcrossAnInstallDoesNotJoinTheWritesOnEitherSide() {
         Machine source = addDepotWithWitness();
+        addSettlingDepot("depot-1");
         fleet.limitLogs(new LogLimits(3_600_000, 1 << 30, 2_000));
         depot = fleet.addDepot("depot-2", "depot-1");
         fleet.addTrain("train-1", "depot-2");
@@ -250,6 +251,7 @@ class SnapshotTest extends Script {
     @RepeatedTest(SEEDS)
     void anEmptyDepotMayLinkUpInTheMiddleOfAnInstall() {
         List<Machine> depots = addDepots(2);
+        addSettlingDepot("depot-1");
         Machine installing = depots.get(1);
         keepWriting(fleet.addTrain("train-1", "depot-1"));
         fleet.runFor(ofSeconds(5));

@@ -163,6 +163,7 @@ class BoundsTest extends Script {
 
     private long bytesToRejoin(Machine train) {
         finish();
+        runUntilOutboxIsEmpty(train);
         train.kill();
         train.start();
         fleet.runUntil(() -> train.state() == ReplicaState.CURRENT);

@@ -21,6 +21,7 @@ class UnsentWritesTest extends Yard {
         Machine survivor = depots.getLast();
         Machine train = fleet.addTrain("train-1", "depot-1", "depot-2");
         Machine witness = fleet.addTrain("witness", "depot-1");
+        addSettlingDepot("depot-1");
         fleet.converge();
         fleet.network().separate(lost, survivor);
         Runnable reachSurvivor = fleet.network().separate(train, survivor);

@@ -237,6 +237,7 @@ class FollowUpTest extends Script {
     @RepeatedTest(SEEDS)
     void aTrainRestoresAgainWhileItFollowsUpWhatADepotThatWasAwayBringsBack() {
         startAfresh();
+        fleet.loseOutboxesWithLogs();
         List<Machine> depots = addDepots(3);
         Machine away = depots.getFirst();
         train = fleet.addTrain("train-1", "depot-1", "depot-2");

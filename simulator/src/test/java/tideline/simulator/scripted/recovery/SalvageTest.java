@@ -36,6 +36,7 @@ class SalvageTest extends Script {
 
     @BeforeEach
     void addFleet() {
+        fleet.loseOutboxesWithLogs();
         fleet.limitLogs(new LogLimits(Long.MAX_VALUE / 4, 1 << 30, 20_000));
         fleet.tune(new SyncTuning(10, 500, 500, 0, 8, 2, 45_000, 100_000));
         List<Machine> depots = addDepots(3);

@@ -42,6 +42,7 @@ class SendingFromSalvageTest extends Script {
 
     @BeforeEach
     void cutTheLogs() {
+        fleet.loseOutboxesWithLogs();
         fleet.limitLogs(new LogLimits(4_000, 1 << 30, 2_000));
         fleet.reclaimAfter(10_000);
         depot = fleet.addDepot("depot-1");

@@ -35,6 +35,7 @@ class TightDiskTest extends Script {
             save(depot, 1);
         }
         depot.process().store().flush();
+        runUntilOutboxIsEmpty(depot);
     }
 
     @RepeatedTest(SEEDS)

@@ -16,6 +16,7 @@ import tideline.clock.ClockMap;
 import tideline.log.LogLimits;
 import tideline.simulator.model.WriteSet;
 import tideline.simulator.scripted.Script;
+import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
 import tideline.simulator.world.Socket;
@@ -145,22 +146,6 @@ class AbsentFellowTest extends Script {
         finish();
     }
 
-    @RepeatedTest(SEEDS)
-    void butOverASlowerOneItIsTriedOnlyOnceAndBriefly() {
-        Machine train = strandWithNearlyAsMuchAsTheFellow();
-        Machine depot = fleet.at("depot-2");
-        fleet.network().setRoute(depot, train, new NetworkRoute(1_000, 1, 256));
-        int parkedSeconds = 0;
-
-        for (WriteSet backlog = fleet.at("depot-3").held(); !depot.held().containsAll(backlog); ) {
-            fleet.runFor(ofSeconds(1));
-            parkedSeconds += depot.disk().list().contains("incoming-parked") ? 1 : 0;
-        }
-
-        assertTrue(parkedSeconds > 0 && parkedSeconds <= 20, parkedSeconds + " s");
-        finish();
-    }
-
     private Machine strandWithNearlyAsMuchAsTheFellow() {
         return strandOnlyCopies(() -> {
             startSlowSnapshot();
@@ -169,123 +154,41 @@ class AbsentFellowTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
-    void thatSnapshotEndsThoughTheTrainKeepsLeavingInTheMiddleOfItsOwn() {
+    void aPeerDepotsSnapshotEndsThoughATrainKeepsLeavingInTheMiddleOfItsOnlyCopies() {
         Machine train = strandBehindASlowSnapshot();
         Machine depot = fleet.at("depot-2");
         WriteSet backlog = fleet.at("depot-3").held();
-        int[] turns = {0};
-        fleet.network().eavesdrop((from, to, message) -> {
-            if (from == train && to == depot && message instanceof Message.Offer) {
-                turns[0]++;
-                fleet.timeline().after(35_000, fleet.network().isolate(train));
-            }
-        });
+        fleet.network().setRoute(depot, train, NetworkRoute.slow(1));
+        fleet.network().flap(depot, train, ofSeconds(4), ofSeconds(35));
 
         fleet.runUntil(() -> depot.held().containsAll(backlog));
 
-        assertTrue(turns[0] >= 2, "turns: " + turns[0]);
-        assertFalse(depot.held().containsAll(train.held()));
-    }
-
-    @RepeatedTest(SEEDS)
-    void aRevocationInTheTrainsTurnCostsItOnlyWhatItHadSent() {
-        Machine train = strandBehindASlowSnapshot();
-        Machine depot = fleet.at("depot-2");
-        WriteSet onlyCopies = train.held();
-        fleet.network().setRoute(depot, train, NetworkRoute.slow(1));
-        fleet.runUntil(() -> depot.disk().list().contains("incoming-parked"));
-        fleet.runFor(ofSeconds(3));
-
-        fleet.revokeWithNewDigest("a spare train's");
-
-        fleet.runUntil(() -> depot.held().size() > 0);
-        assertTrue(depot.held().containsAll(onlyCopies), fleet::toString);
-        assertFalse(depot.held().containsAll(fleet.at("depot-3").held()));
+        assertEquals(1, depot.status().received().snapshots());
         finish();
     }
 
     @RepeatedTest(SEEDS)
-    void andOutlivesARestartInTheTrainsTurn() {
-        Machine train = strandBehindASlowSnapshot();
-        Machine depot = fleet.at("depot-2");
-        fleet.network().setRoute(depot, train, NetworkRoute.slow(1));
-        fleet.runFor(ofSeconds(20));
-        long stagedBytes = depot.disk().readAll(STAGED).length;
-        fleet.runUntil(() -> depot.disk().list().contains("incoming-parked"));
-        fleet.runFor(ofSeconds(3));
-
-        fleet.network().isolate(depot);
-        depot.kill();
-        depot.start();
-        fleet.runFor(ofSeconds(5));
-
-        assertTrue(depot.disk().readAll(STAGED).length >= stagedBytes);
-        finish();
-    }
-
-    @RepeatedTest(SEEDS)
-    void aSecondTrainDoesNotWaitForALongTurn() {
-        Machine second = bringASecondTrainInALongTurn(1);
+    void aSecondTrainsOnlyCopiesDoNotWaitForASlowTrains() {
+        Machine second = bringASecondTrainAmidALongUpload();
 
         fleet.runFor(ofSeconds(32));
 
         assertTrue(fleet.at("depot-2").held().containsAll(second.held()), fleet::toString);
         assertFalse(fleet.at("depot-2").held().containsAll(fleet.at("depot-3").held()));
         finish();
-        assertEquals(List.of(), parkedAt(fleet.at("depot-2")));
     }
 
-    @RepeatedTest(SEEDS)
-    void ifItIsSlowerStillTheFirstGoesOnFromWhereItWas() {
-        Machine second = bringASecondTrainInALongTurn(200);
-        Machine depot = fleet.at("depot-2");
-        fleet.network().setRoute(depot, second, new NetworkRoute(1_000, 1, 256));
-        fleet.runUntil(() -> parkedAt(depot).size() == 2);
-        long parkedBytes = depot.disk().readAll("incoming-parked-1").length;
-
-        fleet.runUntil(() -> parkedAt(depot).size() < 2);
-        fleet.runFor(ofSeconds(3));
-
-        assertEquals(1, parkedAt(depot).size());
-        assertTrue(depot.disk().readAll(STAGED).length >= parkedBytes);
-        finish();
-    }
-
-    @RepeatedTest(SEEDS)
-    void aRestartKeepsOnlyTheFellowsOfTwoThatAreParked() {
-        Machine second = bringASecondTrainInALongTurn(200);
-        Machine depot = fleet.at("depot-2");
-        fleet.network().setRoute(depot, second, NetworkRoute.slow(1));
-        fleet.runUntil(() -> parkedAt(depot).size() == 2);
-        long parkedBytes = depot.disk().readAll("incoming-parked").length;
-
-        fleet.network().isolate(depot);
-        depot.kill();
-        depot.start();
-        fleet.runFor(ofSeconds(5));
-
-        assertEquals(List.of(), parkedAt(depot));
-        assertEquals(parkedBytes, depot.disk().readAll(STAGED).length);
-        finish();
-    }
-
-    private static List<String> parkedAt(Machine depot) {
-        return depot.disk().list().stream()
-                .filter(name -> name.startsWith("incoming-parked"))
-                .toList();
-    }
-
-    private Machine bringASecondTrainInALongTurn(int ownBatches) {
+    private Machine bringASecondTrainAmidALongUpload() {
         fleet.tune(new SyncTuning(10, 2_000, 500, 0, 8, 2, 45_000, 0));
         Runnable[] arrive = new Runnable[1];
         strandOnlyCopies(List.of("train-1", "train-2"), () -> {
             arrive[0] = fleet.network().isolate(fleet.at("train-2"));
             startSlowSnapshot();
             IntStream.range(0, 200).forEach(_ -> save(fleet.at("train-1"), 10));
-            IntStream.range(0, ownBatches).forEach(_ -> save(fleet.at("train-2"), 10));
+            save(fleet.at("train-2"), 10);
             fleet.network().setRoute(fleet.at("depot-2"), fleet.at("train-1"), NetworkRoute.slow(1));
         });
-        fleet.runUntil(() -> !parkedAt(fleet.at("depot-2")).isEmpty());
+        fleet.runFor(ofSeconds(5));
         arrive[0].run();
         return fleet.at("train-2");
     }
@@ -381,8 +284,13 @@ class AbsentFellowTest extends Script {
     }
 
     private Machine sendSomeOfASnapshot() {
-        Machine train = strandOnlyCopies();
-        Machine depot = fleet.at("depot-2");
+        Machine depot = fleet.addDepot("depot-2");
+        Machine train = fleet.addTrain("train-1", "depot-2");
+        keepWriting(depot);
+        fleet.runFor(BEYOND_RETENTION);
+        keepWriting();
+        depot.restore(DiskImage.blank());
+        depot.start();
         fleet.network().setRoute(depot, train, NetworkRoute.slow(1));
         runUntilReceived(depot, 3, Message.Chunk.class::isInstance);
         return train;
@@ -415,7 +323,7 @@ class AbsentFellowTest extends Script {
         fleet.scrap(fleet.at("depot-3"));
         fleet.limitLogs(new LogLimits(RETENTION.toMillis(), 1 << 30, 2_000));
         Machine fellow = fleet.addDepot("depot-3", "depot-2");
-        fleet.addTrain("keeper", "depot-3");
+        addSettlingDepot("depot-3");
         fleet.runFor(ofSeconds(10));
         // It waits for the lost depot, which must stay unretired for the sake of depot-2.
         fellow.acceptLoss();
@@ -446,12 +354,16 @@ class AbsentFellowTest extends Script {
                 .toList();
         Machine train = trains.getFirst();
         fleet.converge();
+        List<Runnable> exits = trains.stream().map(fleet.network()::isolate).toList();
+        save(lost, 30);
+        fleet.runFor(BEYOND_RETENTION);
         fleet.network().separate(lost, next);
         List<Runnable> arrivals = trains.stream()
                 .map(each -> fleet.network().separate(each, next))
                 .toList();
         keepWriting(lost);
-        keepInTunnel(BEYOND_RETENTION, trains.toArray(Machine[]::new));
+        fleet.runFor(BEYOND_RETENTION);
+        exits.forEach(Runnable::run);
         keepWriting();
         fleet.runUntil(() -> snapshotsInstalled() == trains.size());
         trains.forEach(this::runUntilCaughtUp);

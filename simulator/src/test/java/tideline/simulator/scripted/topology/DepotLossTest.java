@@ -90,8 +90,23 @@ class DepotLossTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
+    void twoLoneDepotsThatWereApartForFarLongerSwapParcelsAndCostNobodyASnapshot() {
+        List<Machine> depots = addDepots(2);
+        keepWriting(fleet.addTrain("train-1", "depot-1"), fleet.addTrain("train-2", "depot-2"));
+        fleet.runFor(ofSeconds(10));
+        fleet.network().separate(depots.get(0), depots.get(1));
+        fleet.runFor(BEYOND_RETENTION);
+
+        finish();
+
+        assertEquals(0, snapshotsInstalled());
+    }
+
+    @RepeatedTest(SEEDS)
     void twoHalvesThatWereApartForFarLongerSwapSnapshotsAndLoseNothing() {
         List<Machine> depots = addDepots(2);
+        fleet.addDepot("depot-3", "depot-1");
+        fleet.addDepot("depot-4", "depot-2");
         keepWriting(fleet.addTrain("train-1", "depot-1"), fleet.addTrain("train-2", "depot-2"));
         fleet.runFor(ofSeconds(10));
 

@@ -37,6 +37,7 @@ class FailedSourceTest extends Script {
         depot = fleet.addDepot("depot-2", "depot-1");
         train = fleet.addTrain("train-1", "depot-1", "depot-2");
         farTrain = fleet.addTrain("train-2", "depot-1", "depot-2");
+        Machine settling = addSettlingDepot("depot-1");
         fleet.converge();
         fellowLinks = fleet.network().separate(fellow, depot);
         trainArrives = fleet.network().separate(train, depot);
@@ -50,9 +51,12 @@ class FailedSourceTest extends Script {
         fleet.runUntil(fleet.clients()::allAnswered);
         runUntilCaughtUp(train);
         runUntilCaughtUp(farTrain);
+        fleet.runFor(ofSeconds(3));
+        fleet.scrap(settling);
         fleet.network().separate(train, fellow);
         fleet.network().separate(farTrain, fellow);
         fleet.runFor(ofSeconds(15));
+        fleet.retire(settling.toString(), fellow);
     }
 
     @RepeatedTest(SEEDS)

@@ -326,7 +326,8 @@ class NeighboursTest extends Yard {
 
     /** Such a caller may be a thief, whose snapshot could erase what only the parent has. */
     @RepeatedTest(SEEDS)
-    void butOnlyOnceThatParentIsWithItsDepot() {
+    void aParentTakesAnUnnamedCallersSnapshotOnlyOnceItIsWithItsDepot() {
+        fleet.loseOutboxesWithLogs();
         Runnable couple = loseUnsentWriteOfUnnamedCoach();
         Runnable exit = fleet.network().separate(fleet.at("engine"), depot);
         couple.run();
@@ -341,7 +342,8 @@ class NeighboursTest extends Yard {
 
     /** The coach has had that write, but a thief's map would look the same. */
     @RepeatedTest(SEEDS)
-    void andNotIfItNamesAWriteOfTheParentsThatNoDepotHas() {
+    void aParentTakesNoUnnamedCallersSnapshotThatNamesItsUnsentWrite() {
+        fleet.loseOutboxesWithLogs();
         Runnable couple = loseUnsentWriteOfUnnamedCoach();
         Machine engine = fleet.at("engine");
         couple.run();

@@ -1,0 +1,22 @@
+# Tests changed when parcels began to be exchanged
+
+## Replaced
+
+| old test | what it demanded | why it changed | what replaces it |
+|---|---|---|---|
+| `AbsentFellowTest`: `butOverASlowerOneItIsTriedOnlyOnceAndBriefly`, `aRevocationInTheTrainsTurn…`, `andOutlivesARestartInTheTrainsTurn`, `ifItIsSlowerStill…`, `aRestartKeepsOnlyTheFellowsOfTwoThatAreParked` | A peer depot's staged snapshot is parked for a train's, briefly, and survives that. | A train's only copies come as parcels, so no snapshot is interrupted for them. | `orASnapshotWhichThenGoesOnFromWhereItWas` still demands that the staged bytes are kept. `aPeerDepotsSnapshotEndsThoughATrainKeepsLeaving…` demands that it ends, and is the only snapshot. `ParcelsTest.aDepotThatIsTakingALongSnapshotConfirms…` allows 4 s where the old ones allowed 32, and `aParkedParcelOutlivesAPowerCut…` has the restart. |
+| `SnapshotChainTest`: `aTrainsOnlyCopiesDoNotWaitForTheSnapshotsAmongDepots`, `aSlowTrainKeepsItsDepotFromAFellowsSnapshotOnlyForAWhile` | Three damaged trains' snapshots, and those that they set off between depots, wait at most 35 s for each other. | There are no such snapshots now. | `theUnsentWritesOfDamagedLogsCostNoDepotASnapshot…` has the same trains and links, allows 15 s, and demands no snapshot. |
+| `audit/known/only-copies-wait-behind-a-fellows-snapshot` | A train's only copies reach a depot within 45 s, while that depot takes a peer depot's slow snapshot. | It waited for a parked snapshot, which no longer exists. | `AbsentFellowTest.aSecondTrainsOnlyCopiesDoNotWaitForASlowTrains` and `orASnapshotWhichThenGoesOnFromWhereItWas`, which allow 32 s, and `DestroyedDepotIT` on real processes. |
+
+## Only the set-up changed
+
+The assertions of these are as they were.
+
+| tests | change | why |
+|---|---|---|
+| `SalvageTest`, `SendingFromSalvageTest`, one of `FollowUpTest`, one of `SnapshotChainTest`, two of `NeighboursTest` (renamed); `RecoveryFromDamageTest`, `SalvageModelTest`, `StoreFaultTest` | The fault destroys the outbox as well as the log. | They are about writes with no sound copy. With the outbox intact the writes simply come back. |
+| `FailedSourceTest`, two of `SnapshotTest`, `UnsentWritesTest.anInstallConfirmsNothing…`, `DepotLossTest.twoHalves…`, and `startSlowSnapshot` in `AbsentFellowTest` | A further depot stays with the writer. | They are about snapshots, and writes that only one depot holds now travel as parcels. `DepotLossTest.twoLoneDepots…` keeps the old fleet, and demands no snapshot. |
+| `strandOnlyCopies` in `AbsentFellowTest` | The train also misses some settled writes. | Otherwise it takes no snapshot, and its log could serve the next depot. |
+| `sendSomeOfASnapshot` in `AbsentFellowTest` | The train refills a fleet's only depot. | That is the case in which a depot still takes a train's snapshot. |
+| `TightDiskTest`, `CompactionTest.aSourceWithNoRoom…` | The disk is limited once the outbox is empty. | Releasing parcels made the room that the test had meant to deny. |
+| `BoundsTest.fiveHundredRestarts…` | The bytes are counted once the outbox is empty. | Until then the train asks whether the writes of its recent clocks are settled, at a dozen bytes a clock. |

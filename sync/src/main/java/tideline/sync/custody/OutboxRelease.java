@@ -1,0 +1,70 @@
+package tideline.sync.custody;
+
+import tideline.clock.CausalContext;
+import tideline.clock.ClockMap;
+import tideline.sync.host.DiskRoom;
+import tideline.sync.host.Environment;
+import tideline.sync.host.Lane;
+
+/**
+ * Drops a parcel from the outbox once it is settled, logged here, and flushed to the store. A busy store flushes often by
+ * itself. A quiet one is made to, once parcels that wait only for that are large or old. On the loop.
+ */
+public final class OutboxRelease {
+    private static final int MOST_LOG_SEGMENTS = 4;
+    private static final long LONGEST_WAIT_MILLIS = 300_000;
+    private static final long SHORTEST_WAIT_MILLIS = 5_000;
+    private static final long NOT_WAITING = Long.MAX_VALUE;
+
+    private final Environment env;
+    private final UnsettledWrites unsettled;
+    private final ParkedParcels parked;
+    private boolean isWorking;
+    private long unflushedSinceMillis = NOT_WAITING;
+
+    public OutboxRelease(Environment env, UnsettledWrites unsettled, ParkedParcels parked) {
+        this.env = env;
+        this.unsettled = unsettled;
+        this.parked = parked;
+    }
+
+    public void tick(boolean needsRoom) {
+        if (isWorking || (env.outbox().sizeBytes() == 0 && !parked.needsReview())) {
+            return;
+        }
+        isWorking = true;
+        // Beside a damaged store, a parcel may be the last readable copy of its writes.
+        boolean mayRelease = env.storeHealth().damage() == null;
+        env.loop().offload(Lane.COMMIT, () -> release(mayRelease), awaitsFlush -> {
+            unflushedSinceMillis = awaitsFlush ? Math.min(unflushedSinceMillis, env.nowMillis()) : NOT_WAITING;
+            isWorking = awaitsFlush && env.nowMillis() - unflushedSinceMillis >= patienceMillis(needsRoom);
+            if (isWorking) {
+                unflushedSinceMillis = NOT_WAITING;
+                env.runRetryable(Lane.UPKEEP, "flushing the store", env.store()::flush, _ -> isWorking = false);
+            }
+        });
+    }
+
+    /** Returns whether a flush would let more go, and none has since the last call. */
+    private boolean release(boolean mayRelease) {
+        parked.review();
+        if (!mayRelease) {
+            return false;
+        }
+        long bytesBefore = env.outbox().sizeBytes();
+        // The store has a snapshot a moment before the log does.
+        CausalContext logged = env.causalContext(env.newest());
+        ClockMap flushed = unsettled.settledPartOf(env.store().flushed().meet(logged));
+        DiskRoom.suffices(() -> env.outbox().release(flushed));
+        return env.outbox().sizeBytes() == bytesBefore
+                && !unsettled.settledPartOf(env.store().applied().meet(logged)).equals(flushed);
+    }
+
+    private long patienceMillis(boolean needsRoom) {
+        var limits = env.log().limits();
+        boolean isLarge = env.outbox().sizeBytes() > (long) MOST_LOG_SEGMENTS * limits.segmentBytes();
+        return needsRoom
+                ? 0
+                : isLarge ? SHORTEST_WAIT_MILLIS : Math.min(limits.retentionMillis() / 2, LONGEST_WAIT_MILLIS);
+    }
+}

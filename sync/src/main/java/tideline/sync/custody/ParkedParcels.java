@@ -1,0 +1,121 @@
+package tideline.sync.custody;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tideline.clock.CausalContext;
+import tideline.clock.ClockMap;
+import tideline.clock.Tag;
+import tideline.clock.TickSet;
+import tideline.log.outbox.Outbox;
+import tideline.sync.host.Environment;
+
+/**
+ * The parcels in the outbox whose writes are not all in the log. A commit saves its parcels a moment before the log
+ * shows them, so {@link #review} tells the two kinds apart on the commit lane, between commits. Thread-safe.
+ */
+public final class ParkedParcels {
+    /** One parcel, without its needs or its writes, which stay on the disk. */
+    public static final class Parked {
+        private final long position;
+        private final ClockMap lastTags;
+        private volatile @Nullable Tag awaited;
+        private long notBeforeMillis = Long.MIN_VALUE;
+
+        private Parked(Outbox.Entry entry) {
+            position = entry.position();
+            lastTags = entry.parcel().lastTags();
+        }
+
+        /** In the outbox. */
+        public long position() {
+            return position;
+        }
+
+        public ClockMap lastTags() {
+            return lastTags;
+        }
+
+        /** False while a need that it was last found to lack is still not held. */
+        public boolean mayBeAdmissible(CausalContext held) {
+            return !(awaited instanceof Tag need) || held.covers(need);
+        }
+
+        public void await(Tag need) {
+            awaited = need;
+        }
+
+        /** On the loop. */
+        public void putOffUntil(long millis) {
+            notBeforeMillis = millis;
+        }
+    }
+
+    private final Environment env;
+
+    /** In the outbox's order. Those from {@link #reviewed} on may only be on their way into the log. */
+    private final List<Parked> parcels = new ArrayList<>();
+
+    private int reviewed;
+    private long revision;
+    private TickSet unreviewedTicks = new TickSet();
+    private final TickSet ticks = new TickSet();
+
+    public ParkedParcels(Environment env) {
+        this.env = env;
+        CausalContext logged = env.causalContext(env.newest());
+        // A cut-off replica's outbox can have millions of parcels, and nearly all of them are logged.
+        env.outbox().listen(entry -> {
+            if (!logged.covers(entry.parcel().lastTags())) {
+                add(entry);
+            }
+        });
+        review();
+    }
+
+    /** Their writes that the log lacks. On the loop. */
+    public synchronized TickSet writes() {
+        return ticks.isEmpty() ? new TickSet() : ticks.minus(env.logged());
+    }
+
+    public synchronized boolean isEmpty() {
+        return reviewed == 0;
+    }
+
+    /** Those that are not put off, in the outbox's order. Some may have been logged since the last review. */
+    public synchronized List<Parked> dueAt(long nowMillis) {
+        return parcels.subList(0, reviewed).stream()
+                .filter(parcel -> parcel.notBeforeMillis <= nowMillis)
+                .toList();
+    }
+
+    /** Changes with each review that leaves any parked, which is at least twice a second. */
+    public synchronized long revision() {
+        return revision;
+    }
+
+    /** The outbox has no parked parcel before this position. */
+    public synchronized long firstPosition() {
+        return reviewed == 0 ? env.outbox().end() : parcels.getFirst().position();
+    }
+
+    public synchronized boolean needsReview() {
+        return !parcels.isEmpty();
+    }
+
+    /** On the commit lane. */
+    public synchronized void review() {
+        CausalContext logged = env.causalContext(env.newest());
+        parcels.removeIf(parcel -> logged.covers(parcel.lastTags()));
+        reviewed = parcels.size();
+        revision += reviewed > 0 ? 1 : 0;
+        ticks.add(unreviewedTicks);
+        ticks.remove(logged);
+        unreviewedTicks = new TickSet();
+    }
+
+    private synchronized void add(Outbox.Entry entry) {
+        parcels.add(new Parked(entry));
+        entry.parcel().blocks().forEach(block -> unreviewedTicks.add(block.ranges()));
+    }
+}

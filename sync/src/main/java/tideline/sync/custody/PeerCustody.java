@@ -1,0 +1,57 @@
+package tideline.sync.custody;
+
+import tideline.clock.ClockMap;
+import tideline.clock.TickSet;
+import tideline.sync.host.Environment;
+import tideline.sync.model.Role;
+import tideline.sync.wire.ParcelMessage.Unsettled;
+import tideline.sync.wire.Peer;
+
+/** Which of the writes that are unsettled here the peer on one link has said that it keeps, logged or parked. */
+public final class PeerCustody {
+    private final Environment env;
+    private final Peer peer;
+    private final UnsettledWrites unsettled;
+    private TickSet kept = new TickSet();
+    private boolean hasOutbox = true;
+
+    public PeerCustody(Environment env, Peer peer, UnsettledWrites unsettled) {
+        this.peer = peer;
+        this.env = env;
+        this.unsettled = unsettled;
+    }
+
+    public void noteKept(TickSet writes) {
+        kept.add(writes);
+        kept = kept.within(unsettled.all());
+    }
+
+    /** The peer has no outbox, so nothing need wait for it to keep a parcel. */
+    public void noteNoOutbox() {
+        hasOutbox = false;
+    }
+
+    /** Goes before a message of writes. A depot settles another depot's by logging them, and so need not be told. */
+    public void warnOf(Unsettled writes) {
+        if (hasOutbox && !writes.isNone() && !(env.isDepot() && peer.role() == Role.DEPOT)) {
+            peer.send(writes);
+        }
+    }
+
+    /** Not a copy. */
+    public TickSet kept() {
+        return kept;
+    }
+
+    /** The unsettled ones among these writes that the peer is not known to keep. */
+    public TickSet lackingAmong(TickSet writes) {
+        return writes.within(unsettled.all()).minus(kept);
+    }
+
+    /** Whether the peer could install a snapshot of this map, and hold no unsettled write without its parcel. */
+    public boolean keepsParcelsOf(ClockMap map) {
+        return !hasOutbox
+                || unsettled.areAllSettled(map)
+                || unsettled.all().within(env.causalContext(map)).minus(kept).isEmpty();
+    }
+}

@@ -1,0 +1,142 @@
+package tideline.sync.parcel;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tideline.clock.CausalContext;
+import tideline.clock.ClockMap;
+import tideline.clock.TickSet;
+import tideline.record.block.Block;
+import tideline.sync.commit.Confirmations;
+import tideline.sync.commit.GroupCommitter;
+import tideline.sync.commit.RemoteBatch;
+import tideline.sync.custody.ParkedParcels;
+import tideline.sync.custody.ParkedParcels.Parked;
+import tideline.sync.host.Environment;
+import tideline.sync.host.Lane;
+import tideline.sync.model.ReplicaEvent;
+import tideline.sync.parcel.AdmissionPass.Admissible;
+import tideline.sync.wire.ParcelMessage.Unsettled;
+
+/**
+ * Logs parked parcels once the log holds their needs, a few megabytes at a time. On the loop.
+ *
+ * <pre>
+ * Waiting -> Reading    there are parked parcels, and they or the log have changed
+ * Reading -> Logging    the pass has found some that can be admitted
+ * Reading -> Waiting    it has found none
+ * Logging -> Waiting    the last of them is logged or refused</pre>
+ */
+public final class Admission {
+    /** Between passes that find nothing. A backlog moves the log all the time. */
+    private static final long REST_MILLIS = 100;
+
+    /** A parcel that the log refuses is never dropped, since a reverted machine refuses its own until it changes clocks. */
+    private static final long RETRY_REFUSED_MILLIS = 10_000;
+
+    private static final int READS_IN_A_PASS = 4;
+
+    private sealed interface Phase {}
+
+    /** @param judged the log's map at the last pass, or null if there is more to look at in any case */
+    private record Waiting(@Nullable ClockMap judged, long untilMillis) implements Phase {}
+
+    private record Reading() implements Phase {}
+
+    /** Each is the origin of its own deliveries, so that a refusal stops only those that may need the refused parcel. */
+    private static final class Logging implements Phase, RemoteBatch.Origin {
+        boolean hasRefusal;
+
+        @Override
+        public boolean isClosed() {
+            return false;
+        }
+
+        @Override
+        public RemoteBatch.Sender sender() {
+            return new RemoteBatch.Sender("the outbox", false);
+        }
+    }
+
+    private final Environment env;
+    private final GroupCommitter committer;
+    private final Confirmations confirmations;
+    private final ParkedParcels parked;
+    private Phase phase = new Waiting(null, Long.MIN_VALUE);
+    private long judgedRevision;
+    private TickSet blocked = new TickSet();
+
+    public Admission(Environment env, GroupCommitter committer, Confirmations confirmations) {
+        this.env = env;
+        this.committer = committer;
+        this.confirmations = confirmations;
+        parked = confirmations.parked();
+    }
+
+    /** The parked writes that the last whole pass could not admit, however many others it did. */
+    TickSet blocked() {
+        return blocked;
+    }
+
+    public void advance() {
+        if (parked.isEmpty() || confirmations.disputes().holdBackPeersWrites()) {
+            return;
+        }
+        if (phase instanceof Waiting(ClockMap judged, long untilMillis)
+                && env.nowMillis() >= untilMillis
+                && (judgedRevision != parked.revision() || !env.newest().equals(judged))) {
+            pass();
+        }
+    }
+
+    private void pass() {
+        phase = new Reading();
+        judgedRevision = parked.revision();
+        ClockMap judged = env.newest();
+        CausalContext held = env.causalContext(judged);
+        TickSet writes = parked.writes();
+        List<Parked> candidates = parked.dueAt(env.nowMillis());
+        var pass = new AdmissionPass(
+                env.outbox(), held, (long) READS_IN_A_PASS * env.tuning().readBytes());
+        env.loop().offload(Lane.BULK, () -> pass.run(candidates), result -> {
+            if (result.isWhole()) {
+                blocked = writes.minus(held);
+            }
+            if (result.admissible().isEmpty()) {
+                phase = new Waiting(judged, env.nowMillis() + REST_MILLIS);
+                env.loop().schedule(REST_MILLIS, env::changed);
+            } else {
+                log(result.admissible(), !result.isWhole());
+            }
+        });
+    }
+
+    private void log(List<Admissible> admissible, boolean hasMore) {
+        var logging = new Logging();
+        phase = logging;
+        for (Admissible next : admissible) {
+            boolean isLast = next.parked().equals(admissible.getLast().parked());
+            committer.deliver(new RemoteBatch(logging, next.parcel().blocks(), Unsettled.NONE, hasMore, outcome -> {
+                conclude(logging, next, outcome);
+                if (isLast) {
+                    phase = new Waiting(null, Long.MIN_VALUE);
+                }
+            }));
+        }
+    }
+
+    private void conclude(Logging logging, Admissible admitted, RemoteBatch.Outcome outcome) {
+        switch (outcome) {
+            case RemoteBatch.Logged(List<Block> fresh, long duplicates, long _) -> {
+                env.counters().countReceived(fresh, duplicates);
+                confirmations.tookBack(confirmations.ownPartOf(fresh));
+            }
+            case RemoteBatch.Rejected(String reason) -> {
+                if (!logging.hasRefusal) {
+                    logging.hasRefusal = true;
+                    admitted.parked().putOffUntil(env.nowMillis() + RETRY_REFUSED_MILLIS);
+                    env.report(new ReplicaEvent.Refused("a parked parcel", reason));
+                }
+            }
+        }
+    }
+}

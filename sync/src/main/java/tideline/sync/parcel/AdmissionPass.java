@@ -1,0 +1,98 @@
+package tideline.sync.parcel;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import tideline.clock.CausalContext;
+import tideline.clock.ClockMap;
+import tideline.clock.Tag;
+import tideline.log.MissingWrites;
+import tideline.log.outbox.Outbox;
+import tideline.log.outbox.Parcel;
+import tideline.sync.custody.ParkedParcels.Parked;
+
+/**
+ * Finds the parked parcels whose needs are held, or will be once those before them are logged. An outbox's order is nearly
+ * always a causal one, so the first scan usually finds them all. Blocks.
+ */
+final class AdmissionPass {
+    private static final int READ_BYTES = 64 << 10;
+
+    record Admissible(Parked parked, Parcel parcel) {}
+
+    /**
+     * @param admissible in the order in which they must be logged
+     * @param isWhole false if the pass stopped before it had looked at them all
+     */
+    record Result(List<Admissible> admissible, boolean isWhole) {}
+
+    private final Outbox outbox;
+    private final CausalContext held;
+    private final List<Admissible> admissible = new ArrayList<>();
+    private final Map<Long, Parcel> lastRead = new HashMap<>();
+    private long bytesLeft;
+
+    /** @param held is added to */
+    AdmissionPass(Outbox outbox, CausalContext held, long mostBytes) {
+        this.outbox = outbox;
+        this.held = held;
+        bytesLeft = mostBytes;
+    }
+
+    Result run(List<Parked> parked) {
+        List<Parked> left = parked;
+        for (int found = -1; found < admissible.size(); ) {
+            found = admissible.size();
+            List<Parked> blocked = new ArrayList<>();
+            for (Parked next : left) {
+                if (bytesLeft <= 0) {
+                    return new Result(admissible, false);
+                }
+                if (!(next.mayBeAdmissible(held) && take(next))) {
+                    blocked.add(next);
+                }
+            }
+            left = blocked;
+        }
+        return new Result(admissible, true);
+    }
+
+    private boolean take(Parked parked) {
+        if (held.covers(parked.lastTags())) {
+            return true;
+        }
+        if (!(read(parked.position()) instanceof Parcel parcel)) {
+            return false;
+        }
+        Optional<Tag> lacking = firstLacking(parcel);
+        lacking.ifPresentOrElse(parked::await, () -> {
+            admissible.add(new Admissible(parked, parcel));
+            parcel.blocks().forEach(block -> {
+                held.add(block.ranges());
+                bytesLeft -= block.bytes().length;
+            });
+        });
+        return lacking.isEmpty();
+    }
+
+    private Optional<Tag> firstLacking(Parcel parcel) {
+        var missing = new MissingWrites(held.copy());
+        parcel.blocks().forEach(block -> missing.pass(block.ranges()));
+        ClockMap lacking = missing.upTo(ClockMap.EMPTY).union(parcel.needs().where(need -> !held.covers(need)));
+        return lacking.heads().stream().findFirst();
+    }
+
+    /** Null if it has been released meanwhile, or both copies are damaged. */
+    private @Nullable Parcel read(long position) {
+        if (!lastRead.containsKey(position)) {
+            lastRead.clear();
+            outbox.read(position, READ_BYTES)
+                    .entries()
+                    .forEach(entry -> lastRead.put(entry.position(), entry.parcel()));
+        }
+        return lastRead.get(position);
+    }
+}

@@ -1,0 +1,182 @@
+package tideline.sync.parcel;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tideline.base.bytes.ByteWriter;
+import tideline.clock.CausalContext;
+import tideline.clock.ClockMap;
+import tideline.clock.TickRanges;
+import tideline.clock.TickSet;
+import tideline.log.outbox.Outbox;
+import tideline.log.outbox.Parcel;
+import tideline.record.block.Block;
+import tideline.record.block.Blocks;
+import tideline.sync.delta.BlockPacker;
+import tideline.sync.wire.ParcelMessage;
+
+/**
+ * Fills one offer with parcels, in the outbox's order. Blocks.
+ *
+ * <p>A lone write takes over ten times the bytes of a packed one, so consecutive parcels are joined. That is done only if
+ * the later parcel needs nothing but the earlier one and its needs. Otherwise two neighbours, each of which had seen the
+ * other's writes, would send parcels that wait for each other. A signed or blind parcel always goes as it is.
+ */
+final class ParcelPacker {
+    /** A few bytes of changes stand for a whole map, so an offer's needs could otherwise fill the receiver's heap. */
+    static final int MOST_NEEDED_HEADS = 1 << 20;
+
+    private static final int MOST_SCANNED_READS = 16;
+
+    /**
+     * @param base the needs of the last parcel
+     * @param next where the next packing should begin to read
+     */
+    record Packed(List<byte[]> parcels, TickSet writes, ClockMap base, long next) {}
+
+    /** Blocks that will go as one parcel. */
+    private static final class Run {
+        final ClockMap needs;
+        final List<Block> blocks = new ArrayList<>();
+
+        /** The needs, and the blocks so far. */
+        ClockMap held;
+
+        Run(ClockMap needs) {
+            this.needs = needs;
+            held = needs;
+        }
+
+        boolean isContinuedBy(TickRanges next, ClockMap nextNeeds) {
+            return nextNeeds.notPlainlyIn(held).isEmpty()
+                    && IntStream.range(0, next.size())
+                            .allMatch(i -> held.headTick(next.clock(i)) == next.firstTick(i) - 1);
+        }
+    }
+
+    private final TickSet wanted;
+    private final List<byte[]> encoded = new ArrayList<>();
+    private final TickSet packed = new TickSet();
+    private @Nullable Run run;
+    private ClockMap base;
+    private long bytesLeft;
+    private long heads;
+
+    ParcelPacker(TickSet wanted, ClockMap base, long mostBytes) {
+        this.wanted = wanted;
+        this.base = base;
+        bytesLeft = mostBytes;
+    }
+
+    Packed pack(Outbox outbox, long from, int readBytes) {
+        long next = from;
+        for (int reads = 0; reads < MOST_SCANNED_READS && next < outbox.end(); reads++) {
+            Outbox.Read read = outbox.read(next, readBytes);
+            for (Outbox.Entry entry : read.entries()) {
+                if (!add(entry.parcel())) {
+                    return finish(entry.position());
+                }
+            }
+            next = read.next();
+        }
+        return finish(next);
+    }
+
+    /** False if some of it is wanted and does not fit. */
+    private boolean add(Parcel parcel) {
+        if (parcel.blocks().stream().noneMatch(this::isWanted)) {
+            return true;
+        }
+        if (parcel.isBlind() || parcel.signature().length > 0) {
+            return addWhole(parcel);
+        }
+        ClockMap needs = parcel.needs();
+        for (Block block : parcel.blocks()) {
+            if (isWanted(block) && !addWantedPart(block, needs)) {
+                return false;
+            }
+            needs = needs.advance(block.ranges());
+        }
+        return true;
+    }
+
+    private boolean addWhole(Parcel parcel) {
+        if (!fits(Blocks.sizeBytes(parcel.blocks()), parcel.needs())) {
+            return false;
+        }
+        endRun();
+        parcel.blocks().forEach(this::count);
+        encode(parcel);
+        return true;
+    }
+
+    /** A block that is far too large goes in parts, or a link that comes and goes might never carry it. */
+    private boolean addWantedPart(Block block, ClockMap needs) {
+        ClockMap skipped = wanted.ticksBeforeFirstOf(block.ranges());
+        var held = CausalContext.ofTicks(skipped);
+        long missing = block.writeCount() - held.overlap(block.ranges());
+        long fitting = Math.max(1, block.writeCount() * bytesLeft / block.bytes().length);
+        boolean isCut = packed.isEmpty() && missing > 2 * fitting;
+        ClockMap before = needs.union(skipped);
+        for (Block part : Blocks.firstMissing(block, held, isCut ? fitting : missing)) {
+            if (!add(part, before)) {
+                return false;
+            }
+            before = before.advance(part.ranges());
+        }
+        return !isCut;
+    }
+
+    private boolean add(Block block, ClockMap needs) {
+        if (!fits(block.bytes().length, needs)) {
+            return false;
+        }
+        if (run == null || !run.isContinuedBy(block.ranges(), needs)) {
+            endRun();
+            run = new Run(needs);
+        }
+        run.blocks.add(block);
+        run.held = run.held.advance(block.ranges());
+        count(block);
+        return true;
+    }
+
+    private boolean isWanted(Block block) {
+        return wanted.overlaps(block.ranges()) && !packed.covers(block.ranges());
+    }
+
+    private boolean fits(long bytes, ClockMap needs) {
+        long headsSoFar = heads + (run == null ? 0 : run.needs.size());
+        return packed.isEmpty()
+                || (bytes <= bytesLeft
+                        && headsSoFar + needs.size() <= MOST_NEEDED_HEADS
+                        && encoded.size() + 2 <= ParcelMessage.Offer.MOST_PARCELS);
+    }
+
+    private void count(Block block) {
+        packed.add(block.ranges());
+        bytesLeft -= block.bytes().length;
+    }
+
+    private void endRun() {
+        if (run != null) {
+            encode(Parcel.of(run.needs, BlockPacker.joinSmall(run.blocks)));
+            run = null;
+        }
+    }
+
+    private void encode(Parcel parcel) {
+        var out = new ByteWriter();
+        parcel.writeTo(out, base);
+        encoded.add(out.toBytes());
+        base = parcel.needs();
+        heads += base.size();
+        bytesLeft -= out.size() - Blocks.sizeBytes(parcel.blocks());
+    }
+
+    private Packed finish(long next) {
+        endRun();
+        return new Packed(encoded, packed, base, next);
+    }
+}

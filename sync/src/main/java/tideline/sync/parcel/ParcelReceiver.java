@@ -1,0 +1,202 @@
+package tideline.sync.parcel;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tideline.base.bytes.ByteReader;
+import tideline.base.bytes.MalformedException;
+import tideline.clock.CausalContext;
+import tideline.clock.ClockMap;
+import tideline.clock.Tag;
+import tideline.clock.TickSet;
+import tideline.log.outbox.Parcel;
+import tideline.record.block.Block;
+import tideline.sync.commit.Confirmations;
+import tideline.sync.delta.BlockChecks;
+import tideline.sync.host.Environment;
+import tideline.sync.host.Lane;
+import tideline.sync.link.Session;
+import tideline.sync.stream.UnloggedBytes;
+import tideline.sync.wire.ParcelMessage.Offer;
+import tideline.sync.wire.ParcelMessage.Receipt;
+import tideline.sync.wire.Peer;
+
+/**
+ * Answers one peer's offers. Their parcels are verified and parked, and the receipt goes as soon as they are durable,
+ * whether or not they can be admitted.
+ *
+ * <pre>
+ * Ready  -> Ready    an offer has no parcels, or there is no memory for them
+ * Ready  -> Taking   it has some
+ * Taking -> Ready    they are parked, or the disk has no room</pre>
+ */
+final class ParcelReceiver {
+    /** An offer is saved on the lane that commits clients' writes, which wait meanwhile. */
+    private static final long MOST_CREDIT_BYTES = 1 << 20;
+
+    private sealed interface Phase {}
+
+    private record Ready() implements Phase {}
+
+    /** @param heldBytes what it counts for among the {@link UnloggedBytes} */
+    private record Taking(Offer offer, long heldBytes) implements Phase {}
+
+    private record Closed() implements Phase {}
+
+    private record Decoded(List<Parcel> parcels, @Nullable String problem) {}
+
+    private final Environment env;
+    private final Session session;
+    private final Peer peer;
+    private final Confirmations confirmations;
+    private final Parking parking;
+    private final Admission admission;
+    private final UnloggedBytes unlogged;
+    private final ParcelRoute route;
+    private final BlockChecks checks;
+    private Phase phase = new Ready();
+    private ClockMap base = ClockMap.EMPTY;
+    private TickSet offered = new TickSet();
+
+    /** What was on offer when the peer first had only a snapshot to give. Later writes must not put that off for ever. */
+    private @Nullable TickSet aheadOfSnapshot;
+
+    ParcelReceiver(
+            Environment env,
+            Session session,
+            Confirmations confirmations,
+            Parking parking,
+            Admission admission,
+            UnloggedBytes unlogged) {
+        this.env = env;
+        this.session = session;
+        this.confirmations = confirmations;
+        this.parking = parking;
+        this.admission = admission;
+        this.unlogged = unlogged;
+        peer = session.link();
+        route = new ParcelRoute(env, session, confirmations);
+        checks = new BlockChecks(env);
+    }
+
+    void on(Offer offer) {
+        MalformedException.unless(phase instanceof Ready, "an offer of parcels out of turn");
+        offered = offer.writes();
+        aheadOfSnapshot = session.inbound().isHeldUp() ? aheadOfSnapshot : null;
+        long bytes = offer.parcels().stream().mapToLong(parcel -> parcel.length).sum();
+        if (offer.parcels().isEmpty() || !unlogged.takeIfRoom(peer, bytes)) {
+            answer(!offer.parcels().isEmpty());
+            return;
+        }
+        var taking = new Taking(offer, bytes);
+        phase = taking;
+        ClockMap before = base;
+        env.loop().offload(Lane.BULK, () -> decode(offer, before), decoded -> verify(taking, decoded));
+    }
+
+    /**
+     * Whether parcels may yet close the gap, or part of it, for which the peer offers a snapshot.
+     *
+     * @param asked the map to which that verdict was given
+     */
+    boolean mayCloseGap(ClockMap asked) {
+        TickSet expected = offered.copy();
+        expected.add(confirmations.parked().writes());
+        aheadOfSnapshot = Objects.requireNonNullElse(aheadOfSnapshot, offered);
+        TickSet missed = aheadOfSnapshot.minus(env.causalContext(asked));
+        return !missed.within(env.logged()).isEmpty()
+                || !missed.within(expected).minus(admission.blocked()).isEmpty();
+    }
+
+    void close() {
+        if (phase instanceof Taking taking) {
+            unlogged.release(taking.heldBytes());
+        }
+        checks.cancel();
+        phase = new Closed();
+    }
+
+    private static Decoded decode(Offer offer, ClockMap first) {
+        try {
+            List<Parcel> parcels = new ArrayList<>();
+            long heads = 0;
+            for (byte[] bytes : offer.parcels()) {
+                MalformedException.unless(heads <= ParcelPacker.MOST_NEEDED_HEADS, "too many needs");
+                var in = new ByteReader(bytes);
+                parcels.add(Parcel.readFrom(
+                        in, parcels.isEmpty() ? first : parcels.getLast().needs()));
+                in.expectEnd();
+                heads += parcels.getLast().needs().size();
+            }
+            return new Decoded(parcels, null);
+        } catch (MalformedException e) {
+            return new Decoded(List.of(), "bad parcel: " + e.getMessage());
+        }
+    }
+
+    private void verify(Taking taking, Decoded decoded) {
+        if (phase instanceof Closed) {
+            return;
+        }
+        if (decoded.problem() instanceof String problem) {
+            peer.drop(problem);
+            return;
+        }
+        List<byte[]> blocks = decoded.parcels().stream()
+                .flatMap(parcel -> parcel.blocks().stream())
+                .map(Block::bytes)
+                .toList();
+        checks.check(blocks, taking.heldBytes(), true, checked -> {
+            switch (checked) {
+                case BlockChecks.Sound _ -> park(taking, decoded.parcels());
+                case BlockChecks.Unsound(String problem) -> peer.drop(problem);
+            }
+        });
+    }
+
+    private void park(Taking taking, List<Parcel> parcels) {
+        var brought = new TickSet();
+        parcels.forEach(parcel -> parcel.blocks().forEach(block -> brought.add(block.ranges())));
+        // Otherwise the stream the other way would send them back once they are admitted.
+        session.outbound().noteAlsoHeld(brought.minus(taking.offer().parked()).lastTags());
+        TickSet fresh = brought.minus(env.logged()).minus(confirmations.parked().writes());
+        List<Parcel> lacking = parcels.stream()
+                .filter(parcel -> parcel.blocks().stream().anyMatch(block -> fresh.overlaps(block.ranges())))
+                .toList();
+        parking.park(lacking, isSaved -> {
+            if (phase instanceof Closed) {
+                return;
+            }
+            unlogged.release(taking.heldBytes());
+            phase = new Ready();
+            if (isSaved) {
+                base = parcels.getLast().needs();
+                session.outbound().peerCustody().noteKept(brought);
+            }
+            answer(!isSaved);
+        });
+    }
+
+    private void answer(boolean isDeclined) {
+        // The log first: a write that it has is among the unsettled by then, if it ever will be.
+        CausalContext logged = env.logged();
+        List<Tag> loggedTags = new ArrayList<>();
+        List<Tag> settledTags = new ArrayList<>();
+        for (TickSet.Span span : offered.within(logged).spans()) {
+            loggedTags.add(span.last());
+            long settledTick = confirmations.unsettled().settledTick(span.clock(), span.lastTick());
+            if (settledTick >= span.firstTick()) {
+                settledTags.add(new Tag(span.clock(), settledTick));
+            }
+        }
+        TickSet lacking = offered.minus(logged).minus(confirmations.parked().writes());
+        peer.send(new Receipt(
+                offered.minus(lacking),
+                env.isDepot() && session.isDepot() ? ClockMap.of(loggedTags) : ClockMap.EMPTY,
+                ClockMap.of(settledTags),
+                route.wantsAll(offered),
+                isDeclined,
+                Math.min(unlogged.creditBytesOf(peer), MOST_CREDIT_BYTES)));
+    }
+}

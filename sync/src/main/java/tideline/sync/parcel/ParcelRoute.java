@@ -1,0 +1,69 @@
+package tideline.sync.parcel;
+
+import tideline.clock.TickSet;
+import tideline.sync.commit.Confirmations;
+import tideline.sync.custody.UnsettledWrites;
+import tideline.sync.host.Environment;
+import tideline.sync.link.Session;
+import tideline.sync.wire.ParcelMessage.Receipt;
+
+/**
+ * Which unsettled writes are offered on one link, and which the peer wants. Parcels follow the streams, so that each
+ * crosses a link about once. A depot offers only what is overdue or parked, so a healthy depot offers nothing.
+ *
+ * <table>
+ *   <caption>What is offered</caption>
+ *   <tr><th>from<th>to<th>what
+ *   <tr><td>a train<td>a peer that it streams with<td>all
+ *   <tr><td>a train<td>its depot on standby, or a neighbour that is too far apart for a delta<td>the overdue
+ *   <tr><td>a depot<td>a depot that it streams with<td>the overdue, and the parked
+ *   <tr><td>a depot<td>a train that it offers a snapshot<td>the overdue that it has logged
+ * </table>
+ */
+record ParcelRoute(Environment env, Session session, Confirmations confirmations) {
+    /** False if there is certainly nothing to offer. It is asked very often. */
+    boolean isOpen() {
+        boolean hasRoute = env.isDepot()
+                ? session.isDepot() ? session.isStreaming() : session.outbound().offersSnapshot()
+                : session.isStreaming() || session.isDepot() || !session.allowsDeltas();
+        return hasRoute && !confirmations.unsettled().isEmpty();
+    }
+
+    TickSet writesToOffer() {
+        UnsettledWrites unsettled = confirmations.unsettled();
+        if (!isOpen()) {
+            return new TickSet();
+        } else if (!env.isDepot()) {
+            return session.isStreaming() ? unsettled.all() : unsettled.overdue();
+        } else if (!session.isDepot()) {
+            return unsettled.overdue().within(env.logged());
+        }
+        TickSet writes = unsettled.overdue();
+        writes.add(confirmations.parked().writes().within(unsettled.all()));
+        return writes;
+    }
+
+    /** Whether this end wants the logged writes of an offer as parcels too, since no stream will bring them soon. */
+    boolean wantsAll(TickSet offered) {
+        if (!session.isStreaming()) {
+            return session.link().isNeighbour();
+        }
+        if (session.inbound().isHeldUp()) {
+            return true;
+        }
+        // A depot that is being refilled from a train's log would get that train's newest writes last.
+        long aheadOfThem =
+                session.inbound().missingWrites() - offered.minus(env.logged()).writeCount();
+        return env.isDepot() && !session.isDepot() && aheadOfThem > env.tuning().liveWrites();
+    }
+
+    /** A depot takes only another depot's word. */
+    void noteSettled(Receipt receipt) {
+        if (!env.isDepot() || session.isDepot()) {
+            confirmations.settle(env.causalContext(receipt.settled()));
+        }
+        if (env.isDepot() && session.isDepot()) {
+            confirmations.noteLoggedByPeerDepot(env.causalContext(receipt.logged()));
+        }
+    }
+}

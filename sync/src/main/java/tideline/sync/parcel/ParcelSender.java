@@ -1,0 +1,200 @@
+package tideline.sync.parcel;
+
+import java.util.List;
+import tideline.base.bytes.MalformedException;
+import tideline.clock.ClockMap;
+import tideline.clock.TickSet;
+import tideline.sync.commit.Confirmations;
+import tideline.sync.custody.PeerCustody;
+import tideline.sync.custody.UnsettledWrites;
+import tideline.sync.host.Environment;
+import tideline.sync.host.Lane;
+import tideline.sync.link.Session;
+import tideline.sync.parcel.ParcelPacker.Packed;
+import tideline.sync.wire.ParcelMessage.Offer;
+import tideline.sync.wire.ParcelMessage.Receipt;
+import tideline.sync.wire.Peer;
+
+/**
+ * Offers one peer the unsettled writes that this replica keeps, and sends the parcels that it lacks and wants. The
+ * receipts also say which are settled, so an offer is repeated for as long as any are not.
+ *
+ * <pre>
+ * Ready   -> Offered   an offer is due, and there is no parcel to send
+ * Ready   -> Packing   the peer lacks parcels that it wants
+ * Packing -> Offered   they have been read from the outbox
+ * Offered -> Ready     the receipt has come</pre>
+ */
+final class ParcelSender {
+    private static final long INTERVAL_MILLIS = 1_000;
+
+    /** An offer takes a dozen bytes for each clock, and a cut-off depot's trains keep the writes of hundreds. */
+    private static final long MILLIS_FOR_A_SPAN = 10;
+
+    private static final long LONGEST_INTERVAL_MILLIS = 10_000;
+
+    /** Offers grow while their receipts come sooner than this, so that no heartbeat waits long behind one. */
+    private static final long PROMPT_MILLIS = 500;
+
+    private static final int LEAST_SHARE_OF_A_READ = 64;
+
+    private sealed interface Phase {}
+
+    private record Ready() implements Phase {}
+
+    private record Packing() implements Phase {}
+
+    /** @param base for the next parcel's needs, if the peer takes this offer's */
+    private record Offered(TickSet writes, boolean hasParcels, ClockMap base, long atMillis) implements Phase {}
+
+    private record Closed() implements Phase {}
+
+    private final Environment env;
+    private final Session session;
+    private final Peer peer;
+    private final Confirmations confirmations;
+    private final UnsettledWrites unsettled;
+    private final PeerCustody custody;
+    private final ParcelRoute route;
+    private final long leastBytes;
+    private Phase phase = new Ready();
+
+    /** What the peer last heard of. Only a receipt for those shows what it lacks, so no parcel goes with the first offer. */
+    private TickSet offered = new TickSet();
+
+    private boolean hasReceipt;
+    private boolean wantsAll;
+    private long offerBytes;
+    private ClockMap base = ClockMap.EMPTY;
+
+    /** Where to go on reading the outbox. It starts again from the front if it reaches the end with writes still wanted. */
+    private long position;
+
+    private long seenRevision = -1;
+    private long offerMillis = Long.MIN_VALUE;
+    private long restUntilMillis = Long.MIN_VALUE;
+
+    ParcelSender(Environment env, Session session, Confirmations confirmations) {
+        this.env = env;
+        this.session = session;
+        this.confirmations = confirmations;
+        peer = session.link();
+        unsettled = confirmations.unsettled();
+        custody = session.outbound().peerCustody();
+        route = new ParcelRoute(env, session, confirmations);
+        leastBytes = Math.ceilDiv(env.tuning().readBytes(), LEAST_SHARE_OF_A_READ);
+        offerBytes = leastBytes;
+    }
+
+    void pump() {
+        if (!(phase instanceof Ready) || (offered.isEmpty() && !route.isOpen()) || isHeldBack()) {
+            return;
+        }
+        boolean isDue = env.nowMillis() >= offerMillis;
+        long revision = unsettled.revision() + confirmations.parked().revision();
+        boolean isEager = sendsAll() || !confirmations.parked().isEmpty();
+        if (!isDue && !(isEager && revision != seenRevision)) {
+            return;
+        }
+        seenRevision = revision;
+        TickSet writes = route.writesToOffer();
+        TickSet wanted = custody.lackingAmong(sendsAll() ? writes : writes.minus(env.logged()));
+        if (!wanted.isEmpty() && hasReceipt && env.nowMillis() >= restUntilMillis) {
+            pack(wanted);
+        } else if (isDue || !wanted.minus(offered).isEmpty()) {
+            offer(writes, List.of(), base);
+        }
+    }
+
+    /** The peer must hear of the parcels before it is offered a snapshot, since they may be all that it lacks. */
+    void offerNow() {
+        if (phase instanceof Ready) {
+            offer(route.writesToOffer(), List.of(), base);
+        }
+    }
+
+    void on(Receipt receipt) {
+        if (!(phase instanceof Offered last)) {
+            throw new MalformedException("a receipt for no offer");
+        }
+        phase = new Ready();
+        hasReceipt = true;
+        wantsAll = receipt.wantsAll();
+        seenRevision = -1;
+        if (receipt.isDeclined()) {
+            restUntilMillis = env.nowMillis() + INTERVAL_MILLIS;
+            position = 0;
+        } else {
+            base = last.base();
+        }
+        if (last.hasParcels()) {
+            offerBytes = env.nowMillis() - last.atMillis() < PROMPT_MILLIS ? 2 * offerBytes : offerBytes / 2;
+        }
+        offerBytes = Math.clamp(offerBytes, leastBytes, Math.max(leastBytes, receipt.creditBytes()));
+        TickSet kept = receipt.kept().within(last.writes());
+        custody.noteKept(kept);
+        confirmations.noteKept(peer, custody.kept());
+        route.noteSettled(receipt);
+        env.changed();
+    }
+
+    void close() {
+        phase = new Closed();
+        confirmations.forgetKept(peer);
+    }
+
+    private boolean sendsAll() {
+        return wantsAll || session.outbound().offersSnapshot();
+    }
+
+    private boolean isHeldBack() {
+        return confirmations.isSuspect(peer) || !confirmations.handedOut().mayHandOut();
+    }
+
+    private void pack(TickSet wanted) {
+        phase = new Packing();
+        long first = sendsAll() ? 0 : confirmations.parked().firstPosition();
+        long from = position >= env.outbox().end() ? first : Math.max(position, first);
+        var packer = new ParcelPacker(wanted, base, offerBytes);
+        env.loop()
+                .offload(
+                        Lane.LIVE,
+                        () -> packer.pack(env.outbox(), from, env.tuning().readBytes()),
+                        packed -> onPacked(packed, from == first));
+    }
+
+    private void onPacked(Packed packed, boolean readFromFront) {
+        if (phase instanceof Closed) {
+            return;
+        }
+        phase = new Ready();
+        position = packed.next();
+        if (!packed.parcels().isEmpty()) {
+            confirmations
+                    .handedOut()
+                    .add(confirmations.ownPartOf(packed.writes().lastTags()));
+            env.counters().writesSent += packed.writes().writeCount();
+            TickSet writes = route.writesToOffer();
+            writes.add(packed.writes());
+            offer(writes, packed.parcels(), packed.base());
+            return;
+        }
+        if (readFromFront && position >= env.outbox().end()) {
+            // They were settled and released meanwhile, or both their copies are damaged.
+            restUntilMillis = env.nowMillis() + INTERVAL_MILLIS;
+        }
+        seenRevision = -1;
+        pump();
+    }
+
+    private void offer(TickSet writes, List<byte[]> parcels, ClockMap nextBase) {
+        long intervalMillis =
+                INTERVAL_MILLIS + MILLIS_FOR_A_SPAN * writes.spans().size();
+        offerMillis = env.nowMillis() + Math.min(intervalMillis, LONGEST_INTERVAL_MILLIS);
+        if (!writes.isEmpty() || !offered.isEmpty()) {
+            offered = writes;
+            phase = new Offered(writes, !parcels.isEmpty(), nextBase, env.nowMillis());
+            peer.send(new Offer(writes, writes.minus(env.logged()), parcels));
+        }
+    }
+}

@@ -1,0 +1,70 @@
+package tideline.sync.parcel;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import tideline.log.outbox.Parcel;
+import tideline.record.block.Blocks;
+import tideline.sync.custody.OutboxRoom;
+import tideline.sync.custody.ParkedParcels;
+import tideline.sync.host.DiskRoom;
+import tideline.sync.host.Environment;
+import tideline.sync.host.Lane;
+
+/**
+ * Saves peers' parcels in the outbox. Whatever arrives during one save shares the next, up to about a message's worth, so
+ * that a client's commit never waits long for the lane. It waits for nothing else, not even a snapshot's install. On the loop.
+ */
+final class Parking {
+    private record Arrival(List<Parcel> parcels, Consumer<Boolean> then) {}
+
+    private final Environment env;
+    private final ParkedParcels parked;
+    private final Deque<Arrival> waiting = new ArrayDeque<>();
+    private boolean isSaving;
+
+    Parking(Environment env, ParkedParcels parked) {
+        this.env = env;
+        this.parked = parked;
+    }
+
+    /** @param then is told whether there was room */
+    void park(List<Parcel> parcels, Consumer<Boolean> then) {
+        if (parcels.isEmpty()) {
+            then.accept(true);
+            return;
+        }
+        waiting.add(new Arrival(parcels, then));
+        saveNext();
+    }
+
+    private void saveNext() {
+        if (isSaving || waiting.isEmpty()) {
+            return;
+        }
+        List<Arrival> group = new ArrayList<>();
+        List<Parcel> parcels = new ArrayList<>();
+        for (long bytes = 0; bytes < env.tuning().readBytes() && !waiting.isEmpty(); ) {
+            group.add(waiting.remove());
+            for (Parcel parcel : group.getLast().parcels()) {
+                parcels.add(parcel);
+                bytes += Blocks.sizeBytes(parcel.blocks());
+            }
+        }
+        isSaving = true;
+        env.loop().offload(Lane.COMMIT, () -> DiskRoom.suffices(() -> save(parcels)), isSaved -> {
+            isSaving = false;
+            group.forEach(arrival -> arrival.then().accept(isSaved));
+            saveNext();
+            env.changed();
+        });
+    }
+
+    private void save(List<Parcel> parcels) {
+        OutboxRoom.FOR_PARKING.require(parcels, env);
+        env.outbox().keep(parcels);
+        parked.review();
+    }
+}
