@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
@@ -14,7 +16,10 @@ import tideline.client.Json;
 import tideline.client.Tideline;
 import tideline.client.TidelineException.Refused;
 
-/** Saves an import's writes in order, a few thousand at a time, and knows how far into the input it has got. */
+/**
+ * Saves an import's writes in order, a few thousand at a time, and knows how far into the input it has got. One thread
+ * calls it, and gathers the next batch while another sends the last.
+ */
 final class ImportBatches {
     private static final int USUAL_BATCH_BYTES = 4 << 20;
     private static final int MAX_BATCH_BYTES = 16 << 20;
@@ -40,6 +45,8 @@ final class ImportBatches {
         }
     }
 
+    private record Batch(List<Edit> edits, List<String> salvaged, List<Origin> origins) {}
+
     private final Tideline replica;
     private final List<Edit> edits = new ArrayList<>();
 
@@ -49,6 +56,10 @@ final class ImportBatches {
     private final Set<List<String>> salvagedFields = new HashSet<>();
     private final List<Origin> origins = new ArrayList<>();
     private long batchBytes;
+    private CompletableFuture<?> sending = CompletableFuture.completedFuture(true);
+    private long sent;
+
+    // The sending thread changes these. Read them only once it has been waited for.
     private long saved;
     private long writes;
     private long heldAlready;
@@ -61,6 +72,11 @@ final class ImportBatches {
     /** How many lines or records of the input are wholly saved. */
     long saved() {
         return saved;
+    }
+
+    /** How far the batch that was last sent reaches. */
+    long sent() {
+        return sent;
     }
 
     long writes() {
@@ -77,18 +93,18 @@ final class ImportBatches {
         long[] partBytes = parts.stream().mapToLong(ImportBatches::lineBytes).toArray();
         // Before the first part, so that a record is saved at one instant if any batch can hold it.
         if (!salvaged.isEmpty() || batchBytes + LongStream.of(partBytes).sum() > USUAL_BATCH_BYTES) {
-            saveThrough(origin.number() - 1);
+            sendThrough(origin.number() - 1);
         }
         for (int i = 0; i < parts.size(); i++) {
             if (batchBytes + partBytes[i] > MAX_BATCH_BYTES) {
-                saveThrough(origin.number() - 1);
+                sendThrough(origin.number() - 1);
             }
             edits.add(parts.get(i));
             origins.add(origin);
             batchBytes += partBytes[i];
         }
         if (edits.size() >= BATCH_LINES) {
-            saveThrough(origin.number());
+            sendThrough(origin.number());
         }
     }
 
@@ -103,7 +119,7 @@ final class ImportBatches {
                 || salvaged.size() == BATCH_LINES
                 || batchBytes + bytes > USUAL_BATCH_BYTES
                 || fields.stream().anyMatch(salvagedFields::contains)) {
-            saveThrough(origin.number() - 1);
+            sendThrough(origin.number() - 1);
         }
         salvaged.add(text);
         origins.add(origin);
@@ -111,21 +127,32 @@ final class ImportBatches {
         batchBytes += bytes;
     }
 
-    /** @param number how many lines or records of the input are wholly saved once this batch is */
+    /** @param number how many lines or records of the input are wholly saved once what has been added is */
     void saveThrough(long number) {
+        sendThrough(number);
+        awaitSent();
+    }
+
+    /** Waits for the batch that is on its way, and throws if it failed. */
+    void awaitSent() {
         try {
-            if (!edits.isEmpty()) {
-                writes += replica.write(edits).tags().size();
-            }
-            if (!salvaged.isEmpty()) {
-                int copies = replica.writeSalvaged(salvaged).size();
-                writes += copies;
-                heldAlready += salvaged.size() - copies;
-            }
-        } catch (Refused refused) {
-            throw new BatchRefusedException(inTermsOfTheInput(String.valueOf(refused.getMessage())), refused);
+            sending.join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof RuntimeException failure ? failure : e;
         }
-        saved = number;
+    }
+
+    /** A batch starts only once the one before is saved, so the writes keep their order, and a failure leaves no gap. */
+    private void sendThrough(long number) {
+        awaitSent();
+        var batch = new Batch(List.copyOf(edits), List.copyOf(salvaged), List.copyOf(origins));
+        sent = origins.isEmpty() ? number : origins.getLast().number();
+        sending = CompletableFuture.runAsync(
+                () -> {
+                    save(batch);
+                    saved = number;
+                },
+                work -> Thread.ofPlatform().daemon().name("import").start(work));
         edits.clear();
         salvaged.clear();
         salvagedFields.clear();
@@ -133,7 +160,22 @@ final class ImportBatches {
         batchBytes = 0;
     }
 
-    private String inTermsOfTheInput(String refusal) {
+    private void save(Batch batch) {
+        try {
+            if (!batch.edits().isEmpty()) {
+                writes += replica.write(batch.edits()).tags().size();
+            }
+            if (!batch.salvaged().isEmpty()) {
+                int copies = replica.writeSalvaged(batch.salvaged()).size();
+                writes += copies;
+                heldAlready += batch.salvaged().size() - copies;
+            }
+        } catch (Refused refused) {
+            throw new BatchRefusedException(placed(String.valueOf(refused.getMessage()), batch.origins()), refused);
+        }
+    }
+
+    private static String placed(String refusal, List<Origin> origins) {
         Matcher blame = BLAME.matcher(refusal);
         if (blame.lookingAt()) {
             return origins.get(Integer.parseInt(blame.group(1)) - 1).place() + ": " + refusal.substring(blame.end());

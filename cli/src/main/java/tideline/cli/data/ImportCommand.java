@@ -77,10 +77,15 @@ public final class ImportCommand extends DataCommand {
     private ExitCode load(ImportFile input, @Nullable CheckedRecords records, Tideline replica) throws IOException {
         var batches = new ImportBatches(replica, skip);
         try {
-            if (records == null) {
-                addLines(input, batches, replica);
-            } else {
-                addRecords(records, batches);
+            try {
+                if (records == null) {
+                    addLines(input, batches, replica);
+                } else {
+                    addRecords(records, batches);
+                }
+            } finally {
+                // If the batch that is on its way fails too, that failure is the earlier one, and is reported instead.
+                batches.awaitSent();
             }
             batches.saveThrough(read);
         } catch (IOException | RuntimeException e) {
@@ -88,7 +93,9 @@ public final class ImportCommand extends DataCommand {
             System.err.printf(
                     "tideline: the first %1$d %2$s are saved; --skip %1$d goes on from there%n", batches.saved(), unit);
             if (isInDoubt(e)) {
-                System.err.printf("tideline: %s %d to %d may have been saved too%n", unit, batches.saved() + 1, read);
+                System.err.printf(
+                        "tideline: %s %d to %d may have been saved too%n",
+                        unit, batches.saved() + 1, Math.max(batches.sent(), batches.saved() + 1));
             }
             throw e;
         }

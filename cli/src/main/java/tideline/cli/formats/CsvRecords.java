@@ -57,7 +57,7 @@ final class CsvRecords implements RecordSource {
         table.forEachRow(row -> {
             Map<String, Object> fields = LinkedHashMap.newLinkedHashMap(columns.size());
             columns.forEach((name, column) -> {
-                if (column.type().valueOf(row.getField(column.position())) instanceof Object value) {
+                if (column.type().valueOf(table.cell(row, column.position())) instanceof Object value) {
                     fields.put(name, value);
                 }
             });

@@ -19,6 +19,7 @@ final class CsvTable {
     private final char separator;
     private final long headerLine;
     private final List<String> names;
+    private final boolean isPadded;
 
     CsvTable(ImportFile file) throws IOException {
         this.file = file;
@@ -40,10 +41,17 @@ final class CsvTable {
         }
         headerLine = first.getFirst().getStartingLineNumber();
         names = namesIn(first.getFirst());
+        List<String> header = first.getFirst().getFields();
+        isPadded = header.size() > 1 && header.stream().skip(1).allMatch(name -> name.startsWith(" "));
     }
 
     char separator() {
         return separator;
+    }
+
+    /** Spaces are part of a cell, unless even the header has one after each separator. */
+    String cell(CsvRecord row, int column) {
+        return isPadded ? row.getField(column).strip() : row.getField(column);
     }
 
     /** A column with an empty name has no values. */
@@ -81,6 +89,7 @@ final class CsvTable {
                 .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
                 .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
                 .allowUnclosedQuote(false)
+                .trimWhitespacesAroundQuotes(isPadded)
                 .ofCsvRecord(file.text())) {
             rows.stream().filter(row -> !isFiller(row)).limit(mostRows).forEach(visit);
         } catch (CsvParseException e) {

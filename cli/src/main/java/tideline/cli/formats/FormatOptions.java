@@ -56,7 +56,7 @@ public final class FormatOptions {
             throw new IllegalArgumentException("give --id-field or --numbered, not both");
         }
         file.makeRepeatable();
-        String chosen = named != null ? named : startsLikeJson(file) ? "json" : "csv";
+        String chosen = named != null ? named : looksLikeJson(file) ? "json" : "csv";
         if (!chosen.equals("csv") && (decimal != null || !textColumns.isEmpty())) {
             throw new IllegalArgumentException("--text and --decimal are only for CSV");
         }
@@ -82,7 +82,10 @@ public final class FormatOptions {
         };
     }
 
-    private static boolean startsLikeJson(ImportFile file) throws IOException {
+    private static boolean looksLikeJson(ImportFile file) throws IOException {
+        if (file.fileName().matches("(?i).*\\.(nd|geo)?json(l|s)?")) {
+            return true;
+        }
         try (var text = new BufferedReader(file.text())) {
             int first = text.read();
             while (Character.isWhitespace(first)) {

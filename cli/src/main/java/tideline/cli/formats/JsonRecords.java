@@ -44,6 +44,7 @@ final class JsonRecords implements RecordSource {
         private final JsonParser json;
         private final Consumer<SourceRecord> visit;
         private long count;
+        private boolean isAmongFeatures;
 
         Walk(JsonParser json, Consumer<SourceRecord> visit) {
             this.json = json;
@@ -63,7 +64,7 @@ final class JsonRecords implements RecordSource {
                 JsonLocation at = e.getLocation() instanceof JsonLocation exact ? exact : json.currentLocation();
                 throw new IllegalArgumentException(
                         "line %d, column %d: bad JSON: %s"
-                                .formatted(at.getLineNr(), at.getColumnNr(), withoutSource(e.getOriginalMessage())),
+                                .formatted(at.getLineNr(), at.getColumnNr(), forUsers(e.getOriginalMessage())),
                         e);
             }
         }
@@ -111,8 +112,10 @@ final class JsonRecords implements RecordSource {
                 boolean isFirstObject = elements.isEmpty() && json.hasToken(JsonToken.START_OBJECT);
                 Json element = VALUES.readValue(json);
                 if (isFirstObject && (members.containsKey("type") || JsonFields.isFeature(element.members()))) {
+                    isAmongFeatures = true;
                     emit(place, element.members());
                     readElements();
+                    isAmongFeatures = false;
                     return true;
                 }
                 elements.add(element);
@@ -126,6 +129,9 @@ final class JsonRecords implements RecordSource {
                 throw new IllegalArgumentException(place
                         + " is a line of Tideline's own, which names its collection. Leave out --collection, or give"
                         + " --format json to import the whole line as a body");
+            }
+            if (isAmongFeatures && !JsonFields.isFeature(members)) {
+                throw new IllegalArgumentException(place + " needs the type \"Feature\" and a geometry, as in GeoJSON");
             }
             Map<String, Json> fields;
             try {
@@ -150,8 +156,8 @@ final class JsonRecords implements RecordSource {
                 && (members.containsKey("body") || members.containsKey("op"));
     }
 
-    /** Jackson says here how a programmer could have it quote the input. */
-    private static String withoutSource(String message) {
-        return message.replaceAll("Source: REDACTED \\(.*?\\); ", "");
+    /** Jackson says here how a programmer could have it quote the input, or accept it. */
+    private static String forUsers(String message) {
+        return message.replaceAll("Source: REDACTED \\(.*?\\); |: enable `.*| \\(not recognized as one since .*", "");
     }
 }

@@ -93,6 +93,20 @@ class UsersFilesIT {
     }
 
     @Test
+    void aRefusedBatchEndsTheImportThoughLaterLinesHadBeenRead() throws Exception {
+        String line = "{\"collection\":\"%s\",\"id\":\"%d\",\"body\":{}}";
+        String text = lines(11_000, i -> i == 5001 ? "not JSON" : line.formatted(i == 10 ? "Bad" : "stopped", i));
+
+        String said = run(2, text.getBytes(UTF_8), "import");
+
+        assertSays("tideline: line 10: ", said);
+        assertSays("--skip 0 goes on", said);
+        said = run(2, text.replace("not JSON", "").getBytes(UTF_8), "import");
+        assertSays("--skip 0 goes on", said);
+        run(3, NO_INPUT, "get", "stopped", "5002");
+    }
+
+    @Test
     void aFailedConditionIsPlacedInTheFileToo() throws Exception {
         String text = "\n{\"collection\":\"c\",\"id\":\"absent\",\"body\":{},\"if_match\":\"*\"}\n";
 

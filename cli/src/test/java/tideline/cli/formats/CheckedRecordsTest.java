@@ -56,6 +56,8 @@ class CheckedRecordsTest {
             a,b~1.10,2                          | --text=a        | {'a':'1.10','b':2}
             sep=;~a;b~~;~x,y;'say ''hi''~now'   |                 | {'a':'x,y','b':'say \\'hi\\'\\nnow'}
             a\tb, c~1\tx, y                     |                 | {'a':1,'b, c':'x, y'}
+            a, b, c~1, x y, 'p, q'              |                 | {'a':1,'b':'x y','c':'p, q'}
+            a,b~1, x                            |                 | {'a':1,'b':' x'}
             , a ,~0,x,                          |                 | {'index':0,'a':'x'}
             """)
     void aCsvColumnGetsOneTypeThatChangesNoValue(String text, String flag, String bodies) throws IOException {
@@ -109,6 +111,8 @@ class CheckedRecordsTest {
             f.json | {'_id':{'$oid':'xyz'}}        | record 1 (line 1): bad Extended JSON
             f.json | {'collection':'a','id':'1','body':{}} | Leave out --collection
             f.json | {'type':'Feature','id':1,'geometry':{},'properties':{'geometry':1}} | both have 'geometry'
+            f.json | // a comment~[]               | line 1, column 1: bad JSON
+            f.json | {'type':'FeatureCollection','features':[{'id':1}]} | needs the type
             f.bson | {'id':1}                      | is cut short, or is not BSON
             """)
     void aFileThatCannotBeReadWithCertaintyIsRefusedWithThePlace(String name, String text, String reason)
