@@ -29,7 +29,7 @@ def ndjson(lines):
 @dataclass
 class Answer:
     status: int  # 0 if there was none
-    headers: object
+    headers: http.client.HTTPMessage | dict
     raw: bytes
     began: float
     ended: float

@@ -92,7 +92,7 @@ def roll_back(replica):
 _secure, _popen = secure, subprocess.Popen
 
 
-def secure(*args, **options):
+def secure(*args, **options):  # pylint: disable=function-redefined
     """As rogue.py's, for more than one fleet in a run."""
     subprocess.Popen = _popen
     _secure(*args, **options)

@@ -93,7 +93,7 @@ class History:
             earlier = bisect.bisect(shown[depot], since - ANNOUNCED_SECONDS, key=lambda r: r["ended"])
             old = shown[depot][earlier - 1] if earlier else None
             return True in values_during(changes, since, read["ended"]) and (
-                not old or self.destroyed.get(old["disk"], math.inf) < read["ended"] or not lacking(read["heads"], old["heads"]))
+                not old or self.destroyed.get(old["disk"], math.inf) < read["ended"] or not lacking(read["heads"], old["heads"]))  # pylint: disable=unsubscriptable-object
 
         for read in self.reads:
             me = read["replica"]
