@@ -265,7 +265,7 @@ class PageIT {
                   const train = fleet.replicas.find((replica) => replica.role === "train");
                   const trains = (first, total, describe) =>
                     Array.from({ length: total }, (_, i) => ({ ...train, ...describe(i), name: `train-${first + i}` }));
-                  const link = (i) => ({ linked: true, state: i < 700 ? "catching-up" : "current" });
+                  const link = (i) => ({ linked: true, state: i < 700 ? "catching-up" : "current", warnings: i === 1500 ? ["disk-low"] : [] });
                   const absence = (i) => ({ linked: false, last_seen_seconds: 60, unsent_writes: 0, seconds_until_snapshot: (399 - i) * 50 });
                   return Response.json({ ...fleet, replicas: [...trains(1, 2000, link), ...trains(2001, 400, absence)] }, { headers: { "Tideline-State": "current" } });
                 };
@@ -280,6 +280,10 @@ class PageIT {
         assertEquals(List.of(), browser.overflowingText());
         browser.type("#fleet-search", "train-2400");
         browser.awaitText("#fleet-rows tr", "needs a snapshot");
+        browser.run("document.querySelector('#fleet-search').value = ''");
+        browser.type("#fleet-search", "disk low");
+        browser.awaitText("#fleet-rows tr", "train-1501");
+        browser.awaitText("#fleet-rows tr", "disk low");
     }
 
     @Test
