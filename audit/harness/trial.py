@@ -8,6 +8,10 @@ from harness.fleet import Fleet, converged
 SCENARIOS = {}
 
 
+class Skipped(Exception):
+    """The scenario lacks something that it needs, and has checked nothing."""
+
+
 def scenario(seconds):
     """Registers a scenario. `seconds` is its rough length, so that the longest start first."""
     def register(play):

@@ -5,18 +5,18 @@ import subprocess
 import time
 
 from common import holds, log_of
-from fleet import FAULTS, HOST, LAUNCHER, encode
-from history_oracle import LOG_DAMAGE, join, split
+from fleet import FAULTS, HOST, LAUNCHER, until
+from history_oracle import DESTROYING, REPLACED, join, split
 
 CLEAN_EXITS = (0, 143)
 
 
-def tideline(*words):
-    return subprocess.run([LAUNCHER, *words], capture_output=True, text=True, errors="replace")
+def tideline(*words, launcher=LAUNCHER):
+    return subprocess.run([launcher, *words], capture_output=True, text=True, errors="replace")
 
 
 def ask(node, *words):
-    return tideline(*words, "--url", f"{HOST}:{node.http_port}")
+    return tideline(*words, "--url", f"{HOST}:{node.http_port}", launcher=node.launcher)
 
 
 def last_life(node):
@@ -77,30 +77,58 @@ class Operator:
             depot = self.rig.fleet.named[min(depots)]
             with contextlib.suppress(*FAULTS):
                 depot.call("DELETE", f"/v1/fleet/{train.name}", timeout=3)
+            self.rig.note("retired", train)
             return depot
+
+    def other_depot(self, node):
+        return next(other for other in self.rig.in_service() if other.role == "depot" and other is not node)
+
+    def retire(self, node):
+        done = ask(self.other_depot(node), "fleet", "--retire", node.name)
+        self.rig.note("retired", node, code=done.returncode, log=(done.stdout + done.stderr)[-400:])
+
+    def revoke(self, node):
+        """With TLS, its key is revoked through another depot, and its name is given a new one."""
+        if authority := self.rig.authority:
+            depot = self.other_depot(node)
+            before = depot.status()["revoked_certificates"]
+            tideline("certs", "revoke", "--dir", authority, node.name).check_returncode()
+            shutil.copy(authority / "revoked.pem", depot.tls)
+            until(lambda: depot.status()["revoked_certificates"] > before, 20, f"{depot.name} did not take a revocation")
+            shutil.rmtree(node.tls)
+            self.rig.issue(LAUNCHER, node)
+            self.rig.note("revoked", node)
+
+    def see_synced(self, node):
+        """The last step of most procedures. In a fleet with no other fault it must pass."""
+        began, done = self.history.now(), ask(node, "status", "--until-synced", "60s")
+        self.rig.note("finished", node, start=began, code=done.returncode, log=(done.stdout + done.stderr)[-600:])
 
     # Accepting a loss
 
     def accept_losses(self):
         """With everything healed. A replica that waits for any other reason is left waiting, and so fails the run."""
         with contextlib.suppress(*FAULTS):
-            statuses = {node.name: node.status() for node in self.rig.nodes}
-            for node in self.rig.nodes:
-                if statuses[node.name]["state"] != "current" and (gone := self.destroyed_for(node, statuses)):
-                    self.accept_loss(node, gone, statuses[node.name])
+            for node in self.rig.in_service():
+                status = node.status()
+                if (status["state"] != "current" or status.get("parked_writes")) and (gone := self.destroyed_for(node, status)):
+                    self.accept_loss(node, gone, status)
 
-    def destroyed_for(self, node, statuses):
-        """The writes that it has a right to be waiting for, that were on a disk which this run harmed, and that no replica holds."""
-        status = statuses[node.name]
-        suspects = self.on_harmed_disk(node.name, LOG_DAMAGE) if status["state"] == "restoring" else {}
-        in_reach = linked_depots(status).union(*(linked_depots(statuses[depot]) for depot in linked_depots(status)))
-        for name in statuses:  # any other would be heard to come back without them, which must end the wait
-            if name.startswith("depot") and name not in in_reach | {node.name} and f'"{name}"' in encode(status.get("waiting_for")):
-                suspects = join(suspects, self.on_harmed_disk(name))
+    def destroyed_for(self, node, status):
+        """The writes that it has a right to be waiting for, that no replica holds, and of which this run has destroyed every copy.
+
+        A write is in its holder's outbox until two depots have it and the holder's store has too. So damage to a log destroys none."""
+        harms = [event for event in self.history[:] if event.get("what") == "harmed" and event["how"] in DESTROYING]
+        depots_lost = len({harm["node"] for harm in harms if harm["node"].startswith("depot")}) >= 2
+        outbox_lost = {harm["node"] for harm in harms if harm["how"] == "lose-outbox"}
+        suspects = self.on_harmed_disk(node.name, ["damage-store"] * depots_lost + ["lose-outbox"] * (node.name in outbox_lost))
+        if status.get("parked_writes") and (depots_lost or outbox_lost):  # their needs may be what was destroyed
+            for name in {harm["node"] for harm in harms}:
+                suspects = join(suspects, self.on_harmed_disk(name, DESTROYING))
         tags = [f"{clock}:{tick}" for clock, tick in suspects.items()]
-        return [tag for tag in tags if not any(holds(other, tag, 0) for other in self.rig.nodes)]
+        return [tag for tag in tags if not any(holds(other, tag, 0) for other in self.rig.in_service())]
 
-    def on_harmed_disk(self, name, harms=None):
+    def on_harmed_disk(self, name, harms):
         """What that replica is known to have held when its disk was harmed in one of those ways, unless it has given that up since."""
         held, at_risk, earlier = {}, {}, []
         for event in self.history[:]:
@@ -108,9 +136,9 @@ class Operator:
                 continue
             tags = [line["tag"] for line in event.get("lines", []) if "tag" in line] + event.get("said", {}).get("newest", []) + [event.get("tag")]
             held = join(held, dict(map(split, filter(None, tags))))
-            if event.get("what") == "harmed" and (harms is None or event["how"] in harms):
+            if event.get("what") == "harmed" and event["how"] in harms:
                 at_risk = join(at_risk, held)
-            elif event.get("what") == "harmed" and event["how"] != "damage-store" or event.get("what") == "accepted" and harms:
+            elif event.get("what") == "harmed" and event["how"] in REPLACED or event.get("what") == "accepted":
                 copied = event["copied"][1] if event.get("how") == "old" else -1  # an old copy still waits for what it did then
                 held, at_risk = {}, next((then for time, then in reversed(earlier) if time < copied), {})
             if event["kind"] == "fault":

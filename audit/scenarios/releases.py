@@ -5,7 +5,7 @@ from harness.data import SHORT
 from harness.fleet import PREVIOUS, TIDELINE
 from harness.load import Load
 from harness.overwrites import Overwrites
-from harness.trial import scenario
+from harness.trial import Skipped, scenario
 from scenarios.faults import injure, judge, recovered
 from scenarios.long_gaps import part, two_depots
 
@@ -13,7 +13,7 @@ from scenarios.long_gaps import part, two_depots
 @scenario(seconds=170)
 def mixed_fleet(trial):
     if not PREVIOUS:
-        return
+        raise Skipped("it needs AUDIT_PREVIOUS")
     fleet = trial.fleet
     east, west = two_depots(fleet, *SHORT)
     trains = [fleet.train(f"train-{n}", *SHORT).dials(*depots) for n, depots in enumerate([(east, west), (west, east)])]

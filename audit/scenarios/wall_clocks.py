@@ -1,15 +1,15 @@
-"""Replicas whose wall clocks are years apart. Needs libfaketime; without it, the claim is reported as not checked."""
+"""Replicas whose wall clocks are years apart. Needs libfaketime; without it, the scenario is skipped."""
 import glob
 
 from harness.fleet import until
-from harness.trial import scenario
+from harness.trial import Skipped, scenario
 
 
 @scenario(seconds=45)
 def wall_clocks_years_apart(trial):
     libraries = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
     if not libraries:
-        return
+        raise Skipped("it needs libfaketime (Debian's package `libfaketime`)")
 
     def shifted(replica, by):
         replica.environment = {"LD_PRELOAD": libraries[0], "FAKETIME": by, "FAKETIME_DONT_FAKE_MONOTONIC": "1",

@@ -186,7 +186,7 @@ W16 was mended at 8658cd1, and no run since has shown it. No fault of the checke
 
 ## The promises that it cannot decide
 
-The list says [what is aimed at each](../../audit/history/PROMISES.md#what-is-aimed-at-the-rest). The session's lead, and not this helper, ran the reproducers and the whole of `audit/run` (seed 740377966), on 897b68f and at a load of 100 to 200.
+The list says [what is aimed at each](first.md#what-is-aimed-at-the-rest). The session's lead, and not this helper, ran the reproducers and the whole of `audit/run` (seed 740377966), on 897b68f and at a load of 100 to 200.
 A few scripts had been corrected first, as their bugs' files say. **None of this was repeated on the last commit.**
 
 - **Reproducers: 98 of 105 passed.** These failed: `current-after-a-suspend` (W15, mended afterwards), `handshake-storm-never-ends`, `batch-of-small-puts-is-refused-with-room`, `writes-to-a-huge-record-hold-up-all-others`,
