@@ -133,14 +133,6 @@ final class Http implements AutoCloseable {
 
     /** UTF-8 would turn half of a surrogate pair into a question mark, and so one id into another. */
     private static String encodable(String json) {
-        // Looking is much quicker than matching, and nearly all text has no surrogates.
-        int first = 0;
-        while (first < json.length() && !Character.isSurrogate(json.charAt(first))) {
-            first++;
-        }
-        if (first == json.length()) {
-            return json;
-        }
         return HALF_A_PAIR
                 .matcher(json)
                 .replaceAll(half -> "\\\\u%04X".formatted((int) half.group().charAt(0)));
