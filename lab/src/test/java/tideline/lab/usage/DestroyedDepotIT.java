@@ -33,7 +33,8 @@ class DestroyedDepotIT extends BusyFleet {
         LinkProxy toDoomed = linksOf(carrier).get(0);
         LinkProxy toNear = linksOf(carrier).get(1);
         toNear.cut();
-        startUnderLoad(near, far, carrier, bystander);
+        // Unsent writes of its own would keep the carrier's log from being cut.
+        startUnderLoad(near, far, bystander);
         untilSynced(carrier);
         linksOf(doomed).forEach(LinkProxy::cut);
         String lastTag = "";
