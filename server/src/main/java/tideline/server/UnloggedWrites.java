@@ -13,7 +13,6 @@ import tideline.server.disk.Quarantine;
 import tideline.store.StoreRemains;
 import tideline.sync.metadata.Memo;
 import tideline.sync.metadata.ReplicaMetadata;
-import tideline.sync.metadata.SavedGaps.Doubt;
 
 /**
  * Tables that are set aside are deleted once the writes that the logs name are back. But a log that is new, or came back
@@ -53,6 +52,6 @@ final class UnloggedWrites {
 
     private static boolean mayBeOld(Disk log) {
         return !(Memo.load(log) instanceof ReplicaMetadata saved)
-                || saved.gaps().doubt() == Doubt.UNKNOWN;
+                || saved.state().mayBeOld();
     }
 }

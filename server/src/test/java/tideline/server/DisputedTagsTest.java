@@ -705,15 +705,13 @@ class DisputedTagsTest {
                 new LastContact.Unfinished(List.of(saved), List.of(), false),
                 false);
         new ReplicaMetadata(
-                        memo.restoring(),
                         memo.membership(),
                         memo.contacts(),
                         memo.confirmed(),
                         memo.leases(),
-                        memo.depots(),
                         memo.doubted(),
                         memo.confirmer(),
-                        memo.gaps(),
+                        memo.state(),
                         contact)
                 .save(log);
 

@@ -45,12 +45,10 @@ import tideline.sync.link.CreditExchange;
 import tideline.sync.link.LinkFeatureFactory;
 import tideline.sync.link.SessionFactory;
 import tideline.sync.metadata.FleetMembership;
-import tideline.sync.metadata.KnownDepots;
 import tideline.sync.metadata.Memo;
 import tideline.sync.metadata.MetadataSaver;
 import tideline.sync.metadata.ReplicaMetadata;
 import tideline.sync.metadata.SavedGaps;
-import tideline.sync.metadata.SavedGaps.Doubt;
 import tideline.sync.migration.Migrations;
 import tideline.sync.model.ClockMaps;
 import tideline.sync.model.FleetView;
@@ -62,6 +60,7 @@ import tideline.sync.model.Wait;
 import tideline.sync.model.WriteOutcome;
 import tideline.sync.parcel.Admission;
 import tideline.sync.parcel.ParcelExchange;
+import tideline.sync.previous.PreviousMembers;
 import tideline.sync.previous.PreviousVersion;
 import tideline.sync.retention.LogLeases;
 import tideline.sync.retention.LogMaintenance;
@@ -70,8 +69,8 @@ import tideline.sync.scrub.Scrubber;
 import tideline.sync.snapshot.SnapshotInstallation;
 import tideline.sync.snapshot.SnapshotPool;
 import tideline.sync.state.Handover;
-import tideline.sync.state.KnownGaps;
 import tideline.sync.state.ReplicaStateTracker;
+import tideline.sync.state.StateMemory;
 import tideline.sync.stream.UnloggedBytes;
 import tideline.sync.topology.DepotTree;
 import tideline.sync.topology.LinkManager;
@@ -124,8 +123,8 @@ public final class Replica {
     private final SnapshotInstallation installation;
 
     private final FleetMembership fleet;
-    private final KnownDepots depots;
-    private final KnownGaps gaps;
+    private final StateMemory memory;
+    private final PreviousMembers previousMembers;
     private final MetadataSaver metadataSaver;
     private final ReplicaStateTracker stateTracker;
     private final LinkManager links;
@@ -151,7 +150,7 @@ public final class Replica {
                 saved == null ? "" : saved.confirmer(),
                 saved == null ? ClockMap.EMPTY : saved.doubted(),
                 saved == null ? null : saved.lastContact(),
-                saved == null ? SavedGaps.NONE : saved.gaps(),
+                saved == null ? new SavedGaps(false, ClockMap.EMPTY, ClockMap.EMPTY) : saved.gaps(),
                 saved != null && saved.restoring());
         applier = new Applier(env);
         var followUps = new FollowUps(env);
@@ -166,28 +165,29 @@ public final class Replica {
 
         leases = new LogLeases(env, saved == null ? List.of() : saved.leases());
         logMaintenance = new LogMaintenance(env, leases, confirmations);
-        depots = new KnownDepots(env, saved == null ? List.of() : saved.depots());
+
         scheduler = new UplinkScheduler(env);
         broadcast = new LiveBroadcast(env, confirmations);
-        snapshots = new SnapshotPool(env, depots, confirmations);
 
         fleet = new FleetMembership(env, saved);
         salvager = new Salvager(env, committer, applier, confirmations);
-        gaps = new KnownGaps(env, readable, saved == null ? SavedGaps.NONE.doubting(Doubt.UNKNOWN) : saved.gaps());
-        stateTracker = new ReplicaStateTracker(env, gaps, fleet, depots, salvager, followUps, saved);
-        metadataSaver = new MetadataSaver(env, saved, this::metadata, gaps::revision);
+        memory = new StateMemory(env, readable, fleet, salvager, followUps, saved);
+        snapshots = new SnapshotPool(env, memory.depots(), confirmations);
+        stateTracker = new ReplicaStateTracker(env, memory, fleet);
+        previousMembers = new PreviousMembers(env, memory, () -> links().surroundings(), () -> links().fleetTracker());
+        metadataSaver = new MetadataSaver(env, saved, this::metadata, memory::revision);
         reclaimer = new Reclaimer(env, confirmations::heldByDepots);
         scrubber = new Scrubber(env, logMaintenance);
 
         StreamTree tree = settings.hasNeighbours()
                 ? new NeighbourTree(
                         env, confirmations, () -> !committer.isDiskFull() && !installation.isUnderWay(), stateTracker)
-                : new DepotTree(env, permit);
+                : new DepotTree(env, permit, stateTracker::relaysWrites);
         links = new LinkManager(
                 env,
                 new Answers(),
                 fleet,
-                depots,
+                map -> env.causalContext(confirmations.heldByDepots()).covers(map),
                 sessionFactory(methodPolicy),
                 tree,
                 stateTracker,
@@ -336,12 +336,12 @@ public final class Replica {
         return stateTracker.state();
     }
 
-    /** See {@link KnownGaps#spell}. From any thread. */
+    /** See {@link StateMemory#restoreId}. From any thread. */
     public long restoringSpell() {
-        return gaps.spell();
+        return memory.restoreId();
     }
 
-    /** What keeps it from being current, apart from backlogs that are on their way. From any thread. */
+    /** All that keeps it from being current. From any thread. */
     public List<Wait> waitingFor() {
         return stateTracker.waitingFor();
     }
@@ -430,14 +430,15 @@ public final class Replica {
      */
     public Optional<List<String>> acceptLoss(boolean isForced) {
         env.loop().requireCurrent();
-        return !isForced && salvager.holdsUnprintedWrites() ? Optional.empty() : Optional.of(stateTracker.acceptLoss());
+        return !isForced && salvager.holdsUnprintedWrites() ? Optional.empty() : Optional.of(memory.acceptLoss());
     }
 
     /** For when that has been saved, and the state has followed. */
     public Runnable whenLossAccepted(Runnable then) {
-        long revision = gaps.revision();
+        long revision = memory.revision();
         return waiters.await(
-                () -> metadataSaver.hasSaved(revision) && (!stateTracker.isRestoring() || gaps.needsRestoring()), then);
+                () -> metadataSaver.hasSaved(revision) && (!stateTracker.isRestoring() || memory.needsRestoring()),
+                then);
     }
 
     /**
@@ -447,16 +448,16 @@ public final class Replica {
     private boolean mustCopiesWait() {
         return !confirmations.disputes().isEmpty()
                 && !wantsRoom()
-                && gaps.open().stream().anyMatch(claim -> claim.kind().isBacklog());
+                && !memory.backlogs().isEmpty();
     }
 
-    /** One that is restoring may have forgotten the others. */
+    /** One that is not level may have forgotten the others. */
     private boolean isOnlyDepot() {
-        return env.isDepot() && !links.knowsOfDepots() && !depots.hasFellows() && !stateTracker.isRestoring();
+        return env.isDepot() && !links.knowsOfDepots() && memory.depots().isEmpty() && memory.isLevel();
     }
 
     private long unsentWrites() {
-        return confirmations.unsentWrites() + stateTracker.ownWritesInSalvage();
+        return confirmations.unsentWrites() + memory.damage().ownWritesInSalvage();
     }
 
     private SessionFactory sessionFactory(CatchUpMethodPolicy methodPolicy) {
@@ -481,8 +482,13 @@ public final class Replica {
                 linkFeatures(unlogged));
     }
 
+    private LinkManager links() {
+        return links;
+    }
+
     private List<LinkFeatureFactory> linkFeatures(UnloggedBytes unlogged) {
         return List.of(
+                PreviousVersion.states(env, stateTracker, previousMembers),
                 PreviousVersion.unlessPrevious(session -> new HealthExchange(env, health, session.link())),
                 PreviousVersion.unlessPrevious(session -> new CreditExchange(env, session, unlogged)),
                 PreviousVersion.parcels(
@@ -491,15 +497,13 @@ public final class Replica {
 
     private ReplicaMetadata metadata() {
         return new ReplicaMetadata(
-                gaps.needsRestoring(),
                 fleet.membership(),
                 fleet.contacts(),
                 confirmations.confirmed(),
                 leases.all(),
-                depots.all(),
                 confirmations.doubted(),
                 confirmations.confirmer(),
-                gaps.saved(),
+                memory.saved(),
                 confirmations.lastContact());
     }
 
@@ -518,11 +522,11 @@ public final class Replica {
             logMaintenance.tick(needsRoom, !snapshots.isEmpty());
             snapshots.tick(needsRoom);
             installation.tick(permit.isTaken());
-            salvager.tick(stateTracker.hasCaughtUp(), wantsRoom() ? links::checkHolders : _ -> List.of());
-            for (String revoked : depots.takeRevoked()) {
-                reclaimer.forgetDepot(revoked);
-                links.fleetTracker().ifPresent(tracker -> tracker.depots().noteRevoked(revoked));
-            }
+            salvager.tick(memory.hasCaughtUp(), wantsRoom() ? links::checkHolders : _ -> List.of());
+            memory.depots()
+                    .tick(links.fleetTracker().map(FleetTracker::depotsInReach).orElse(List.of()))
+                    .forEach(reclaimer::forgetDepot);
+            previousMembers.tick();
             reclaimer.tick(installation.hasNothingStaged() && !permit.isTaken(), snapshots.isInUse());
             if (state() == ReplicaState.CURRENT && confirmations.unsentWrites() == 0) {
                 confirmations.disputes().reviewStore(logMaintenance::cutAllSoFar);
@@ -559,14 +563,14 @@ public final class Replica {
             links.pumpStreams();
             scrubber.advance(state(), links);
             // A replica that is restoring may have been told of a clock that hides a claim to its tags.
-            boolean isHeard = links.isInContact() || stateTracker.isKeepingUpByRelay();
-            boolean isInContact = isHeard && !confirmations.areInDoubt() && !gaps.needsRestoring();
+            boolean isHeard = links.isInContact();
+            boolean isInContact = isHeard && !confirmations.areInDoubt() && !memory.needsRestoring();
             confirmations.delivered().review(isInContact, confirmations.heldByDepots());
             if (confirmations.handedOut().noteContact(isInContact, links.hasAny())
                     || (links.hasAny() && metadataSaver.maySayUnlinked())
                     || !confirmations.disputes().isEmpty()
-                    || gaps.needsRestoring() != metadataSaver.stillSaysRestoring()
-                    || !metadataSaver.hasSaved(gaps.revision())) {
+                    || memory.needsRestoring() != metadataSaver.stillSaysRestoring()
+                    || !metadataSaver.hasSaved(memory.revision())) {
                 metadataSaver.saveIfDue();
             }
             confirmations.handedOut().noteSaved(metadataSaver.maySayUnlinked(), metadataSaver.hasFailed());

@@ -18,6 +18,7 @@ import tideline.server.StartupException;
 import tideline.server.backup.BackupReader;
 import tideline.store.RocksStore;
 import tideline.store.api.SnapshotInstaller;
+import tideline.sync.metadata.MetadataFormats;
 import tideline.sync.metadata.ReplicaMetadata;
 
 /**
@@ -54,7 +55,7 @@ public final class Restore {
     private static void install(BackupReader backup, DataFolder folder) throws IOException {
         var disk = new FileDisk(folder.log());
         var lineage = new Lineage();
-        if (ReplicaMetadata.parse(backup.header().metadata()) instanceof ReplicaMetadata metadata) {
+        if (MetadataFormats.parse(backup.header().metadata()) instanceof ReplicaMetadata metadata) {
             metadata.forNewLog().save(disk);
         }
         try (Log log = Log.open(disk, lineage, LogLimits.of(Long.MAX_VALUE, Long.MAX_VALUE));

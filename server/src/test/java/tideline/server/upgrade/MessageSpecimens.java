@@ -18,15 +18,20 @@ import tideline.sync.model.ReplicaHealth;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.Role;
 import tideline.sync.model.TransferPlan;
+import tideline.sync.wire.Answer;
 import tideline.sync.wire.Codec;
 import tideline.sync.wire.CreditMessage;
 import tideline.sync.wire.DeltaCost;
 import tideline.sync.wire.HealthMessage;
+import tideline.sync.wire.Listing;
+import tideline.sync.wire.Member;
 import tideline.sync.wire.Membership;
 import tideline.sync.wire.Message;
 import tideline.sync.wire.ParcelMessage;
 import tideline.sync.wire.ReportChanges;
 import tideline.sync.wire.Sighting;
+import tideline.sync.wire.StateMessage;
+import tideline.sync.wire.Target;
 import tideline.sync.wire.TransferProgress;
 import tideline.sync.wire.Upstream;
 import tideline.sync.wire.UpstreamLag;
@@ -123,7 +128,13 @@ final class MessageSpecimens {
             new CreditMessage.Credit(1),
             new ParcelMessage.Unsettled(false, ticks()),
             new ParcelMessage.Offer(ticks(), ticks(), List.of(new byte[] {1})),
-            new ParcelMessage.Receipt(ticks(), ticks().lastTags(), ticks().lastTags(), true, true, 1));
+            new ParcelMessage.Receipt(ticks(), ticks().lastTags(), ticks().lastTags(), true, true, 1),
+            new StateMessage.Standing(5, true, List.of("depot-2"), "1f ca"),
+            new StateMessage.RosterDigest(List.of(new StateMessage.RosterDigest.Bucket(200, -3))),
+            new StateMessage.Listings(List.of(new Listing(
+                    "a", List.of(new Member(Role.TRAIN, -1, 2, 3, 4, true, true, true, 1, "1f ca", List.of("b"))), 2))),
+            new StateMessage.Unmet(new Target("a", 3, "1f ca", ClockMap.of(List.of(new Tag(2, 301))))),
+            new StateMessage.Answers(List.of(new Answer(-1, 2, true)), ClockMap.of(List.of(new Tag(2, 301)))));
 
     private MessageSpecimens() {}
 

@@ -3,7 +3,6 @@ package tideline.simulator.audit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 import tideline.simulator.model.WriteSet;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.Role;
@@ -11,6 +10,7 @@ import tideline.sync.wire.Message;
 import tideline.sync.wire.Message.CommonHeads;
 import tideline.sync.wire.Message.Heartbeat;
 import tideline.sync.wire.Message.MapAnnouncement;
+import tideline.sync.wire.StateMessage;
 
 /**
  * What a replica has been told over one connection, as seen by tapping the wire. The figures are those promised, and
@@ -32,8 +32,7 @@ public final class PeerClaims {
     private final List<Owed> owed = new ArrayList<>();
 
     private WriteSet backlog = WriteSet.EMPTY;
-    private WriteSet lackedByPeer = WriteSet.EMPTY;
-    private @Nullable WriteSet relayedWord;
+    private TappedMessage.Lacked lackedByPeer = TappedMessage.Lacked.NOTHING;
     private long heardMillis;
     private boolean greeted;
     private boolean up;
@@ -42,7 +41,12 @@ public final class PeerClaims {
     private boolean peerWantsStream;
     private boolean peerIsRestoring;
     private boolean peerIsCutOff;
-    private boolean wasEverSound;
+    private boolean isPeersMapMarked;
+
+    /** Whether the peer's roster is on its way. Its targets come just before that. */
+    private boolean awaitsTargets;
+
+    private boolean hasHadStanding;
     private boolean vouched;
 
     PeerClaims(Role ownRole, String peerName, Role peerRole, BooleanSupplier mayHaveLapsed) {
@@ -62,6 +66,7 @@ public final class PeerClaims {
         WriteSet announced = tapped.announced();
         if (message instanceof MapAnnouncement announcement) {
             boolean vouches = !announcement.restoring();
+            isPeersMapMarked = announcement.restoring();
             owed.add(new Owed(announced, nowMillis + (greeted ? GRACE_MILLIS : 0), false, vouches));
             backlog = greeted ? backlog : announced;
             greeted = true;
@@ -70,14 +75,14 @@ public final class PeerClaims {
             peerIsRestoring = heartbeat.status().state() == ReplicaState.RESTORING;
             lackedByPeer = tapped.lacked();
             peerIsCutOff = heartbeat.status().cutOff();
-            wasEverSound |= !peerIsRestoring && (!isToDepot() || (!peerIsCutOff && lackedByPeer.isEmpty()));
+
             owed.add(new Owed(announced, nowMillis + GRACE_MILLIS, true, false));
-            if (heartbeat.status().state() == ReplicaState.CURRENT
-                    || heartbeat.status().newFleetRadius() > 0) {
-                relayedWord = relayedWord == null ? announced : relayedWord;
-            }
+
             lapse();
         }
+        awaitsTargets = (message instanceof StateMessage.Standing && !hasHadStanding)
+                || (awaitsTargets && !(message instanceof StateMessage.Listings));
+        hasHadStanding |= message instanceof StateMessage.Standing;
         up |= message instanceof CommonHeads;
     }
 
@@ -117,8 +122,9 @@ public final class PeerClaims {
         return peerIsCutOff && !peerIsRestoring;
     }
 
-    boolean streamsFromRestoringDepot() {
-        return isToDepot() && peerIsRestoring && isStreaming();
+    /** A depot that is restoring only for its roll call does not mark its maps. */
+    boolean isToOwnDepotThatIsNotLevel() {
+        return isTrainsOwnDepot && peerIsRestoring && isPeersMapMarked;
     }
 
     /** What the peer held when the link came up, until all of that has been crossed off. */
@@ -127,18 +133,15 @@ public final class PeerClaims {
     }
 
     /** The backlog that the depot at the other end was owed by a third, as of its last heartbeat. */
-    WriteSet lackedByDepot() {
-        return isToDepot() && isStreaming() ? lackedByPeer : WriteSet.EMPTY;
+    TappedMessage.Lacked lackedByDepot() {
+        return isToDepot() && isStreaming() && (isTrainsOwnDepot || !awaitsTargets)
+                ? lackedByPeer
+                : TappedMessage.Lacked.NOTHING;
     }
 
-    /** Whether the replica has shown all that the peer held at a time when that was sound. */
+    /** Whether the replica has shown all that the peer held at a time when that was level. */
     boolean hasVouched() {
-        return vouched && wasEverSound;
-    }
-
-    /** Whether the replica shows all that a neighbour held at a time when that was current, or keeping up with one that was. */
-    boolean hasRelayedWord(WriteSet shown) {
-        return relayedWord != null && shown.containsAll(relayedWord);
+        return vouched;
     }
 
     void crossOff(WriteSet shown) {

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
+import tideline.simulator.audit.TappedMessage.Lacked;
 import tideline.simulator.model.Ledger;
 import tideline.simulator.model.Violation;
 import tideline.simulator.model.WriteSet;
@@ -19,6 +20,9 @@ public final class StateAudit {
     /** @param own this replica's own writes, which it lacked */
     private record Debt(PeerClaims link, WriteSet backlog, WriteSet own) {}
 
+    /** For the news that a link has ended to reach another depot, and for that one's answer. */
+    private static final long TELLING_MILLIS = 5_000;
+
     private final Ledger ledger;
     private final ReplicaSettings settings;
     private final List<PeerClaims> links = new ArrayList<>();
@@ -27,6 +31,7 @@ public final class StateAudit {
     /** By the peer's name: what it held as its last link came up, which must be shown whatever becomes of that link. */
     private final Map<String, Debt> debts = new LinkedHashMap<>();
 
+    private final Map<String, Long> lastUpMillis = new LinkedHashMap<>();
     private boolean neverRestored;
     private final Set<String> fellows = new TreeSet<>();
     private final Set<String> retired;
@@ -70,20 +75,23 @@ public final class StateAudit {
         return neverRestored;
     }
 
-    public WriteSet backlogOwedByOthersThan(PeerClaims excepted, WriteSet shown, long nowMillis) {
+    public Lacked backlogOwedByOthersThan(PeerClaims excepted, WriteSet shown, long nowMillis) {
         for (PeerClaims link : links) {
             if (link != excepted && link.isToDepot() && link.isUp(nowMillis) && link.isOverdue(nowMillis)) {
                 link.crossOff(shown);
                 if (!link.backlog().isEmpty()) {
-                    return link.backlog().minus(shown);
+                    return new Lacked(link.peerName(), link.backlog().minus(shown));
                 }
             }
         }
-        return WriteSet.EMPTY;
+        return Lacked.NOTHING;
     }
 
     public void check(ReplicaState state, WriteSet shown, long nowMillis) {
-        neverRestored = neverRestored && neighbours.stream().noneMatch(link -> link.hasRelayedWord(shown));
+        for (PeerClaims neighbour : neverRestored ? neighbours : List.<PeerClaims>of()) {
+            neighbour.crossOff(shown);
+            neverRestored &= !neighbour.hasVouched();
+        }
         boolean linkedToDepot = false;
         for (PeerClaims link : links) {
             if (neverRestored) {
@@ -92,7 +100,8 @@ public final class StateAudit {
             }
             if (link.isUp(nowMillis)) {
                 linkedToDepot |= link.isToDepot() && (settings.role() == Role.DEPOT || !link.isPeerOffline());
-                if (state == ReplicaState.CURRENT) {
+                lastUpMillis.put(link.peerName(), nowMillis);
+                if (state == ReplicaState.CURRENT && link.isToDepot()) {
                     checkCurrent(link, shown, nowMillis);
                 }
             }
@@ -126,9 +135,14 @@ public final class StateAudit {
     }
 
     private void checkCurrent(PeerClaims link, WriteSet shown, long nowMillis) {
-        Violation.unless(!link.streamsFromRestoringDepot(), "it says current while its depot is restoring");
-        if (!link.lackedByDepot().isEmpty()) {
-            ledger.requireWithin(link.lackedByDepot(), shown, "it says current while its depot lacks a backlog");
+        Violation.unless(!link.isToOwnDepotThatIsNotLevel(), "it says current while its depot is restoring");
+        Lacked lacked = link.lackedByDepot();
+        // A depot that hears the holder itself is held to what that has announced to it. Clones share one target.
+        boolean hearsHolder = settings.role() == Role.DEPOT
+                && (lastUpMillis.getOrDefault(lacked.holder(), Long.MIN_VALUE) > nowMillis - TELLING_MILLIS
+                        || link.mayHaveLapsed());
+        if (!lacked.writes().isEmpty() && !hearsHolder) {
+            ledger.requireWithin(lacked.writes(), shown, "it says current while its depot lacks a backlog");
         }
         if (link.isOverdue(nowMillis)) {
             link.crossOff(shown);

@@ -9,4 +9,8 @@ import tideline.sync.wire.Message;
  * @param announced what its map, or else its log, held
  * @param lacked a backlog that it was owed by a third depot
  */
-public record TappedMessage(Message message, WriteSet announced, WriteSet lacked) {}
+public record TappedMessage(Message message, WriteSet announced, Lacked lacked) {
+    public record Lacked(String holder, WriteSet writes) {
+        public static final Lacked NOTHING = new Lacked("", WriteSet.EMPTY);
+    }
+}

@@ -10,6 +10,10 @@ public enum Milestone {
     VERDICT_AHEAD,
     VERDICT_BELOW_CUTOFF,
     SNAPSHOT_INSTALLED,
+
+    /** A replica on an empty disk has ended its roll call, and been held against what its last disk had. */
+    ROLL_CALL_CHECKED,
+
     SNAPSHOT_RESUMED,
     SWITCHED_TO_COMPACTED,
     COMPACTED_INSTALLED,

@@ -2,15 +2,16 @@ package tideline.simulator.world;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import tideline.simulator.model.WriteSet;
-import tideline.sync.metadata.Claim;
 import tideline.sync.metadata.Memo;
 import tideline.sync.metadata.ReplicaMetadata;
-import tideline.sync.metadata.SavedGaps;
+import tideline.sync.metadata.SavedState;
+import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.Role;
 import tideline.sync.model.Wait;
-import tideline.sync.wire.UpstreamLag;
+import tideline.sync.wire.Target;
 
 /**
  * Runs {@code accept-loss} on a healed fleet, but only where it can be shown that no wait would help: a replica knows of
@@ -38,7 +39,7 @@ public final class Operator {
         WriteSet surviving =
                 WriteSet.union(fleet.machines().stream().map(Machine::held).toList());
         List<Machine> stuck = fleet.machines().stream()
-                .filter(machine -> gapsOf(machine).claims().stream().anyMatch(claim -> isHopeless(claim, surviving)))
+                .filter(machine -> waitsInVain(stateOf(machine), surviving))
                 .toList();
         if (stuck.isEmpty()) {
             stuck = depotToStartAgainFrom().stream().toList();
@@ -46,21 +47,6 @@ public final class Operator {
         stuck.forEach(Machine::acceptLoss);
         nextLookMillis = fleet.nowMillis() + (stuck.isEmpty() ? 1_000 : PATIENCE_MILLIS);
         return !stuck.isEmpty();
-    }
-
-    private boolean isHopeless(Claim claim, WriteSet surviving) {
-        WriteSet heads = WriteSet.of(claim.writes().heads().stream()
-                .filter(head -> !head.equals(UpstreamLag.UNNAMED))
-                .mapToInt(fleet.ledger()::numberOf));
-        return !surviving.containsAll(heads) && !mustLapse(claim);
-    }
-
-    /** Every depot's return is reported throughout the fleet, unless a namesake is in the way. */
-    private boolean mustLapse(Claim claim) {
-        return !fleet.hasClones()
-                && fleet.machinesThatAre(Role.DEPOT).stream()
-                        .anyMatch(
-                                depot -> depot.toString().equals(claim.holder().name()));
     }
 
     private Optional<Machine> depotToStartAgainFrom() {
@@ -71,12 +57,13 @@ public final class Operator {
         // Damage can leave a gap whose writes nothing names, so that no train can be known to have filled it.
         Optional<Machine> damaged = depots.stream()
                 .filter(Machine::hasHadDamage)
-                .filter(depot -> gapsOf(depot).claims().isEmpty()
+                .filter(depot -> stateOf(depot).losses().lost().isEmpty()
                         && depot.status().waitingFor().stream()
                                 .anyMatch(wait -> wait.reason() == Wait.Reason.LOST_WRITES))
                 .findFirst();
         boolean isNoneSound = fleet.machines().stream()
-                .allMatch(machine -> isRestoring(machine) && !gapsOf(machine).newFleet());
+                .allMatch(machine ->
+                        isRestoring(machine) && !stateOf(machine).disk().newFleet());
         return damaged.or(() -> depots.stream().filter(_ -> isNoneSound).findFirst());
     }
 
@@ -84,7 +71,20 @@ public final class Operator {
         return machine.state() == ReplicaState.RESTORING;
     }
 
-    private static SavedGaps gapsOf(Machine machine) {
-        return Memo.load(machine.disk()) instanceof ReplicaMetadata saved ? saved.gaps() : SavedGaps.NONE;
+    /** A depot's return ends its targets throughout the fleet, unless the previous release or a namesake is in the way. */
+    private boolean waitsInVain(SavedState state, WriteSet surviving) {
+        boolean mustLapse = !fleet.hasClones()
+                && fleet.machines().stream()
+                        .allMatch(machine -> machine.settings().linkVersion() == ProtocolVersions.NEWEST);
+        Stream<Target> targets = Stream.concat(state.backlogs().stream(), state.ownWrites().stream());
+        return Stream.concat(
+                        Stream.of(state.losses().lost()),
+                        targets.filter(_ -> !mustLapse).map(Target::writes))
+                .anyMatch(writes -> !surviving.containsAll(
+                        WriteSet.of(writes.heads().stream().mapToInt(fleet.ledger()::numberOf))));
+    }
+
+    private static SavedState stateOf(Machine machine) {
+        return Memo.load(machine.disk()) instanceof ReplicaMetadata saved ? saved.state() : SavedState.BLANK;
     }
 }

@@ -15,6 +15,7 @@ import tideline.simulator.audit.PeerClaims;
 import tideline.simulator.audit.StateAudit;
 import tideline.simulator.audit.StorageAudit;
 import tideline.simulator.audit.StoreImage;
+import tideline.simulator.audit.TappedMessage;
 import tideline.simulator.model.StoreContents;
 import tideline.simulator.model.WriteSet;
 import tideline.simulator.store.MemoryStore;
@@ -132,7 +133,7 @@ public final class SimulatedProcess {
         return new WireTap(fleet, this, machine, peer);
     }
 
-    WriteSet backlogOwedByOthersThan(PeerClaims link) {
+    TappedMessage.Lacked backlogOwedByOthersThan(PeerClaims link) {
         return stateAudit.backlogOwedByOthersThan(link, store.shown().writes(), fleet.nowMillis());
     }
 

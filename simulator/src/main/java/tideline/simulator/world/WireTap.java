@@ -75,6 +75,11 @@ final class WireTap {
                         Set.copyOf(upstream.path()).size() == upstream.path().size(),
                         "a train follows itself: %s",
                         upstream);
+            case Message.MapAnnouncement map
+            when !map.restoring() -> {
+                process.auditState();
+                Violation.unless(!process.stateAudit().neverRestored(), "it vouches for an empty disk");
+            }
             case Message.Heartbeat heartbeat -> {
                 checkUnsent(heartbeat.unsentWrites());
                 return new TappedMessage(
@@ -82,7 +87,7 @@ final class WireTap {
             }
             default -> {}
         }
-        return new TappedMessage(message, process.held(), WriteSet.EMPTY);
+        return new TappedMessage(message, process.held(), TappedMessage.Lacked.NOTHING);
     }
 
     void receivedBytes(long nowMillis) {

@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tideline.sync.model.Role;
 import tideline.sync.wire.ReportChanges;
 import tideline.sync.wire.ReportChanges.Edition;
 import tideline.sync.wire.Sighting;
@@ -22,19 +21,13 @@ final class DepotReport {
 
     private final String depot;
     private final long instance;
-    private final Reach reach;
     private final Map<String, Numbered<Sighting>> sightings = new LinkedHashMap<>();
     private final SequencedMap<Long, Numbered<Edition>> inherited = new LinkedHashMap<>();
-    private @Nullable List<Sighting> notable;
     private long sequence;
     private long confirmedMillis = Long.MIN_VALUE;
 
     DepotReport(String depot, long instance) {
-        this(depot, instance, new Reach());
-    }
 
-    DepotReport(String depot, long instance, Reach reach) {
-        this.reach = reach;
         this.depot = depot;
         this.instance = instance;
     }
@@ -68,14 +61,6 @@ final class DepotReport {
         return sightings.values().stream().map(Numbered::value);
     }
 
-    Stream<Sighting> depots() {
-        return notable().filter(each -> each.build().role() == Role.DEPOT);
-    }
-
-    Stream<Sighting> uploading() {
-        return notable().filter(Sighting::isUploading);
-    }
-
     Stream<Edition> inherited() {
         return inherited.values().stream().map(Numbered::value);
     }
@@ -89,10 +74,6 @@ final class DepotReport {
     /** When its depot was last known to be running, and so to stand by it. */
     long confirmedMillis() {
         return confirmedMillis;
-    }
-
-    Reach reach() {
-        return reach;
     }
 
     void confirm(long atMillis) {
@@ -146,16 +127,6 @@ final class DepotReport {
         trim();
     }
 
-    /** These few are asked for at every step while a replica is restoring. */
-    private Stream<Sighting> notable() {
-        if (notable == null) {
-            notable = sightings()
-                    .filter(each -> each.build().role() == Role.DEPOT || each.isUploading())
-                    .toList();
-        }
-        return notable.stream();
-    }
-
     private void noteInherited(Edition edition) {
         inherited.putLast(edition.instance(), new Numbered<>(edition, sequence));
         if (inherited.size() > ReportChanges.MOST_INHERITED) {
@@ -165,7 +136,7 @@ final class DepotReport {
 
     /** After every change. Those gone longest are forgotten first, a tenth at a time. Every copy does so by itself. */
     private void trim() {
-        notable = null;
+
         if (size() > ReportChanges.MOST_SIGHTINGS) {
             List<Sighting> forgotten = sightings()
                     .sorted(comparing(Sighting::isLinked).thenComparingLong(Sighting::heardMillis))

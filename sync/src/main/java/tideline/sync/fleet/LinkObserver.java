@@ -18,9 +18,8 @@ final class LinkObserver {
 
     static Sighting sight(Session session, Sighting.Presence presence, long missingWrites) {
         Link link = session.link();
-        boolean hasNeighbours = session.neighbouring().peerPlace() != null;
-        long instance =
-                session.isDepot() ? link.instance() : session.heard().uploadRound(hasNeighbours, link.heardMillis());
+
+        long instance = session.isDepot() ? link.instance() : session.heard().hasDeliveredAny() ? 0 : 1;
         var build = new Sighting.Build(link.role(), instance, link.version(), link.release());
         String follows = session.neighbouring().peerPlace() instanceof TreePlace place ? place.parent() : null;
         Sighting.Progress progress = session.heard().heartbeat() instanceof Heartbeat beat

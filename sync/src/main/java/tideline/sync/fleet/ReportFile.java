@@ -7,7 +7,6 @@ import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
 import tideline.base.bytes.MalformedException;
 import tideline.base.disk.ChecksummedFile;
-import tideline.sync.fleet.CallersRetirements.Told;
 import tideline.sync.host.DiskRoom;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
@@ -26,35 +25,30 @@ final class ReportFile {
     /** After a crash, links are taken to have ended at the last save. A depot that is logging keeps that recent. */
     private static final long REFRESH_MILLIS = 60_000;
 
-    private record Contents(long wallMillis, List<ReportChanges> reports, List<Told> retirements) {
+    private record Contents(long wallMillis, List<ReportChanges> reports) {
         ByteWriter write() {
-            return new ByteWriter()
-                    .varLong(VERSION)
-                    .signedLong(wallMillis)
-                    .list(reports, ReportChanges::writeTo)
-                    .list(retirements, Told::writeTo);
+            return new ByteWriter().varLong(VERSION).signedLong(wallMillis).list(reports, ReportChanges::writeTo);
         }
 
         static Contents readFrom(ByteReader in) {
             MalformedException.unless(in.varLong() == VERSION, "unknown version");
-            return new Contents(
-                    in.signedLong(),
-                    in.list(ReportChanges::readFrom),
-                    in.remaining() == 0 ? List.of() : in.list(Told::readFrom));
+            var contents = new Contents(in.signedLong(), in.list(ReportChanges::readFrom));
+            // Release 0.3.0 went on to say who had told it of each retirement.
+            in.skip(in.remaining());
+            return contents;
         }
     }
 
     private final Environment env;
     private final ReportTable table;
-    private final CallersRetirements retirements;
     private long intervalMillis = INTERVAL_MILLIS;
     private long triedMillis;
     private long changesSaved = -1;
     private long logEndSaved;
     private int underWay;
 
-    ReportFile(Environment env, ReportTable table, CallersRetirements retirements) {
-        this.retirements = retirements;
+    ReportFile(Environment env, ReportTable table) {
+
         this.env = env;
         this.table = table;
         triedMillis = env.nowMillis() - INTERVAL_MILLIS;
@@ -72,7 +66,6 @@ final class ReportFile {
         ChecksummedFile.parse(bytes, Contents::readFrom).ifPresent(saved -> {
             long downMillis = Math.max(0, env.loop().wallMillis() - saved.wallMillis());
             saved.reports().forEach(report -> table.apply(report, env.nowMillis() - downMillis));
-            saved.retirements().forEach(told -> retirements.note(told.certificate(), told.names()));
         });
     }
 
@@ -89,15 +82,7 @@ final class ReportFile {
 
     /** @param then runs whether or not it could be written */
     void save(Runnable then) {
-        save(false, then);
-    }
 
-    /** For when the file says that a replica is retired, and that is no longer true. None at all is then better. */
-    void saveOrDelete() {
-        save(true, () -> {});
-    }
-
-    private void save(boolean mustNotStay, Runnable then) {
         underWay++;
         triedMillis = env.nowMillis();
         logEndSaved = env.log().extent().end();
@@ -106,19 +91,10 @@ final class ReportFile {
                 env.loop().wallMillis(),
                 table.all().stream()
                         .map(report -> report.changesAfter(0, triedMillis))
-                        .toList(),
-                retirements.all());
+                        .toList());
         Supplier<Integer> write = () -> {
             byte[] bytes = ChecksummedFile.toBytes(contents.write());
-            boolean isSaved = false;
-            try {
-                isSaved = DiskRoom.suffices(() -> env.storage().disk().replace(NAME, bytes));
-            } finally {
-                if (!isSaved && mustNotStay) {
-                    env.storage().disk().delete(NAME);
-                    env.storage().disk().syncFolder();
-                }
-            }
+            boolean isSaved = DiskRoom.suffices(() -> env.storage().disk().replace(NAME, bytes));
             return isSaved ? bytes.length : 0;
         };
         env.offloadOptional(Lane.UPKEEP, "saving the view of the fleet", write, written -> {

@@ -82,11 +82,6 @@ final class ReportTable {
         return live.containsKey(report.instance());
     }
 
-    /** 0 for this depot's own, and for one that is not live. */
-    int linksTo(DepotReport report) {
-        return live.get(report.instance()) instanceof Way way ? way.links() : 0;
-    }
-
     /** Whether it is the report of this depot or of one that is linked to it, which no third may speak for. */
     boolean isFirstHand(long instance) {
         return instance == own.instance() || linkedDepots.contains(instance);
@@ -145,9 +140,8 @@ final class ReportTable {
         }
         if (news.after() == 0) {
             // It comes whole with each new link.
-            Reach reach = get(instance) instanceof DepotReport earlier ? earlier.reach() : new Reach();
-            reach.noteBreak();
-            byInstance.put(instance, new DepotReport(news.depot(), instance, reach));
+
+            byInstance.put(instance, new DepotReport(news.depot(), instance));
         }
         DepotReport report = Objects.requireNonNull(get(instance));
         report.apply(news, sentMillis);

@@ -37,11 +37,6 @@ public final class HandshakeQueue {
         return true;
     }
 
-    /** Whether some caller has done its part, and takes its link to be up. */
-    public boolean hasUnfinished() {
-        return !toFinish.isEmpty();
-    }
-
     private void rest() {
         isResting = true;
         env.loop().schedule(0, this::admitNext);

@@ -10,7 +10,6 @@ import tideline.base.ReleaseVersion;
 import tideline.base.bytes.MalformedException;
 import tideline.sync.host.Connection;
 import tideline.sync.host.Environment;
-import tideline.sync.metadata.Claim;
 import tideline.sync.metadata.FleetMembership;
 import tideline.sync.model.ReplicaEvent;
 import tideline.sync.model.Role;
@@ -177,9 +176,9 @@ public final class Link implements Connection.Listener, Peer {
         return Objects.requireNonNull(hello()).instance();
     }
 
-    /** Who it is, for what must be remembered of it after the link has ended. */
-    public Claim.Holder holder() {
-        return new Claim.Holder(name(), instance(), connection.certificate());
+    /** See {@link Connection#certificate}. */
+    public String certificate() {
+        return connection.certificate();
     }
 
     /** The version of the peer's release, if it has said. It tells only depots. */

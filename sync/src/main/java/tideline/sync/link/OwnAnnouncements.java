@@ -6,7 +6,6 @@ import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
 import tideline.sync.catchup.Outbound;
 import tideline.sync.host.Environment;
-import tideline.sync.model.ReplicaState;
 import tideline.sync.model.Role;
 import tideline.sync.state.PeerAnnouncements;
 import tideline.sync.wire.Message.Heartbeat;
@@ -31,7 +30,7 @@ public final class OwnAnnouncements {
     private final Peer peer;
     private final PeerAnnouncements heard;
     private final Outbound outbound;
-    private final BooleanSupplier isRestoring;
+    private final BooleanSupplier withholdsWord;
     private @Nullable PeerStatus status;
     private long heartbeatMillis;
     private MapAnnouncement map;
@@ -51,12 +50,6 @@ public final class OwnAnnouncements {
     private long queuedBytes;
     private long nextMapAheadMillis = Long.MIN_VALUE;
 
-    /** Whether the peer had yet to confirm a heartbeat's position when the next was due. */
-    private boolean isPeerLate;
-
-    /** Whether this is a depot that is offline, or behind a linked depot other than the peer. */
-    private boolean isUnsound;
-
     /** @param map as it was in the handshake */
     OwnAnnouncements(
             Environment env,
@@ -64,23 +57,18 @@ public final class OwnAnnouncements {
             MapAnnouncement map,
             PeerAnnouncements heard,
             Outbound outbound,
-            BooleanSupplier isRestoring) {
+            BooleanSupplier withholdsWord) {
         this.env = env;
         this.peer = peer;
         this.map = map;
         this.heard = heard;
         this.outbound = outbound;
-        this.isRestoring = isRestoring;
+        this.withholdsWord = withholdsWord;
         mapMillis = env.nowMillis();
-        isUnsound = env.isDepot() && map.restoring();
     }
 
     public long mapMillis() {
         return mapMillis;
-    }
-
-    public boolean isPeerLate() {
-        return isPeerLate;
     }
 
     /** A depot that was last told that it could have a delta would wait for one for ever, and take no snapshot. */
@@ -89,7 +77,7 @@ public final class OwnAnnouncements {
     }
 
     public void sendMap(boolean urgent) {
-        map = new MapAnnouncement(env.newest(), !isOwedNothing(), urgent, peerNeedsSnapshot());
+        map = new MapAnnouncement(env.newest(), withholdsWord.getAsBoolean(), urgent, peerNeedsSnapshot());
         mapMillis = env.nowMillis();
         positionBeforeMap = position;
         peer.send(map);
@@ -97,29 +85,15 @@ public final class OwnAnnouncements {
     }
 
     /** A dialler's first map goes before it has seen the peer's, and a neighbour that believed it would give up its snapshot. */
-    void warnOfSnapshot() {
+    public void warnOfSnapshot() {
         if (!map.needsSnapshot() && peerNeedsSnapshot()) {
             sendMap(false);
         }
     }
 
-    /** Whether the peer may take this replica's word for it that there is no more to restore. */
-    public boolean isOwedNothing() {
-        return !isRestoring.getAsBoolean() && !isUnsound;
-    }
-
-    /**
-     * A peer that is restoring is given that word as soon as it is true, with a map that has what was caught up on. A depot
-     * is also told when it is taken back, since it may have been given before this one knew that the peer had lost its disk.
-     */
-    void noteSoundness(boolean isSound) {
-        isUnsound = !isSound;
-        boolean isWanted = heard.status() instanceof PeerStatus theirs && theirs.state() == ReplicaState.RESTORING;
-        if (isWanted && map.restoring() && isOwedNothing()) {
-            sendMap(true);
-        } else if (isWanted && !map.restoring() && isUnsound && peer.role() == Role.DEPOT) {
-            sendMap(false);
-        }
+    /** Whether the last map told the peer not to take it for all that there is to restore. */
+    public boolean isWordWithheld() {
+        return map.restoring();
     }
 
     /** Positions mean nothing once their link has ended, so a train that has missed one is told what it stood for. */
@@ -172,8 +146,9 @@ public final class OwnAnnouncements {
     }
 
     void sendHeartbeat(PeerStatus now, long unsentWrites) {
-        if (env.nowMillis() - heartbeatMillis >= Heartbeat.INTERVAL_MILLIS) {
-            isPeerLate = status != null && !outbound.isConfirmedThrough(position);
+        if (peer.role() == Role.DEPOT && status != null && hasUnnamedLag(status) && !hasUnnamedLag(now)) {
+            // Those writes have come, and can now be named. A train learns of them from the position.
+            sendMap(true);
         }
         status = now;
         queuedBytes = 0;
@@ -201,5 +176,9 @@ public final class OwnAnnouncements {
 
     private static List<Integer> hopsOf(PeerStatus status) {
         return status.lags().stream().map(UpstreamLag::hops).toList();
+    }
+
+    private static boolean hasUnnamedLag(PeerStatus status) {
+        return status.lags().stream().anyMatch(lag -> lag.witness().equals(UpstreamLag.UNNAMED));
     }
 }

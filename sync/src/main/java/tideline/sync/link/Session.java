@@ -13,7 +13,6 @@ import tideline.sync.catchup.Outbound;
 import tideline.sync.commit.Applier;
 import tideline.sync.commit.Confirmations;
 import tideline.sync.host.Environment;
-import tideline.sync.metadata.Claim;
 import tideline.sync.model.ReplicaStatus;
 import tideline.sync.model.Role;
 import tideline.sync.retention.Reclaimer;
@@ -21,16 +20,13 @@ import tideline.sync.state.PeerAnnouncements;
 import tideline.sync.state.ReplicaStateTracker;
 import tideline.sync.state.Surroundings;
 import tideline.sync.wire.Message;
-import tideline.sync.wire.Message.AbsentDepots;
 import tideline.sync.wire.Message.Arrived;
-import tideline.sync.wire.Message.Awaiting;
 import tideline.sync.wire.Message.CommonHeads;
 import tideline.sync.wire.Message.CompareWrites;
 import tideline.sync.wire.Message.Comparison;
 import tideline.sync.wire.Message.Continuation;
 import tideline.sync.wire.Message.DefinitionNews;
 import tideline.sync.wire.Message.DiskDoubted;
-import tideline.sync.wire.Message.Fellows;
 import tideline.sync.wire.Message.FleetClock;
 import tideline.sync.wire.Message.FleetNews;
 import tideline.sync.wire.Message.GapNews;
@@ -38,11 +34,9 @@ import tideline.sync.wire.Message.Heartbeat;
 import tideline.sync.wire.Message.HeldByDepots;
 import tideline.sync.wire.Message.Hello;
 import tideline.sync.wire.Message.HoldReclaiming;
-import tideline.sync.wire.Message.LetOff;
 import tideline.sync.wire.Message.MapAnnouncement;
 import tideline.sync.wire.Message.MapAtHeartbeat;
 import tideline.sync.wire.Message.MembershipUpdate;
-import tideline.sync.wire.Message.Overdue;
 import tideline.sync.wire.Message.PeerStatus;
 import tideline.sync.wire.Message.PrefixHeld;
 import tideline.sync.wire.Message.ProbeWrites;
@@ -61,13 +55,11 @@ import tideline.sync.wire.Message.WaitQuoted;
 import tideline.sync.wire.Message.WaitWanted;
 import tideline.sync.wire.Message.WritesCompared;
 import tideline.sync.wire.Peer;
-import tideline.sync.wire.UpstreamLag;
 
 /** A link that is up: a stream each way if either end wants them, and the heartbeats and maps that go beside them. */
 public final class Session implements Link.Handler, Inbound.Listener, Surroundings.LinkedPeer {
     /** Decides what needs a view of all the links. */
     public interface Owner {
-        boolean isRestoring();
 
         /** Something was heard that may make the published state untrue, which cannot wait for the next settling. */
         void reconsider();
@@ -78,25 +70,11 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
 
         void onFleetNews(Session from, FleetNews news);
 
-        void onFellows(Session from, Fellows fellows);
-
-        void onLetOff(Session from, LetOff letOff);
-
         /** See {@link Inbound.Listener#settlesForSnapshot}. */
         boolean settlesForSnapshotFrom(Session offering, long offeredMillis);
 
         /** See {@link Inbound.Listener#isSnapshotOverdue}. */
         boolean isSnapshotOverdueFrom(Session offering);
-    }
-
-    /**
-     * What a depot tells one peer that it lacks.
-     *
-     * @param absentDepots those that the lags are for, if none of them is linked
-     * @param isSound whether it is neither offline, nor behind a linked depot other than that peer
-     */
-    public record Lags(List<UpstreamLag> list, List<String> absentDepots, boolean isSound) {
-        public static final Lags NONE = new Lags(List.of(), List.of(), true);
     }
 
     private final Environment env;
@@ -111,8 +89,6 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
     private final Outbound outbound;
     private final ReclaimExchange reclaiming;
     private final NeighbourExchange neighbouring;
-    private final AskingExchange askings;
-    private final GapExchange gaps;
     private final DefinitionExchange definitions;
     private final TimeExchange time;
     private final TagCheck tagCheck;
@@ -158,10 +134,10 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
         revocations = new RevocationExchange(env, link);
         reclaiming = new ReclaimExchange(env, reclaimer, link, inbound.staged());
         neighbouring = new NeighbourExchange(env, link, outbound, confirmations);
-        askings = new AskingExchange(env, link);
+
         outdatedPeer = OutdatedPeer.of(link, heard.announcement().newest(), env);
-        told = new OwnAnnouncements(env, link, sent, heard, outbound, owner::isRestoring);
-        gaps = new GapExchange(env, link, told);
+        told = new OwnAnnouncements(env, link, sent, heard, outbound, () -> state().withholdsWord());
+
         tagCheck = new TagCheck(
                 env,
                 link,
@@ -178,9 +154,6 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
         }
         confirmations.checkFirst(link, heldByPeer());
         notePeerHolds(heard.announcement());
-        if (link.isNeighbour()) {
-            told.warnOfSnapshot();
-        }
     }
 
     void add(LinkFeature feature) {
@@ -221,22 +194,34 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
         return neighbouring;
     }
 
-    public AskingExchange askings() {
-        return askings;
+    @Override
+    public String name() {
+        return link.name();
     }
 
     @Override
-    public boolean hasAnswered(long asking) {
-        return askings.hasAnswered(asking);
-    }
-
-    public GapExchange gaps() {
-        return gaps;
+    public String certificate() {
+        return link.certificate();
     }
 
     @Override
-    public Claim.Holder holder() {
-        return link.holder();
+    public boolean isAnswering() {
+        return link.isAnswering();
+    }
+
+    @Override
+    public StateFeature state() {
+        return feature(StateFeature.class);
+    }
+
+    /** For a feature that has heard something which may change the replica's state. */
+    void reconsider() {
+        if (isDepot() || !env.isDepot()) {
+            owner.reconsider();
+        } else {
+            // A depot hears from thousands of trains, and none of them can make it any less current.
+            env.changed();
+        }
     }
 
     @Override
@@ -247,11 +232,6 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
     /** Whether there is a later link to the same name. */
     public void supersede(boolean isSuperseded) {
         superseded = isSuperseded;
-    }
-
-    @Override
-    public boolean hasNamedDepots() {
-        return gaps.hasNamedFellows();
     }
 
     public WriteTally tally() {
@@ -316,8 +296,7 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
             when link.isNeighbour() -> throw new MalformedException("a neighbour speaks as a depot");
             case TreePlace place -> neighbouring.on(place);
             case HeldByDepots held -> neighbouring.on(held);
-            case UploadsAwaited awaited -> askings.on(awaited);
-            case UploadsDelivered delivered -> askings.on(delivered);
+
             case HoldReclaiming hold -> reclaiming.on(hold);
             case ReclaimedMap reclaimed -> {
                 reclaiming.on(reclaimed);
@@ -329,26 +308,26 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
             case MapAnnouncement announcement -> {
                 heard.on(announcement);
                 notePeerHolds(announcement);
-                owner.reconsider();
+                reconsider();
             }
             case FleetClock clock -> time.on(clock);
             case Heartbeat heartbeat -> {
                 time.on(heartbeat, isDepot());
                 boolean streams = wanted || heartbeat.status().wantsStream();
-                boolean isFirst = heard.heartbeat() == null;
-                long dueMillis = dueMillis();
+
                 heard.on(heartbeat, streams || isOwnDepot());
-                // Reconsidering visits every link, which a depot cannot do for each heartbeat of thousands of trains.
-                if (isFirst || isDepot() || !env.isDepot() || dueMillis() < dueMillis) {
-                    owner.reconsider();
-                } else {
-                    env.changed();
-                }
+                reconsider();
             }
             case Message.Tagged tagged ->
                 MalformedException.unless(
                         features.stream().anyMatch(feature -> feature.on(tagged)), "a message out of place");
-            case GapNews news -> on(news);
+            case MapAtHeartbeat named -> {
+                heard.on(named);
+                reconsider();
+            }
+            case DiskDoubted doubted -> heard.on(doubted);
+            case GapNews _, UploadsAwaited _, UploadsDelivered _ ->
+                MalformedException.unless(state().onUntagged(message), "a message of the previous version");
             case DefinitionNews news -> definitions.on(news);
             case FleetNews news -> owner.onFleetNews(this, news);
             case Revoked revoked -> revocations.on(revoked);
@@ -397,16 +376,6 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
 
     public void updateDeadlines() {
         heard.update(isJudgedAsStreaming());
-        heard.noteUnnamedUpload(mayBeUploadingSalvage());
-    }
-
-    /** A train offers that in place of its first verdict, which for other reasons may not come for long. */
-    private boolean mayBeUploadingSalvage() {
-        boolean mayOffer = heard.announcement().restoring()
-                && !inbound.hasHadVerdict()
-                && (heard.heartbeat() == null || isStreaming())
-                && link.ageMillis() < Heartbeat.SILENCE_MILLIS;
-        return !isDepot() && (inbound.isTakingSalvage() || mayOffer);
     }
 
     public void tickReclaiming() {
@@ -414,6 +383,7 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
     }
 
     public void pump() {
+        link.tellMembership();
         if (reopeningsSeen != confirmations.reopenings()) {
             reopeningsSeen = confirmations.reopenings();
             // Such a link is to a run that has probably ended, and whose disk may have gone with it.
@@ -437,13 +407,10 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
     }
 
     /** Sends a heartbeat if one is due, or if there is news that cannot wait for that. */
-    public void sendHeartbeatIfDue(ReplicaStateTracker.Report report, int root, Lags lags) {
+    public void sendHeartbeatIfDue(ReplicaStateTracker.Report report, int root) {
         link.tellMembership();
-        PeerStatus status =
-                new PeerStatus(report.state(), report.cutOff(), wanted, lags.list(), report.newFleetRadius(), root);
-
-        told.noteSoundness(lags.isSound());
-        if (gaps.tellAbsent(lags.absentDepots()) || told.isHeartbeatDue(status)) {
+        PeerStatus status = state().statusFor(report, wanted, root);
+        if (told.isHeartbeatDue(status)) {
             if (env.isDepot() && !isDepot() && isStreaming()) {
                 told.nameLatePosition();
             } else if (env.isDepot() && isStreaming()) {
@@ -545,32 +512,12 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
         return link.isInLongFrame();
     }
 
-    private void on(GapNews news) {
-        switch (news) {
-            case MapAtHeartbeat named -> heard.on(named);
-            case Overdue overdue -> heard.on(overdue);
-            case AbsentDepots absent -> heard.on(absent);
-            case DiskDoubted doubted -> heard.on(doubted);
-            case Awaiting awaiting -> gaps.on(awaiting);
-            case LetOff letOff -> owner.onLetOff(this, letOff);
-            case Fellows fellows -> {
-                gaps.onFellows();
-                owner.onFellows(this, fellows);
-            }
-        }
-        owner.reconsider();
-    }
-
     private long missingWrites() {
         if (isOwnDepot() && !isStreaming()) {
             return heard.missingFromMap();
         }
         boolean bringsFleetsWrites = isDepot() ? isStreaming() : link.isNeighbour() && wanted;
         return inbound.missingWrites() + (bringsFleetsWrites ? applier.unappliedWrites() : 0);
-    }
-
-    private long dueMillis() {
-        return heard.dueMillis(isJudgedAsStreaming(), heardMillis());
     }
 
     /** Whether the peer has said that its store is damaged, so that it may hold writes which it cannot read. */

@@ -9,13 +9,9 @@ public final class Memo {
 
     /** Null if it is missing or damaged. */
     public static @Nullable ReplicaMetadata load(Disk disk) {
-        ReplicaMetadata saved = withMarks(MemoRoom.load(disk), disk);
+        ReplicaMetadata saved = MemoRoom.load(disk);
         return saved != null && saved.lastContact() != null && !MemoSeal.isOn(disk)
                 ? saved.with(saved.lastContact().withLinks())
                 : saved;
-    }
-
-    private static @Nullable ReplicaMetadata withMarks(@Nullable ReplicaMetadata saved, Disk disk) {
-        return saved == null ? null : saved.with(BacklogMarks.claimsOn(disk, saved));
     }
 }

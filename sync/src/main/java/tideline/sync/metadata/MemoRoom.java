@@ -3,7 +3,6 @@ package tideline.sync.metadata;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +29,6 @@ final class MemoRoom {
     private record Kept(int number, byte[] memo) {}
 
     private final Disk disk;
-    private final BacklogMarks marks;
     private boolean mayBeInUse = true;
 
     /** By this run. */
@@ -38,7 +36,6 @@ final class MemoRoom {
 
     MemoRoom(Disk disk) {
         this.disk = disk;
-        this.marks = new BacklogMarks(disk);
     }
 
     /** What was saved after this memo for lack of room, or else the memo itself. */
@@ -49,25 +46,18 @@ final class MemoRoom {
     /** Null if the memo is missing or damaged. */
     static @Nullable ReplicaMetadata load(Disk disk) {
         byte[] memo = disk.readIfAble(ReplicaMetadata.FILE);
-        return memo == null || ReplicaMetadata.parse(memo) == null ? null : ReplicaMetadata.parse(latest(disk, memo));
+        return memo == null || MetadataFormats.parse(memo) == null ? null : MetadataFormats.parse(latest(disk, memo));
     }
 
     /** @param spareBytes how much larger a later one may be */
     void save(ReplicaMetadata metadata, int spareBytes) {
-        List<Claim> claims = metadata.gaps().claims();
         try {
             save(metadata.toBytes(), spareBytes);
-        } catch (DiskFullException full) {
-            mark(claims);
-            throw full;
         } catch (UncheckedIOException failure) {
             // The save still counts as failed, since an fsync that follows a failed one proves little.
-            if (!claims.isEmpty() && !keepsAfterFailure(metadata.toBytes())) {
-                mark(claims);
-            }
+            keepsAfterFailure(metadata.toBytes());
             throw failure;
         }
-        marks.clear(metadata);
     }
 
     void save(byte[] memo, int spareBytes) {
@@ -82,12 +72,6 @@ final class MemoRoom {
         int wantedBytes = 2 * Math.ceilDiv(memo.length + spareBytes, SECTOR_BYTES) * SECTOR_BYTES;
         if (mayBeInUse || reservedBytes < wantedBytes) {
             mayBeInUse = !DiskRoom.suffices(() -> clear(wantedBytes));
-        }
-    }
-
-    private void mark(List<Claim> claims) {
-        if (!claims.isEmpty() && load(disk) instanceof ReplicaMetadata saved) {
-            marks.mark(claims, saved);
         }
     }
 

@@ -151,7 +151,6 @@ public final class MetadataSaver {
                 || !Objects.equals(allHandedOutIn(saved), allHandedOutIn(metadata))
                 || !saved.membership().equals(metadata.membership())
                 || !saved.contacts().equals(metadata.contacts())
-                || !saved.depots().equals(metadata.depots())
                 || saved.leases().size() != metadata.leases().size()
                 || (atRest && !saved.confirmed().equals(metadata.confirmed()));
     }

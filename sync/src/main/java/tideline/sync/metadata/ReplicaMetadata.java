@@ -3,135 +3,70 @@ package tideline.sync.metadata;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
-import tideline.base.bytes.MalformedException;
+import tideline.base.bytes.FieldReader;
+import tideline.base.bytes.FieldWriter;
 import tideline.base.disk.ChecksummedFile;
 import tideline.base.disk.Disk;
 import tideline.clock.ClockMap;
-import tideline.sync.metadata.SavedGaps.Doubt;
 import tideline.sync.wire.Membership;
 
 /**
  * The little that a replica remembers besides its writes, in one checksummed file. Losing it is safe: the replica is
  * then restoring, and keeps its log until peers have confirmed it again.
  *
- * @param restoring for older releases. It follows from the gaps.
  * @param contacts the depots of its fleet that have answered at its peers' addresses
  * @param confirmed this replica's own writes that some peer has
- * @param confirmer on a depot, a peer that has confirmed all of those, or else empty
- * @param depots see {@link KnownDepots}. They and what follows come last, where the first release does not look.
  * @param doubted this replica's own writes that were confirmed, and that a depot was then found to lack
+ * @param confirmer on a depot, a peer that has confirmed all of those, or else empty
  * @param lastContact null unless the replica is cut off
  */
 public record ReplicaMetadata(
-        boolean restoring,
         Membership membership,
         List<Contact> contacts,
         ClockMap confirmed,
         List<Lease> leases,
-        List<KnownDepot> depots,
         ClockMap doubted,
         String confirmer,
-        SavedGaps gaps,
+        SavedState state,
         @Nullable LastContact lastContact) {
 
     public static final String FILE = "memo";
-    /** What 0.1.0 spoke, though it did not save that. */
-    private static final int FIRST_LINK_VERSION = 2;
 
-    private static final int VERSION = 4;
-
-    /**
-     * Saved among the contacts. An earlier release drops one that is not among its peers, and so saves a memo of its own as it
-     * starts. Otherwise it could hand writes out, and leave behind a memo which says that they never left.
-     */
-    private static final Contact NOBODY = new Contact("", "");
-
-    /** With no more known of its gaps than older releases save. */
-    public ReplicaMetadata(
-            boolean restoring,
-            Membership membership,
-            List<Contact> contacts,
-            ClockMap confirmed,
-            List<Lease> leases,
-            List<KnownDepot> depots,
-            ClockMap doubted) {
-        this(
-                restoring,
-                membership,
-                contacts,
-                confirmed,
-                leases,
-                depots,
-                doubted,
-                "",
-                restoring ? SavedGaps.NONE.doubting(Doubt.UNKNOWN) : SavedGaps.NONE,
-                null);
-    }
+    static final int VERSION = 5;
 
     public record Contact(String address, String name) {}
 
-    /** @param absentMillis roughly how long this replica has run without a link to it */
-    public record KnownDepot(String name, int version, long absentMillis, String certificate) {}
-
     public record Lease(String holder, long position) {}
 
-    /** Null if the file's bytes are damaged. */
-    public static @Nullable ReplicaMetadata parse(byte @Nullable [] bytes) {
-        return ChecksummedFile.parse(bytes, ReplicaMetadata::readFrom).orElse(null);
+    public SavedGaps gaps() {
+        return state.gaps();
     }
 
-    private static ReplicaMetadata readFrom(ByteReader in) {
-        MalformedException.unless(in.varLong() == VERSION, "unknown version");
-        boolean restoring = in.bool();
-        Membership membership = Membership.readFrom(in);
-        var released = new ReplicaMetadata(
-                restoring,
-                membership,
-                in.list(_ -> new Contact(in.string(), in.string())).stream()
-                        .filter(contact -> !contact.equals(NOBODY))
-                        .toList(),
-                ClockMap.readFrom(in),
-                in.list(_ -> new Lease(in.string(), in.varLong())),
-                in.remaining() == 0
-                        ? unnamedDepotsIn(membership)
-                        : in.list(_ -> new KnownDepot(in.string(), (int) in.upTo(Short.MAX_VALUE), in.varLong(), "")),
-                in.remaining() == 0 ? ClockMap.EMPTY : ClockMap.readFrom(in));
-        if (in.remaining() == 0) {
-            return released;
-        }
-        List<KnownDepot> certified = released.depots.stream()
-                .map(depot -> new KnownDepot(depot.name(), depot.version(), depot.absentMillis(), in.string()))
-                .toList();
+    public boolean restoring() {
+        return state.isRestoring();
+    }
+
+    static ReplicaMetadata readFrom(FieldReader in) {
         return new ReplicaMetadata(
-                released.restoring,
-                released.membership,
-                released.contacts,
-                released.confirmed,
-                released.leases,
-                certified,
-                released.doubted,
-                in.string(),
-                SavedGaps.readFrom(in),
-                in.remaining() > 0 && in.bool() ? LastContact.readFrom(in) : null);
-    }
-
-    /** All that the first release saved of the other depots is their hashes. */
-    private static List<KnownDepot> unnamedDepotsIn(Membership membership) {
-        return membership.depots().size() < 2
-                ? List.of()
-                : List.of(new KnownDepot(KnownDepots.UNNAMED, FIRST_LINK_VERSION, 0, ""));
+                in.value(1, Membership::readFrom),
+                in.values(2, Integer.MAX_VALUE, from -> new Contact(from.string(), from.string())),
+                in.value(3, ClockMap::readFrom),
+                in.values(4, Integer.MAX_VALUE, from -> new Lease(from.string(), from.varLong())),
+                in.value(5, ClockMap::readFrom),
+                in.string(6),
+                in.value(7, from -> SavedState.readFrom(new FieldReader(from))),
+                in.optional(8, LastContact::readFrom).orElse(null));
     }
 
     /** For a log that starts again with other positions, and may lack what this one had. */
     public ReplicaMetadata forNewLog() {
-        return doubting(Doubt.UNKNOWN, null);
+        return doubting(state.ofUnknownAge(), null);
     }
 
     /** Likewise, where the old log was set aside, and so can tell what this disk held. */
     public ReplicaMetadata afterDamage() {
-        return doubting(Doubt.DAMAGED, accountForNewLog());
+        return doubting(state.afterDamage(), accountForNewLog());
     }
 
     /**
@@ -139,7 +74,7 @@ public record ReplicaMetadata(
      * the log having them all is not: one that had links, or was saved while restoring, or says where a clock ended.
      */
     public @Nullable LastContact accountForNewLog() {
-        return restoring || lastContact == null || lastContact.hadLinks()
+        return restoring() || lastContact == null || lastContact.hadLinks()
                 ? null
                 : new LastContact(
                         lastContact.handedOut(),
@@ -157,56 +92,27 @@ public record ReplicaMetadata(
     }
 
     byte[] toBytes() {
-        ByteWriter out = new ByteWriter().varLong(VERSION).bool(restoring);
-        membership.writeTo(out);
-        out.list(
-                Stream.concat(contacts.stream(), Stream.of(NOBODY)).toList(),
-                (contact, _) -> out.string(contact.address()).string(contact.name()));
-        confirmed.writeTo(out);
-        out.list(leases, (lease, _) -> out.string(lease.holder()).varLong(lease.position()));
-        out.list(
-                depots,
-                (depot, _) -> out.string(depot.name()).varLong(depot.version()).varLong(depot.absentMillis()));
-        doubted.writeTo(out);
-        depots.forEach(depot -> out.string(depot.certificate()));
-        gaps.writeTo(out.string(confirmer));
-        out.bool(lastContact != null);
-        if (lastContact != null) {
-            lastContact.writeTo(out);
-        }
-        return ChecksummedFile.toBytes(out);
-    }
-
-    ReplicaMetadata with(List<Claim> more) {
-        return new ReplicaMetadata(
-                restoring,
-                membership,
-                contacts,
-                confirmed,
-                leases,
-                depots,
-                doubted,
-                confirmer,
-                gaps.with(more),
-                lastContact);
+        ByteWriter bytes = new ByteWriter().varLong(VERSION);
+        new FieldWriter(bytes)
+                .value(1, membership::writeTo)
+                .values(
+                        2,
+                        contacts,
+                        (contact, to) -> to.string(contact.address()).string(contact.name()))
+                .value(3, confirmed::writeTo)
+                .values(4, leases, (lease, to) -> to.string(lease.holder()).varLong(lease.position()))
+                .value(5, doubted::writeTo)
+                .string(6, confirmer)
+                .value(7, to -> state.writeTo(new FieldWriter(to)))
+                .values(8, Stream.ofNullable(lastContact).toList(), LastContact::writeTo);
+        return ChecksummedFile.toBytes(bytes);
     }
 
     ReplicaMetadata with(LastContact other) {
-        return new ReplicaMetadata(
-                restoring, membership, contacts, confirmed, leases, depots, doubted, confirmer, gaps, other);
+        return new ReplicaMetadata(membership, contacts, confirmed, leases, doubted, confirmer, state, other);
     }
 
-    private ReplicaMetadata doubting(Doubt least, @Nullable LastContact account) {
-        return new ReplicaMetadata(
-                true,
-                membership,
-                contacts,
-                confirmed,
-                List.of(),
-                depots,
-                doubted,
-                confirmer,
-                gaps.doubting(least),
-                account);
+    private ReplicaMetadata doubting(SavedState doubtful, @Nullable LastContact account) {
+        return new ReplicaMetadata(membership, contacts, confirmed, List.of(), doubted, confirmer, doubtful, account);
     }
 }

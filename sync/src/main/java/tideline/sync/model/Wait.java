@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 import tideline.clock.Clock;
 
 /**
- * One thing that keeps a replica from being current, and that may not end by itself.
+ * One thing that keeps a replica from being current.
  *
  * @param peer whom it is waiting for, if it knows
  * @param message for people, with the ways out
@@ -18,7 +18,8 @@ public record Wait(Reason reason, @Nullable String peer, String message) {
         DEPOT,
         BACKLOG,
         OWN_WRITES,
-        LOST_WRITES;
+        LOST_WRITES,
+        ROLL_CALL;
 
         @Override
         public String toString() {
@@ -26,21 +27,38 @@ public record Wait(Reason reason, @Nullable String peer, String message) {
         }
     }
 
-    public static Wait forSoundDepot() {
+    public static Wait forLevelDepot() {
         return new Wait(
                 Reason.SOUND_REPLICA,
                 null,
-                "its disk may lack writes, so it must catch up from a depot that is not restoring, offline or behind");
+                "its disk may lack writes, so it must catch up from a depot that has done so");
     }
 
-    public static Wait forCurrentNeighbour() {
+    public static Wait forLevelNeighbour() {
         return new Wait(
                 Reason.SOUND_REPLICA,
                 null,
-                "its disk may lack writes and it lists no depot, so it must keep up for some seconds with neighbours that lead to a train which is current");
+                "its disk may lack writes and it lists no depot, so it must catch up from a neighbour that is not restoring");
     }
 
-    public static Wait forSoundReplica() {
+    public static Wait forSaving() {
+        return new Wait(Reason.SOUND_REPLICA, null, "it is recording on its disk that it has caught up");
+    }
+
+    public static Wait forSalvage() {
+        return new Wait(Reason.LOST_WRITES, null, "it is taking back the writes in salvage/");
+    }
+
+    public static Wait forAnyDepot() {
+        return new Wait(Reason.DEPOT, null, "no depot is answering");
+    }
+
+    /** @param holder a linked depot */
+    public static Wait forDelivery(String holder) {
+        return new Wait(Reason.BACKLOG, holder, "it is catching up with " + holder);
+    }
+
+    public static Wait forLevelReplica() {
         return new Wait(
                 Reason.SOUND_REPLICA,
                 null,
@@ -88,32 +106,24 @@ public record Wait(Reason reason, @Nullable String peer, String message) {
                         + " 'tideline salvage' prints, and run " + ACCEPT_LOSS + " here");
     }
 
-    /** @param depot a linked one, which is waiting for the holder, or for another that is */
-    public static Wait behind(String depot, String holder) {
+    public static Wait behind(String depot) {
         return new Wait(
-                Reason.BACKLOG,
-                holder,
-                "%s lacks writes that %s holds. If that is gone for good, run 'tideline fleet --retire %s' on a depot"
-                        .formatted(depot, holder, holder));
+                Reason.BACKLOG, depot, depot + " lacks writes that another depot holds, and its own status says which");
     }
 
-    /** @param parent the neighbour through which a train that lists no depot has asked one */
-    public static Wait forAnswer(String parent) {
+    public static Wait forAnswer(String contact) {
         return new Wait(
-                Reason.BACKLOG,
-                parent,
-                ("no depot has yet said, by way of %s, that the trains have delivered their writes, which this disk may once have held."
-                                + " The links in the depots' statuses show which have not. To do without them, run %s here")
-                        .formatted(parent, ACCEPT_LOSS));
+                Reason.ROLL_CALL,
+                contact,
+                "an earlier disk of this name may have given writes to %s, which has yet to say what it holds and deliver that. %s"
+                        .formatted(contact, waysOut(contact)));
     }
 
-    public static Wait behindUploads(String depot) {
+    public static Wait forUploads() {
         return new Wait(
-                Reason.BACKLOG,
-                depot,
-                ("trains have yet to deliver writes to %s or to a depot beyond it, which this disk may once have held. The links in the depots' statuses show which."
-                                + " To do without them, run %s here")
-                        .formatted(depot, ACCEPT_LOSS));
+                Reason.ROLL_CALL,
+                null,
+                "trains of the previous release are uploading writes that an earlier disk of this name may have held");
     }
 
     public static Wait behindRestoring(String depot) {

@@ -4,7 +4,9 @@ import tideline.sync.commit.Confirmations;
 import tideline.sync.host.Environment;
 import tideline.sync.link.LinkFeature;
 import tideline.sync.link.LinkFeatureFactory;
+import tideline.sync.link.StateExchange;
 import tideline.sync.model.ProtocolVersions;
+import tideline.sync.state.ReplicaStateTracker;
 import tideline.sync.wire.Peer;
 
 /**
@@ -29,6 +31,13 @@ public final class PreviousVersion {
 
     public static LinkFeatureFactory parcels(LinkFeatureFactory current, Environment env, Confirmations confirmations) {
         return either(current, session -> new PreviousParcels(env, session, confirmations));
+    }
+
+    /** The roster, targets and roll calls, or else lags and marked maps. */
+    public static LinkFeatureFactory states(Environment env, ReplicaStateTracker tracker, PreviousMembers members) {
+        return either(
+                session -> new StateExchange(env, session, tracker),
+                session -> new PreviousStates(env, session, tracker, members));
     }
 
     static boolean isSpokenBy(Peer peer) {

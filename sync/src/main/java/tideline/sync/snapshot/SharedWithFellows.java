@@ -5,7 +5,7 @@ import java.util.Deque;
 import tideline.clock.ClockMap;
 import tideline.sync.commit.Confirmations;
 import tideline.sync.host.Environment;
-import tideline.sync.metadata.KnownDepots;
+import tideline.sync.roster.PeerDepots;
 
 /**
  * Whether another depot is known to hold this depot's writes. A train can pass on what it got compacted only as a snapshot,
@@ -16,11 +16,11 @@ final class SharedWithFellows {
     private static final int GRACE_TICKS = 5;
 
     private final Environment env;
-    private final KnownDepots depots;
+    private final PeerDepots depots;
     private final Confirmations confirmations;
     private final Deque<ClockMap> recent = new ArrayDeque<>();
 
-    SharedWithFellows(Environment env, KnownDepots depots, Confirmations confirmations) {
+    SharedWithFellows(Environment env, PeerDepots depots, Confirmations confirmations) {
         this.env = env;
         this.depots = depots;
         this.confirmations = confirmations;
@@ -35,7 +35,7 @@ final class SharedWithFellows {
 
     boolean isAllShared() {
         ClockMap due = depots.isAnyLinked() && !recent.isEmpty() ? recent.element() : env.newest();
-        return !depots.hasFellows()
+        return depots.isEmpty()
                 || env.causalContext(confirmations.heldByDepots()).covers(due);
     }
 }

@@ -19,8 +19,8 @@ import tideline.store.api.SnapshotReader;
 import tideline.sync.commit.Confirmations;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
-import tideline.sync.metadata.KnownDepots;
 import tideline.sync.model.ReplicaEvent;
+import tideline.sync.roster.PeerDepots;
 import tideline.sync.wire.Message.ResumeHints;
 import tideline.sync.wire.Peer;
 
@@ -93,7 +93,7 @@ public final class SnapshotPool {
     private boolean starting;
     private boolean diskIsFull;
 
-    public SnapshotPool(Environment env, KnownDepots depots, Confirmations confirmations) {
+    public SnapshotPool(Environment env, PeerDepots depots, Confirmations confirmations) {
         shared = new SharedWithFellows(env, depots, confirmations);
         this.env = env;
         this.chooser = new SnapshotChooser(env);

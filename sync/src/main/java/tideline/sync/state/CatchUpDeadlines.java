@@ -56,7 +56,7 @@ public final class CatchUpDeadlines {
     private long metMillis = Long.MIN_VALUE;
     private boolean vouched;
 
-    /** @param vouches whether the peer was sound when it gave this map */
+    /** @param vouches whether the peer was level when it gave this map */
     void announce(ClockMap map, boolean vouches, long announcedMillis, long dueMillis) {
         maps.add(new MapTarget(map, lastPosition, vouches, announcedMillis, dueMillis));
         if (maps.size() > MOST_KEPT) {
@@ -112,7 +112,7 @@ public final class CatchUpDeadlines {
         return Math.min(mapsDueMillis(), positionsDueMillis());
     }
 
-    long positionsDueMillis() {
+    private long positionsDueMillis() {
         long dueMillis = NEVER;
         for (PositionTarget target : positions) {
             dueMillis = Math.min(dueMillis, target.dueMillis());
@@ -153,17 +153,8 @@ public final class CatchUpDeadlines {
         return metMillis != Long.MIN_VALUE;
     }
 
-    boolean isReadableThrough(long position) {
-        return readableThrough >= position;
-    }
-
-    /** All that the peer had announced by this time is readable here. */
-    long deliveredMillis(boolean countsPositions, long nowMillis) {
-        return maps.isEmpty() && (positions.isEmpty() || !countsPositions) ? nowMillis : metMillis;
-    }
-
-    /** Whether this replica has caught up with the peer at a time when that was sound. */
-    boolean hasVouched() {
+    /** Whether this replica has caught up with the peer at a time when that was level. */
+    public boolean hasVouched() {
         return vouched;
     }
 

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 import tideline.sync.host.Environment;
+import tideline.sync.roster.Roster;
 
 /**
  * Decides when a gap in a set-aside log is filled, though nothing says what it held. Another's write came there from a
@@ -14,13 +15,15 @@ import tideline.sync.host.Environment;
  */
 public final class GapWitnesses {
     private final Environment env;
+    private final Roster roster;
 
     /** Those that it has caught up with since the damage, and when each one's own disk was last in doubt. */
     private final Map<String, Long> met = new HashMap<>();
 
     private List<String> awaited = List.of();
 
-    GapWitnesses(Environment env) {
+    GapWitnesses(Environment env, Roster roster) {
+        this.roster = roster;
         this.env = env;
     }
 
@@ -46,10 +49,10 @@ public final class GapWitnesses {
         }
         // What a peer says of its disk comes before its first heartbeat.
         around.linked().stream()
-                .filter(peer -> peer.heard().heartbeat() != null
+                .filter(peer -> (env.isDepot() || peer.isDepot())
+                        && peer.heard().heartbeat() != null
                         && peer.heard().deadlines().hasVouched())
-                .forEach(peer ->
-                        met.putIfAbsent(peer.holder().name(), peer.heard().doubtedWallMillis()));
+                .forEach(peer -> met.putIfAbsent(peer.name(), peer.heard().doubtedWallMillis()));
         List<String> sources = sources(around).toList();
         awaited = sources.stream().filter(name -> !met.containsKey(name)).toList();
         return sources.stream().allMatch(name -> met.getOrDefault(name, Long.MAX_VALUE) <= gapMillis.getAsLong());
@@ -59,8 +62,8 @@ public final class GapWitnesses {
         return hearsOnlyFromDepots()
                 ? Stream.concat(
                         around.unansweredPeers().stream(),
-                        around.linked().stream().map(peer -> peer.holder().name()))
-                : env.lineage().writers().stream().filter(name -> !name.equals(env.name()) && !around.isRetired(name));
+                        around.linked().stream().map(peer -> peer.name()))
+                : env.lineage().writers().stream().filter(name -> !name.equals(env.name()) && !roster.isRetired(name));
     }
 
     private boolean hearsOnlyFromDepots() {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import tideline.clock.ClockMap;
 import tideline.sync.host.Environment;
 import tideline.sync.link.Link;
 import tideline.sync.link.Session;
@@ -14,12 +15,13 @@ import tideline.sync.wire.Message.WaitQuoted;
 import tideline.sync.wire.Message.WaitWanted;
 
 /**
- * Takes a train that is waiting in its depot's queue to another depot, if that would serve it clearly sooner. The train
+ * Takes a train that is waiting in its depot's queue to another depot, if that would serve it clearly sooner. It also takes a train away from a depot that is restoring. The train
  * keeps its link and its place while it asks, so a depot that is out of reach costs it nothing. It asks only when its
  * depot invites it to, which is one train at a time, and it moves at most once a minute.
  */
 final class DepotSwitch {
     private static final long ENQUIRY_MILLIS = 5_000;
+    private static final long HANDOVER_MILLIS = 1_000;
     private static final long STAY_MILLIS = 60_000;
     private static final double MOST_SHARE_OF_WAIT = 0.9;
 
@@ -29,6 +31,7 @@ final class DepotSwitch {
     private final List<Link> enquiries = new ArrayList<>();
     private @Nullable Session waitingAt;
     private long stayUntilMillis = Long.MIN_VALUE;
+    private long nextSearchMillis = Long.MIN_VALUE;
 
     DepotSwitch(Environment env, Dialler dialler, Function<String, Link> dial) {
         this.env = env;
@@ -42,7 +45,10 @@ final class DepotSwitch {
     }
 
     void lookBeyond(Session depot) {
-        if ((env.nowMillis() >= stayUntilMillis || isStuck(depot)) && enquiries.isEmpty()) {
+        if ((env.nowMillis() >= stayUntilMillis
+                        || isStuck(depot)
+                        || !depot.state().isLevel())
+                && enquiries.isEmpty()) {
             waitingAt = depot;
             env.settings().peers().stream()
                     .filter(address -> !address.equals(depot.link().address()))
@@ -52,7 +58,8 @@ final class DepotSwitch {
 
     void onGreeted(Link link) {
         if (enquiries.contains(link) && waitingAt instanceof Session depot) {
-            link.send(new WaitWanted(env.newest(), depot.heard().awaited()));
+            link.send(new WaitWanted(
+                    env.newest(), depot.state().isLevel() ? depot.heard().awaited() : ClockMap.EMPTY));
         }
     }
 
@@ -80,7 +87,17 @@ final class DepotSwitch {
         waitingAt = waitingAt != null && waitingAt.link().equals(link) ? null : waitingAt;
     }
 
-    void tick() {
+    /** A train gives a depot that is restoring a moment to take its writes and its answer, and then looks for another. */
+    void tick(List<Session> depots) {
+        if (!env.isDepot() && depots.size() == 1 && env.nowMillis() >= nextSearchMillis) {
+            Session depot = depots.getFirst();
+            if (depot.state().isBriefed()
+                    && !depot.state().isLevel()
+                    && depot.link().ageMillis() >= HANDOVER_MILLIS) {
+                nextSearchMillis = env.nowMillis() + ENQUIRY_MILLIS;
+                lookBeyond(depot);
+            }
+        }
         List.copyOf(enquiries).stream()
                 .filter(link -> link.ageMillis() >= ENQUIRY_MILLIS)
                 .forEach(link -> link.drop("it did not say how long the wait is"));
@@ -88,6 +105,9 @@ final class DepotSwitch {
 
     /** No wait is so long that a snapshot is better than a delta, while the delta has anything to bring. */
     private static boolean isSooner(WaitQuoted quote, Session depot) {
+        if (!depot.state().isLevel()) {
+            return true;
+        }
         return depot.inbound().queued() instanceof Queued queued
                 && quote.waitMillis() + Queued.LEAST_GAIN_MILLIS < MOST_SHARE_OF_WAIT * queued.startsInMillis()
                 && (!quote.needsSnapshot()

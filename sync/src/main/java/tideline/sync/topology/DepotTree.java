@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import tideline.sync.catchup.CatchUpPermit;
 import tideline.sync.host.Environment;
@@ -16,7 +17,10 @@ import tideline.sync.wire.Message.PeerStatus;
 /**
  * Chooses the links that carry writes, so that each write reaches each replica about once. No messages are needed.
  *
- * <p>A depot lines up the linked depots whose names sort before its own, and takes as its parent the one that a heap
+ * <p>A depot that is still catching up is a leaf, whatever its name. Otherwise the depots below it would get no writes until
+ * it had its snapshot, and would then be below its cutoff.
+ *
+ * <p>Any other depot lines up the linked depots whose names sort before its own, and takes as its parent the one that a heap
  * would give it. Parents always sort first, so there is no cycle; and when all can reach all, every depot sees the same
  * heap. When they cannot, the tree may be a forest. So a depot that is not getting what a standby peer announces
  * <em>grafts</em> that link on, and prunes it again once it brings duplicates, or nothing.
@@ -33,12 +37,14 @@ public final class DepotTree implements StreamTree {
 
     private final Environment env;
     private final CatchUpPermit permit;
+    private final BooleanSupplier relaysWrites;
     private final List<Session> grafts = new ArrayList<>();
     private long reviewMillis;
     private long nextGraftMillis;
     private int root;
 
-    public DepotTree(Environment env, CatchUpPermit permit) {
+    public DepotTree(Environment env, CatchUpPermit permit, BooleanSupplier relaysWrites) {
+        this.relaysWrites = relaysWrites;
         this.permit = permit;
         this.env = env;
         this.reviewMillis = env.nowMillis();
@@ -81,10 +87,14 @@ public final class DepotTree implements StreamTree {
         }
         // Of two links to one name the later counts, since it is to the instance that is still running.
         TreeMap<String, Session> depots = new TreeMap<>();
-        sessions.stream()
-                .filter(Session::isDepot)
-                .forEach(session -> depots.put(session.link().name(), session));
-        return answeringAncestor(List.copyOf(depots.headMap(env.name()).values()));
+        sessions.stream().filter(Session::isDepot).forEach(session -> depots.put(session.name(), session));
+        TreeMap<String, Session> relaying = new TreeMap<>(depots);
+        relaying.values().removeIf(depot -> !depot.state().relaysWrites());
+        if (relaying.isEmpty()) {
+            return answeringAncestor(List.copyOf(depots.headMap(env.name()).values()));
+        }
+        return answeringAncestor(
+                List.copyOf((relaysWrites.getAsBoolean() ? relaying.headMap(env.name()) : relaying).values()));
     }
 
     /** A parent that has fallen silent is bypassed well before its link is down, and the rest of the heap stays put. */

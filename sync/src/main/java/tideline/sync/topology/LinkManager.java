@@ -19,24 +19,23 @@ import tideline.sync.link.PayloadPrefixes;
 import tideline.sync.link.Session;
 import tideline.sync.link.SessionFactory;
 import tideline.sync.metadata.FleetMembership;
-import tideline.sync.metadata.KnownDepots;
 import tideline.sync.model.FleetView;
 import tideline.sync.model.ReplicaEvent;
 import tideline.sync.model.ReplicaSettings;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.ReplicaStatus;
 import tideline.sync.model.Role;
+import tideline.sync.roster.PeerDepots;
 import tideline.sync.scrub.Scrubber;
 import tideline.sync.snapshot.SnapshotInstallation;
 import tideline.sync.state.Handover;
 import tideline.sync.state.ReplicaStateTracker;
+import tideline.sync.state.StateMemory;
+import tideline.sync.state.Surroundings;
 import tideline.sync.uplink.StreamCount;
 import tideline.sync.wire.Message;
 import tideline.sync.wire.Message.Comparison;
-import tideline.sync.wire.Message.Fellows;
 import tideline.sync.wire.Message.FleetNews;
-import tideline.sync.wire.Message.LetOff;
-import tideline.sync.wire.Message.MapAnnouncement;
 import tideline.sync.wire.Message.TreePlace;
 import tideline.sync.wire.Message.WaitQuoted;
 import tideline.sync.wire.Message.WaitWanted;
@@ -68,21 +67,21 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
     private final Environment env;
     private final LocalState local;
     private final FleetMembership fleet;
-    private final KnownDepots knownDepots;
     private final SessionFactory sessionFactory;
     private final StreamTree tree;
     private final ReplicaStateTracker stateTracker;
+    private final StateMemory memory;
     private final Scrubber scrubber;
     private final long instance;
     private final Dialler dialler;
     private final Dialler neighbourDialler;
     private final DepotSwitch depotSwitch;
     private final DepotVisits visits;
+    private final TrainContacts contacts;
     private final StuckDepot stuck;
     private final HandshakeQueue handshakes;
     private final HeartbeatSender heartbeats;
     private final LinkedSurroundings around;
-    private final GapAnnouncer gapAnnouncer;
     private final SnapshotAcceptance snapshotAcceptance;
     private final PayloadPrefixes prefixes = new PayloadPrefixes();
     private final LinkTable table = new LinkTable();
@@ -95,7 +94,7 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
             Environment env,
             LocalState local,
             FleetMembership fleet,
-            KnownDepots knownDepots,
+            Predicate<ClockMap> isHeldByDepots,
             SessionFactory sessionFactory,
             StreamTree tree,
             ReplicaStateTracker stateTracker,
@@ -104,29 +103,29 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
         this.env = env;
         this.local = local;
         this.fleet = fleet;
-        this.knownDepots = knownDepots;
+        memory = stateTracker.memory();
         this.sessionFactory = sessionFactory;
         this.tree = tree;
         this.stateTracker = stateTracker;
         this.scrubber = scrubber;
-        instance = env.host().random().nextLong();
+        instance = memory.run();
         dialler = Dialler.ofPeers(env, table, address -> dial(address, false));
         neighbourDialler = Dialler.ofNeighbours(env, table, address -> dial(address, true));
         depotSwitch = new DepotSwitch(env, dialler, address -> dial(address, false));
-        visits =
-                new DepotVisits(env, dialler, stateTracker.witnesses(), fleet::nameAt, address -> dial(address, false));
+        visits = new DepotVisits(
+                env, dialler, memory.damage().witnesses(), fleet::nameAt, address -> dial(address, false));
+        contacts = new TrainContacts(env, memory, address -> dial(address, false), isHeldByDepots);
         stuck = new StuckDepot(env);
         handshakes = new HandshakeQueue(env);
         fleetTracker = env.isDepot() ? new FleetTracker(env, instance) : null;
-        around = new LinkedSurroundings(env, table, handshakes, dialler, fleet, fleetTracker);
-        knownDepots.review(around::isNoLongerDepot);
+        around = new LinkedSurroundings(env, table, dialler, fleet, memory);
+
         stateTracker.open(around);
-        fleetTracker()
-                .ifPresent(tracker -> tracker.noteOwedBy(stateTracker.gaps().owingDepots()));
-        heartbeats = new HeartbeatSender(env, stateTracker, around, fleetTracker);
-        gapAnnouncer = new GapAnnouncer(env, stateTracker, knownDepots, around);
+
+        heartbeats = new HeartbeatSender(env);
+
         snapshotAcceptance = new SnapshotAcceptance(
-                env, dialler, neighbourDialler, fleet, knownDepots, new TrainsTurn(env, installation));
+                env, dialler, neighbourDialler, fleet, memory.depots(), new TrainsTurn(env, installation));
         neighboursFound(List.of());
     }
 
@@ -151,7 +150,7 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
         neighbourDialler.pump();
         tree.choose(table.sessions());
         publish();
-        heartbeats.announce(table.sessions(), tree.root());
+        heartbeats.announce(table, stateTracker.report(around), tree.root());
     }
 
     public void pumpStreams() {
@@ -161,12 +160,14 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
     public void tick() {
         dropSilent();
         table.sessions().forEach(session -> session.outbound().renewLease());
-        heartbeats.exchangeMaps(table.sessions());
+        table.sessions().forEach(Session::updateDeadlines);
+        heartbeats.tick(table.sessions());
         tree.tick(table.sessions());
         table.sessions().forEach(Session::tickReclaiming);
-        depotSwitch.tick();
+        depotSwitch.tick(table.depots());
+        contacts.tick(table);
         visits.tick(table.withoutNeighbours());
-        env.mapGrowth().review(env.newest(), knownDepots.names());
+        env.mapGrowth().review(env.newest(), memory.depots().names());
         if (env.isDepot()) {
             env.fleetTime().countVotes();
         }
@@ -178,17 +179,31 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
             dialler.linkedContacts().forEach(fleet::remember);
         }
         stateTracker.tick(around);
-        heartbeats.tellOverdue(table.sessions());
-        gapAnnouncer.tick();
+        table.sessions().forEach(session -> session.state().tick());
     }
 
     /** Empty on a train. */
     public Optional<FleetView.Retirement> retire(String name) {
-        Optional<FleetView.Retirement> outcome =
-                fleetTracker().map(tracker -> tracker.retire(name, gapAnnouncer.isAwaited(name)));
+        if (fleetTracker == null) {
+            return Optional.empty();
+        }
+        boolean isAwaited = !memory.roster().disksOf(name).isEmpty()
+                || memory.depots().names().contains(name)
+                || around.unansweredPeers().contains(name)
+                || stateTracker.waitingFor().stream().anyMatch(wait -> name.equals(wait.peer()));
+        FleetView.Retirement outcome = fleetTracker.retire(name, isAwaited);
+        if (outcome == FleetView.Retirement.RETIRED && name.equals(PeerDepots.UNNAMED)) {
+            memory.depots().forgetUnnamed();
+        } else if (outcome == FleetView.Retirement.RETIRED) {
+            memory.roster().retire(name, env.loop().wallMillis());
+        }
         stateTracker.tick(around);
         reconsider();
-        return outcome;
+        return Optional.of(outcome);
+    }
+
+    public Surroundings surroundings() {
+        return around;
     }
 
     public void closeAll() {
@@ -197,7 +212,7 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
 
     /** Whether any is configured or linked. */
     public boolean knowsOfDepots() {
-        return around.hasPeers() || table.sessions().stream().anyMatch(Session::isDepot);
+        return around.hasPeers() || !table.depots().isEmpty();
     }
 
     public StreamCount streamCount() {
@@ -238,12 +253,12 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
     }
 
     public Handover.Elsewhere heldElsewhere() {
-        return around.heldBy(around.keepers(knownDepots));
+        return around.heldBy(around.keepers());
     }
 
     /** A depot that is about to stop confirms no more of its trains' writes, unless it is they that must keep its own. */
     public void dismissTrains() {
-        dismissesTrains = env.isDepot() && !around.isOnlyDepot(knownDepots);
+        dismissesTrains = env.isDepot() && !around.isOnlyDepot();
         if (dismissesTrains) {
             table.links().stream()
                     .filter(link -> link.hello() != null && link.role() == Role.TRAIN)
@@ -253,8 +268,7 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
 
     /** Whether a peer that could keep this replica's writes is being heard. */
     public boolean canHandOver() {
-        return around.keepers(knownDepots).stream()
-                .anyMatch(session -> session.link().isAnswering());
+        return around.keepers().stream().anyMatch(session -> session.link().isAnswering());
     }
 
     /** Whether any link is up, by which writes could leave. */
@@ -262,11 +276,12 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
         return !table.sessions().isEmpty();
     }
 
-    /** Whether any peer but a neighbour is being heard. */
+    /** Whether any peer but a neighbour is being heard, or a train that lists no depot has a parent which leads to one. */
     public boolean isInContact() {
-        return table.sessions().stream()
-                .anyMatch(session ->
-                        !session.link().isNeighbour() && session.link().isAnswering());
+        return refillers().stream()
+                .anyMatch(session -> session.isAnswering()
+                        && (!session.link().isNeighbour()
+                                || session.heard().dueMillis(session.heardMillis()) > env.nowMillis()));
     }
 
     /** Whether a depot is being heard, and has told of all that it knows to be revoked. */
@@ -337,14 +352,15 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
             session.outbound().suspend(false);
             if (installed) {
                 // The log's end has not moved, so only a map can tell the peers how much more there is here now.
-                session.told().sendMap(true);
+                // Other depots have had those writes as targets, if they came from a depot.
+                session.told().sendMap(!session.isDepot() || !env.isDepot() || stateTracker.relaysWrites());
             }
         }
     }
 
-    @Override
-    public boolean isRestoring() {
-        return stateTracker.isRestoring();
+    /** A depot that is only waiting for the answers to its roll call serves its peers as usual. */
+    private boolean isRestoring() {
+        return stateTracker.withholdsWord();
     }
 
     @Override
@@ -354,7 +370,7 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
 
     @Override
     public boolean withholdsWord() {
-        return isRestoring() || heartbeats.isUnsound(table.sessions());
+        return stateTracker.withholdsWord();
     }
 
     @Override
@@ -363,6 +379,7 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
         boolean isSelf = link.name().equals(env.name()) && link.instance() == instance;
         diallerOf(link).onGreeted(link, isSelf);
         depotSwitch.onGreeted(link);
+        contacts.onGreeted(link);
         if (link.name().equals(env.name())) {
             link.drop(isSelf ? "it is this replica" : "it has the same name as this replica");
         } else if (dismissesTrains && link.role() == Role.TRAIN) {
@@ -383,13 +400,7 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
 
     @Override
     public boolean admits(Link accepted) {
-        boolean hadUnfinished = handshakes.hasUnfinished();
-        // A restoring depot must know at once what each train holds.
-        boolean isAdmitted = (accepted.hasProceeded() && isRestoring()) || handshakes.admit(accepted);
-        if (handshakes.hasUnfinished() && !hadUnfinished) {
-            reconsider();
-        }
-        return isAdmitted;
+        return handshakes.admit(accepted);
     }
 
     @Override
@@ -410,20 +421,25 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
         Session session = table.sessionOf(link);
         env.report(new ReplicaEvent.LinkUp(link.name(), link.role(), link.version()));
         fleetTracker().ifPresent(tracker -> tracker.onUp(session));
-        noteIfDepot(link);
+
         depotSwitch.onUp(session);
         visits.onUp(session);
-        stateTracker.onLinkUp(session, maps.common().yours());
-        gapAnnouncer.onUp(session);
+        memory.onLinkUp(session, maps.common().yours());
+        contacts.onUp(session);
         if (!link.isNeighbour() && maps.received().restoring()) {
-            session.gaps().tellDoubted(stateTracker.gaps().doubtedWallMillis());
+            link.send(new Message.DiskDoubted(memory.damage().saved().doubtedWallMillis()));
         }
-        // The map that opened the link may have been overtaken by a snapshot, or by the start of restoring.
-        MapAnnouncement sent = maps.sent();
-        if ((isRestoring() && !sent.restoring()) || env.isBelowCutoff(env.causalContext(sent.newest()))) {
+        // The map that opened the link may have been overtaken by a snapshot.
+        if (env.isBelowCutoff(env.causalContext(maps.sent().newest()))) {
             session.told().sendMap(true);
         }
+        if (link.isNeighbour()) {
+            session.told().warnOfSnapshot();
+        }
         reconsider();
+        if (env.isDepot() && !session.isDepot()) {
+            session.sendHeartbeatIfDue(stateTracker.report(around), tree.root());
+        }
     }
 
     @Override
@@ -442,7 +458,7 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
         if (session != null) {
             env.report(new ReplicaEvent.LinkDown(link.name(), reason));
             scrubber.onLinkClosed(link);
-            noteIfDepot(link);
+
             if (fleetTracker != null) {
                 fleetTracker.onClosed(session, undeliveredWrites, !table.isUp(link.name()));
             }
@@ -473,17 +489,7 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
     public void onFleetNews(Session from, FleetNews news) {
         fleetTracker()
                 .orElseThrow(() -> new MalformedException("a train takes no reports"))
-                .on(from, news, around.isListed(from.link().name()));
-    }
-
-    @Override
-    public void onFellows(Session from, Fellows fellows) {
-        gapAnnouncer.on(from, fellows);
-    }
-
-    @Override
-    public void onLetOff(Session from, LetOff letOff) {
-        gapAnnouncer.on(from, letOff);
+                .on(from, news);
     }
 
     @Override
@@ -530,18 +536,8 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
     private boolean couldServe(WaitWanted wanted) {
         return env.isDepot()
                 && !stuck.isStuck()
-                && stateTracker.state() == ReplicaState.CURRENT
-                && !stateTracker.report().cutOff()
+                && stateTracker.report(around).serving() == ReplicaState.CURRENT
                 && env.causalContext(env.newest()).covers(wanted.awaited());
-    }
-
-    private void noteIfDepot(Link link) {
-        if (env.isDepot() && link.role() == Role.DEPOT) {
-            boolean isLinked = table.sessions().stream()
-                    .anyMatch(session ->
-                            session.isDepot() && session.link().name().equals(link.name()));
-            knownDepots.note(link.holder(), link.version(), isLinked);
-        }
     }
 
     private Dialler diallerOf(Link link) {
@@ -557,7 +553,8 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
     }
 
     private void publish() {
-        table.sessions().forEach(Session::updateDeadlines);
+        // A depot's state does not depend on its trains, whose deadlines wait for the next tick.
+        (env.isDepot() ? table.depots() : table.sessions()).forEach(Session::updateDeadlines);
         stateTracker.publish(around, local.isSavedAsRestoring());
     }
 }

@@ -23,6 +23,9 @@ final class LinkTable {
     /** Replaced, never changed, so that a link may close while they are being visited. */
     private List<Session> sessions = List.of();
 
+    private List<Session> depots = List.of();
+    private final Map<String, List<Session>> byName = new HashMap<>();
+
     /** A copy, for the same reason. */
     List<Link> links() {
         return List.copyOf(links);
@@ -40,6 +43,11 @@ final class LinkTable {
                 .toList();
     }
 
+    /** The sessions with depots, oldest first. */
+    List<Session> depots() {
+        return depots;
+    }
+
     int size() {
         return links.size();
     }
@@ -49,7 +57,7 @@ final class LinkTable {
     }
 
     boolean isUp(String name) {
-        return sessions.stream().anyMatch(session -> session.link().name().equals(name));
+        return byName.containsKey(name);
     }
 
     /** Whether there is a link to such a peer that is up, or is about to be. */
@@ -64,14 +72,14 @@ final class LinkTable {
     void add(Session session) {
         byLink.put(session.link(), session);
         sessions = Stream.concat(sessions.stream(), Stream.of(session)).toList();
-        markSuperseded(session.link().name());
+        index(session.link().name());
     }
 
     void remove(Link link) {
         links.remove(link);
         if (byLink.remove(link) instanceof Session closed) {
             sessions = sessions.stream().filter(session -> session != closed).toList();
-            markSuperseded(link.name());
+            index(link.name());
         }
     }
 
@@ -105,11 +113,13 @@ final class LinkTable {
         return true;
     }
 
-    private void markSuperseded(String name) {
+    private void index(String name) {
         List<Session> namesakes = sessions.stream()
                 .filter(session -> session.link().name().equals(name))
                 .toList();
         namesakes.forEach(session -> session.supersede(session != namesakes.getLast()));
+        byName.compute(name, (_, _) -> namesakes.isEmpty() ? null : namesakes);
+        depots = sessions.stream().filter(Session::isDepot).toList();
     }
 
     private static boolean isSameInstance(@Nullable Hello one, @Nullable Hello other) {

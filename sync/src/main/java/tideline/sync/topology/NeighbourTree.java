@@ -72,7 +72,11 @@ public final class NeighbourTree implements StreamTree {
     @Override
     public void choose(List<Session> sessions) {
         var fitness = FetcherFitness.of(
-                env, canLog.getAsBoolean(), sessions, answeringDepot(sessions), !stateTracker.hasCaughtUp());
+                env,
+                canLog.getAsBoolean(),
+                sessions,
+                answeringDepot(sessions),
+                !stateTracker.memory().hasCaughtUp());
         List<ParentCandidate> candidates =
                 candidatesAmong(sessions, fitness.asRoot().reachesDepot());
         phase = switch (phase) {

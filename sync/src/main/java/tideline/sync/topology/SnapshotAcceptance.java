@@ -9,7 +9,7 @@ import tideline.clock.CausalContext;
 import tideline.sync.host.Environment;
 import tideline.sync.link.Session;
 import tideline.sync.metadata.FleetMembership;
-import tideline.sync.metadata.KnownDepots;
+import tideline.sync.roster.PeerDepots;
 import tideline.sync.wire.Message.Heartbeat;
 
 /**
@@ -36,7 +36,7 @@ final class SnapshotAcceptance {
     private final Dialler dialler;
     private final Dialler neighbourDialler;
     private final FleetMembership fleet;
-    private final KnownDepots depots;
+    private final PeerDepots depots;
     private final TrainsTurn turn;
     private final long startedMillis;
     private long firstUpMillis;
@@ -52,7 +52,7 @@ final class SnapshotAcceptance {
             Dialler dialler,
             Dialler neighbourDialler,
             FleetMembership fleet,
-            KnownDepots depots,
+            PeerDepots depots,
             TrainsTurn turn) {
         this.turn = turn;
         this.fleet = fleet;
@@ -228,6 +228,6 @@ final class SnapshotAcceptance {
      */
     private boolean awaitsAFellow() {
         long sinceMillis = env.nowMillis() - env.log().limits().retentionMillis();
-        return depots.isAnyAbsent() || (dialler.hasUnmetPeer(fleet.contacts()) && startedMillis > sinceMillis);
+        return !depots.areAllInReach() || (dialler.hasUnmetPeer(fleet.contacts()) && startedMillis > sinceMillis);
     }
 }

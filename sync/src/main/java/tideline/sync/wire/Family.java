@@ -19,7 +19,8 @@ public record Family(char letter, Class<? extends Tagged> type, Reader reader) {
             // One line for each family.
             new Family('C', CreditMessage.class, CreditMessage::read),
             new Family('H', HealthMessage.class, HealthMessage::read),
-            new Family('P', ParcelMessage.class, ParcelMessage::read));
+            new Family('P', ParcelMessage.class, ParcelMessage::read),
+            new Family('S', StateMessage.class, StateMessage::read));
 
     /** Throws {@link MalformedException} for a kind that it does not know. See {@link Tagged#writeTo} for the base. */
     public interface Reader {

@@ -16,12 +16,8 @@ public record UpstreamLag(Tag witness, int hops) {
     public static final int MAX_HOPS = 32;
     public static final int MOST_IN_A_HEARTBEAT = 4;
 
-    /** To a peer that is restoring: the sender's trains have yet to deliver. It has no hop left, so it reaches no other depot. */
-    public static final UpstreamLag UPLOADS = new UpstreamLag(UNNAMED, MAX_HOPS);
-
-    /** From a train to its children: an upload on their way to a depot is late. */
-    public static final UpstreamLag LATE_ABOVE = new UpstreamLag(UNNAMED, 1);
-
-    /** To a train: the sender is sound, and is catching up only in that it streams with a fellow that is restoring. */
-    public static final UpstreamLag RESTORING_FELLOW = new UpstreamLag(UNNAMED, MAX_HOPS - 1);
+    /** For a train, through which no loop goes, and which must be told however far the word has come. */
+    public UpstreamLag withinBounds() {
+        return new UpstreamLag(witness, Math.min(hops, MAX_HOPS));
+    }
 }

@@ -75,9 +75,11 @@ class SnapshotChainTest extends Script {
         fleet.network().setRoute(depot, slow, NetworkRoute.slow(2));
 
         arrivals.forEach(Runnable::run);
-        fleet.runFor(ofSeconds(15));
 
-        assertTrue(depot.shown().containsAll(first.shown().plus(other.shown())), fleet::toString);
+        assertTrue(
+                fleet.timeline()
+                        .runUntil(() -> depot.shown().containsAll(first.shown().plus(other.shown())), 15_000),
+                fleet::toString);
         assertFalse(depot.shown().containsAll(slow.shown()));
         finish();
         assertEquals(0, installs(depot) + installs(depots.getLast()));

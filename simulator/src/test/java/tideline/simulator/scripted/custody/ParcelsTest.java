@@ -116,6 +116,7 @@ class ParcelsTest extends Script {
         runUntilCaughtUp(depots.get(0));
 
         assertEquals(5, outboxOf(refilling).parkedWrites());
+        fleet.retire("train-1", depots.get(0));
         finish();
         assertNotNull(refilling.status().handedOverAgoMillis());
         awaitEmptyOutboxes();

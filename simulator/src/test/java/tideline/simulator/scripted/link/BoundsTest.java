@@ -123,17 +123,6 @@ class BoundsTest extends Script {
             assertTrue(files.remove("open-spans") && machine.disk().sizeOf("open-spans") < 2_000);
             assertTrue(files.remove("memo-room") && machine.disk().sizeOf("memo-room") <= 8_192);
             assertTrue(files.remove("memo-seal") && machine.disk().sizeOf("memo-seal") == 0);
-            List<String> marks =
-                    files.stream().filter(name -> name.startsWith("depot-")).toList();
-            assertEquals(depots.contains(machine) ? 2 : 4, marks.size(), "two empty files for each other depot");
-            marks.forEach(
-                    name -> assertTrue(files.remove(name) && machine.disk().sizeOf(name) == 0));
-            List<String> spares = files.stream()
-                    .filter(name -> name.startsWith("spare-mark-"))
-                    .toList();
-            assertEquals(26, spares.size());
-            spares.forEach(
-                    name -> assertTrue(files.remove(name) && machine.disk().sizeOf(name) == 0));
             assertTrue(files.size() <= 4, files::toString);
         }
     }

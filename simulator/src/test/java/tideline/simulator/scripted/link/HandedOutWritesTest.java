@@ -15,6 +15,7 @@ import tideline.record.Field;
 import tideline.record.Merge;
 import tideline.record.Op;
 import tideline.simulator.scripted.Yard;
+import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Machine;
 import tideline.sync.host.Lane;
 import tideline.sync.metadata.Memo;
@@ -48,10 +49,13 @@ class HandedOutWritesTest extends Yard {
     @RepeatedTest(SEEDS)
     void norDoesOneWhileItIsRestoring() {
         Machine fellow = fleet.addDepot("depot-2", "depot-1");
+        Machine train = fleet.addTrain("train-1", "depot-1", "depot-2");
         fleet.converge();
+        fleet.runFor(ofSeconds(5));
         Runnable exit = fleet.network().isolate(fellow);
         fleet.runFor(ofSeconds(12));
-        Machine train = fleet.addTrain("train-1", "depot-1");
+        train.restore(DiskImage.blank());
+        train.start();
         fleet.runFor(ofSeconds(2));
         save(train, 5);
         fleet.runFor(ofSeconds(20));

@@ -48,7 +48,7 @@ class HandshakeStormTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
-    void aDepotIsNotCurrentWhileATrainsAnswerWaitsForItsTurn() {
+    void aDepotStaysCurrentWhileATrainsAnswerWaitsForItsTurn() {
         Machine depot = fleet.addDepot("depot-1");
         fleet.converge();
         Thief first = Thief.unanswered(depot, "train-1");
@@ -58,6 +58,6 @@ class HandshakeStormTest extends Script {
         first.say(new Message.CommonHeads(ClockMap.EMPTY, ClockMap.EMPTY));
 
         assertEquals(List.of(), depot.status().links());
-        assertEquals(ReplicaState.CATCHING_UP, depot.state());
+        assertEquals(ReplicaState.CURRENT, depot.state());
     }
 }

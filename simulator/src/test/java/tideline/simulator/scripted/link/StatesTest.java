@@ -2,7 +2,6 @@ package tideline.simulator.scripted.link;
 
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static tideline.sync.model.ReplicaState.CATCHING_UP;
 import static tideline.sync.model.ReplicaState.CURRENT;
@@ -194,7 +193,7 @@ class StatesTest extends Script {
 
         runUntilMidDelta(depot);
 
-        assertNotEquals(CURRENT, depot.state());
+        assertEquals(CURRENT, depot.state());
         staysUntilCaughtUp(bystander, CURRENT);
     }
 

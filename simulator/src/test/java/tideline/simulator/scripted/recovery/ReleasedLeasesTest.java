@@ -24,13 +24,14 @@ class ReleasedLeasesTest extends Script {
         List<Lease> leases =
                 IntStream.range(0, 39).mapToObj(i -> new Lease("train-" + i, 0)).toList();
         new ReplicaMetadata(
-                        false,
                         saved.membership(),
                         saved.contacts(),
                         saved.confirmed(),
                         leases,
-                        saved.depots(),
-                        saved.doubted())
+                        saved.doubted(),
+                        saved.confirmer(),
+                        saved.state(),
+                        null)
                 .save(depot.disk());
         depot.start();
 

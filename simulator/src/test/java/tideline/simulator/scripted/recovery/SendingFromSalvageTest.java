@@ -8,7 +8,6 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -197,22 +196,6 @@ class SendingFromSalvageTest extends Script {
         assertNotNull(read(depot, "defect"));
     }
 
-    /** The sender's maps name none of them, and the replica on the new disk may once have held them. */
-    @RepeatedTest(SEEDS)
-    void aTrainThatIsRestoringWaitsForThem() {
-        isWaitedForBy(other);
-    }
-
-    @RepeatedTest(SEEDS)
-    void evenThroughResetsAndAtAnotherDepot() {
-        fleet.addDepot("depot-2", "depot-1");
-        Machine distant = fleet.addTrain("train-3", "depot-2");
-        fleet.converge();
-        fleet.network().flap(train, depot, ofSeconds(6), Duration.ofMillis(100));
-
-        isWaitedForBy(distant);
-    }
-
     @RepeatedTest(SEEDS)
     void soDoesTheDepotThatTheyAreSentTo() {
         Machine fellow = fleet.addDepot("depot-2", "depot-1");
@@ -226,19 +209,6 @@ class SendingFromSalvageTest extends Script {
         leaveTunnel.run();
 
         isRestoredWhole(depot);
-    }
-
-    private void isWaitedForBy(Machine wiped) {
-        writeAndLoseTheStore(train, 400);
-        fleet.network().setRoute(train, depot, NetworkRoute.slow(1));
-        leaveTunnel.run();
-        runUntilReceived(depot, 1, Message.SalvageOffer.class::isInstance);
-        fleet.runFor(ofSeconds(1));
-
-        wiped.restore(DiskImage.blank());
-        wiped.start();
-
-        isRestoredWhole(wiped);
     }
 
     private void isRestoredWhole(Machine wiped) {

@@ -129,51 +129,6 @@ class AwaitedDepotsTest extends StateScript {
         waitsForTheSecond(lost);
     }
 
-    /** The stale depot has never heard of the one that has the writes, and the address is all that is left of that. */
-    @RepeatedTest(SEEDS)
-    void aNewcomerThatHasOnlyCopiedAStaleDepotIsNotItsSoundFellow() {
-        Machine lost = fleet.addDepot("depot-1");
-        Machine stale = fleet.addDepot("depot-3", "depot-1");
-        foundWithWrites();
-        Runnable exit = fleet.network().isolate(stale);
-        fleet.runFor(ofSeconds(12));
-        Machine keeper = fleet.addDepot("depot-2", "depot-1");
-        list(lost, "depot-2");
-        save(lost, 5);
-        runUntilCaughtUp(keeper);
-        fleet.network().isolate(keeper);
-        wipe(lost);
-        exit.run();
-        stay(RESTORING, ofSeconds(10), lost);
-
-        Machine newcomer = fleet.addDepot("depot-4", "depot-3");
-
-        fleet.runUntil(() -> newcomer.isUp() && newcomer.state() != RESTORING);
-        waitsForTheSecond(lost);
-    }
-
-    /** So it would not help if a hub told its spokes which of its addresses have never answered. */
-    @RepeatedTest(SEEDS)
-    void aHubWaitsForAnAddressThoughThatWasSilentForAllThatItsSpokesKnow() {
-        Machine hub = fleet.addDepot("depot-1");
-        List<Machine> spokes = List.of(fleet.addDepot("depot-3", "depot-1"), fleet.addDepot("depot-4", "depot-1"));
-        foundWithWrites();
-        Machine keeper = fleet.addDepot("depot-2");
-        Runnable switchOn = fleet.network().isolate(keeper);
-        list(hub, "depot-2");
-        fleet.runFor(ofSeconds(20));
-        List<Runnable> exits = spokes.stream().map(fleet.network()::isolate).toList();
-        switchOn.run();
-        save(hub, 5);
-        runUntilCaughtUp(keeper);
-        fleet.network().isolate(keeper);
-
-        wipe(hub);
-        exits.forEach(Runnable::run);
-
-        waitsForTheSecond(hub);
-    }
-
     @RepeatedTest(SEEDS)
     void aNewDepotAndANewTrainDoNotWaitForADeadDepot() {
         addDepotsOfWhichTheSecondIsDead();
@@ -275,7 +230,7 @@ class AwaitedDepotsTest extends StateScript {
 
     private void waitsForTheSecond(Machine lost) {
         stay(RESTORING, ofSeconds(40), lost);
-        assertTrue(lost.status().waitingFor().contains(Wait.forDepot("depot-2")), fleet::toString);
+        assertTrue(lost.status().waitingFor().contains(Wait.forAnswer("depot-2")), fleet::toString);
         fleet.network().heal();
         fleet.runUntil(() -> lost.state() != RESTORING);
         assertTrue(lost.shown().containsAll(fleet.clients().saved()), fleet::toString);

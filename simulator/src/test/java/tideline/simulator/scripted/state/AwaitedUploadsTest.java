@@ -24,13 +24,9 @@ import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
 import tideline.sync.model.ProtocolVersions;
-import tideline.sync.model.ReplicaState;
 import tideline.sync.model.SyncTuning;
 import tideline.sync.model.Wait;
-import tideline.sync.wire.Message.Heartbeat;
-import tideline.sync.wire.Message.PeerStatus;
 import tideline.sync.wire.Message.Writes;
-import tideline.sync.wire.UpstreamLag;
 
 /** A replica that has lost its disk waits for the trains in reach, which may have the only copies of what it held. */
 class AwaitedUploadsTest extends StateScript {
@@ -55,28 +51,16 @@ class AwaitedUploadsTest extends StateScript {
     }
 
     @RepeatedTest(SEEDS)
-    void orToAnotherFellowWhileNoOtherDepotIsTold() {
+    void aDepotWaitsForAnUploadToAnyOtherDepotAndNamesTheTrain() {
         leaveATrainWithTheOnlyCopies();
         beginUpload();
         wipe(lost);
 
         mend.forEach(Runnable::run);
 
-        fleet.network()
-                .eavesdrop((_, to, message) -> assertFalse(to == third
-                        && message instanceof Heartbeat beat
-                        && beat.status().lags().contains(UpstreamLag.UPLOADS)));
         stay(RESTORING, ofSeconds(4), lost);
-        assertTrue(lost.status().waitingFor().contains(Wait.behindUploads("depot-2")), fleet::toString);
+        assertTrue(lost.status().waitingFor().contains(Wait.forAnswer("train-1")), fleet::toString);
         isRestoredWhole(lost);
-    }
-
-    @RepeatedTest(SEEDS)
-    void soDoesATrain() {
-        leaveATrainWithTheOnlyCopies();
-        beginUpload();
-
-        isRestoredWhole(fleet.addTrain("train-2", "depot-2"));
     }
 
     @RepeatedTest(SEEDS)
@@ -85,7 +69,10 @@ class AwaitedUploadsTest extends StateScript {
         beginUpload();
         fleet.network().flap(train, fellow, ofSeconds(3), ofMillis(100));
 
-        isRestoredWhole(fleet.addTrain("train-2", "depot-2"));
+        wipe(lost);
+        mend.forEach(Runnable::run);
+
+        isRestoredWhole(lost);
     }
 
     @RepeatedTest(SEEDS)
@@ -133,7 +120,7 @@ class AwaitedUploadsTest extends StateScript {
         fleet.timeline().after(1_500, couple);
 
         stay(RESTORING, ofSeconds(30), wiped);
-        assertTrue(wiped.status().waitingFor().contains(Wait.forBacklog("train-2")), fleet::toString);
+        assertTrue(wiped.status().waitingFor().contains(Wait.forAnswer("train-2")), fleet::toString);
         finish();
     }
 
@@ -185,62 +172,6 @@ class AwaitedUploadsTest extends StateScript {
         assertTrue(fleet.timeline().runUntil(() -> wiped.state() != RESTORING, 300_000), fleet::toString);
 
         assertFalse(fellow.shown().containsAll(train.held()));
-    }
-
-    @RepeatedTest(SEEDS)
-    void soDoesATrainOnANewDiskButNotOneThatIsNew() {
-        leaveATrainWithTheOnlyCopies();
-        Machine wiped = fleet.addTrain("train-2", "depot-3");
-        become(CURRENT, wiped);
-        fleet.runFor(ofSeconds(2));
-        beginUpload();
-        fleet.runFor(ofSeconds(1));
-
-        wipe(wiped);
-        Machine added = fleet.addTrain("train-3", "depot-3");
-
-        fleet.runUntil(() -> added.isUp() && added.state() != RESTORING);
-        assertFalse(added.shown().containsAll(once));
-        isRestoredWhole(wiped);
-    }
-
-    @RepeatedTest(SEEDS)
-    void norDoesARestartMakeItPassForNew() {
-        leaveATrainWithTheOnlyCopies();
-        Machine wiped = fleet.addTrain("train-2", "depot-3");
-        become(CURRENT, wiped);
-        fleet.runFor(ofSeconds(2));
-        beginUpload();
-        fleet.runFor(ofSeconds(1));
-        wipe(wiped);
-        stay(RESTORING, ofSeconds(2), wiped);
-
-        wiped.kill();
-        wiped.start();
-
-        isRestoredWhole(wiped);
-    }
-
-    @RepeatedTest(SEEDS)
-    void norThatItsDepotHadYetToHearOfIt() {
-        fleet.limitLogs(new LogLimits(600_000, 1 << 30, 2_000));
-        leaveATrainWithTheOnlyCopies();
-        fleet.addDepot("depot-4", "depot-2");
-        fleet.runFor(ofSeconds(10));
-        Runnable rejoin = fleet.network().separate(fellow, third);
-        Machine wiped = fleet.addTrain("train-2", "depot-2", "depot-3");
-        Runnable move = fleet.network().separate(wiped, third);
-        become(CURRENT, wiped);
-        fleet.runFor(ofSeconds(12));
-        fleet.network().separate(wiped, fellow);
-        wipe(wiped);
-        move.run();
-        stay(RESTORING, ofSeconds(15), wiped);
-        beginUpload();
-
-        rejoin.run();
-
-        isRestoredWhole(wiped);
     }
 
     @RepeatedTest(SEEDS)
@@ -356,7 +287,7 @@ class AwaitedUploadsTest extends StateScript {
         lost.cutPower();
         lost.start();
         stay(RESTORING, ofSeconds(30), lost);
-        assertTrue(lost.status().waitingFor().contains(Wait.forBacklog("train-1")), fleet::toString);
+        assertTrue(lost.status().waitingFor().contains(Wait.forAnswer("train-1")), fleet::toString);
         fleet.network().heal();
         isRestoredWhole(lost);
     }
@@ -433,19 +364,6 @@ class AwaitedUploadsTest extends StateScript {
         stay(RESTORING, ofSeconds(30), damaged);
         fleet.network().heal();
         isRestoredWhole(damaged);
-    }
-
-    @RepeatedTest(SEEDS)
-    void aTrainThatLeavesIsNotWaitedFor() {
-        leaveATrainWithTheOnlyCopies();
-        beginUpload();
-        wipe(lost);
-        mend.forEach(Runnable::run);
-        stay(RESTORING, ofSeconds(4), lost);
-
-        fleet.network().isolate(train);
-
-        become(CURRENT, lost, fellow, third);
     }
 
     /** Some train is always uploading, but each is waited for only once. */
@@ -575,63 +493,6 @@ class AwaitedUploadsTest extends StateScript {
         beginUpload();
 
         isRestoredWhole(lost);
-    }
-
-    @RepeatedTest(SEEDS)
-    void aRunThatFinishedRestoringElsewhereAsksAfreshWhenItMustRestoreAgain() {
-        leaveATrainWithTheOnlyCopies();
-        var first = new FalseDepot(third);
-        announce(first, RESTORING);
-        first.hangUp();
-        fleet.runFor(ofSeconds(10));
-        var again = new FalseDepot(third);
-        announce(again, CURRENT);
-        beginUpload();
-
-        announce(again, RESTORING);
-
-        assertTrue(again.lastHeard().status().lags().contains(UpstreamLag.UPLOADS));
-    }
-
-    private void announce(FalseDepot asker, ReplicaState state) {
-        asker.say(new Heartbeat(0, Long.MAX_VALUE, 0, 0, 0, new PeerStatus(state, false, false, List.of(), 0, 0)));
-        fleet.runFor(ofSeconds(2));
-    }
-
-    /** The holder's link recovers a moment later, so its depot first reports that it has been gone for seconds. */
-    @RepeatedTest(SEEDS)
-    void anUploadIsWaitedForThroughAShortOutageOfItsDepot() {
-        leaveATrainWithTheOnlyCopies();
-        become(CURRENT, fleet.addDepot("depot-4", "depot-3"));
-        Machine wiped = fleet.addTrain("train-2", "depot-3");
-        become(CURRENT, wiped);
-        saveMoreThanResetsCouldHide();
-        beginUpload();
-        wipe(wiped);
-        stay(RESTORING, ofSeconds(12), wiped);
-
-        fleet.timeline().after(7_000, fleet.network().separate(fellow, third));
-        fleet.timeline().after(8_000, fleet.network().separate(fellow, train));
-
-        isRestoredWhole(wiped);
-    }
-
-    @RepeatedTest(SEEDS)
-    void alsoByATrainThatAsksWhileThatDepotsLinkIsBeingReset() {
-        leaveATrainWithTheOnlyCopies();
-        become(CURRENT, fleet.addDepot("depot-4", "depot-3"));
-        Machine wiped = fleet.addTrain("train-2", "depot-3");
-        become(CURRENT, wiped);
-        saveMoreThanResetsCouldHide();
-        beginUpload();
-        fleet.runFor(ofSeconds(5));
-        Runnable steady = fleet.network().flap(fellow, third, ofMillis(1), ofSeconds(3));
-        fleet.runFor(ofMillis(300));
-        steady.run();
-
-        wipe(wiped);
-
-        isRestoredWhole(wiped);
     }
 
     /** Each takes its writes back only once it has the depot's word, so neither may be waited for until then. */

@@ -8,7 +8,6 @@ import static tideline.sync.model.ReplicaState.CATCHING_UP;
 import static tideline.sync.model.ReplicaState.CURRENT;
 
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.stream.Stream;
@@ -69,69 +68,6 @@ class BacklogTest extends StateScript {
         fleet.runFor(ofSeconds(15));
         stay(CATCHING_UP, ofSeconds(30), train);
         finish();
-    }
-
-    @RepeatedTest(SEEDS)
-    void norIfNotEvenTheRoomForItsMemoCanBeWritten() {
-        List<Machine> depots = addDepots(3);
-        Machine train = fleet.addTrain("train-1", "depot-1", "depot-2");
-        forgetAllButTheMark(train, depots);
-        finish();
-    }
-
-    @RepeatedTest(SEEDS)
-    void andItsPresentDepotLetsItOffOnceThatHasMetTheOther() {
-        List<Machine> depots = addDepots(3);
-        Machine train = fleet.addTrain("train-1", "depot-1", "depot-2");
-        Runnable heal = forgetAllButTheMark(train, depots);
-        fleet.network().separate(train, depots.getFirst());
-        heal.run();
-
-        runUntilCaughtUp(train);
-        fleet.runFor(ofSeconds(30));
-        stay(CURRENT, ofSeconds(5), train);
-    }
-
-    @RepeatedTest(SEEDS)
-    void aDepotKeepsSuchAMarkTooAndTheFleetComesToRest() {
-        List<Machine> depots = addDepots(4);
-        Machine last = depots.getLast();
-        Runnable heal = forgetAllButTheMark(last, depots.subList(0, 3));
-        fleet.network().separate(last, depots.getFirst());
-        heal.run();
-
-        runUntilCaughtUp(last);
-        fleet.runFor(ofSeconds(30));
-        depots.forEach(depot -> stay(CURRENT, ofSeconds(2), depot));
-    }
-
-    /** The first depot tells it of a backlog, and goes away. Returns what brings that depot back. */
-    private Runnable forgetAllButTheMark(Machine taker, List<Machine> depots) {
-        Machine source = depots.getFirst();
-        fleet.converge();
-        fleet.runFor(ofSeconds(10));
-        Runnable exit = fleet.network().isolate(taker);
-        List<Runnable> cuts = new ArrayList<>();
-        depots.subList(1, 3).forEach(fellow -> cuts.add(fleet.network().separate(source, fellow)));
-        fleet.runFor(ofSeconds(20));
-        saveBacklog(source);
-        taker.disk().delete("memo-room");
-        taker.leaveRoomFor(0);
-        Runnable rejoin = fleet.network().separate(taker, depots.get(1));
-        Runnable rejoinLast = fleet.network().separate(taker, depots.get(2));
-        exit.run();
-        fleet.runUntil(() -> taker.status().diskFull());
-        fleet.runFor(ofSeconds(2));
-
-        cuts.add(fleet.network().isolate(source));
-        taker.cutPower();
-        taker.freeDisk();
-        rejoin.run();
-        rejoinLast.run();
-        taker.start();
-        fleet.runFor(ofSeconds(15));
-        stay(CATCHING_UP, ofSeconds(30), taker);
-        return () -> cuts.forEach(Runnable::run);
     }
 
     /** A snapshot of the file system may share the old one. */

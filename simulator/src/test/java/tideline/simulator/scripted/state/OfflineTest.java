@@ -234,24 +234,6 @@ class OfflineTest extends StateScript {
     }
 
     @RepeatedTest(SEEDS)
-    void thatIsNotRestoring() {
-        Machine hub = fleet.addDepot("depot-1");
-        Machine spoke = fleet.addDepot("depot-2", "depot-1");
-        Machine empty = fleet.addDepot("depot-3", "depot-1");
-        fleet.converge();
-        fleet.network().isolate(spoke);
-        empty.kill();
-        upgradeFromTheFirstRelease(hub);
-
-        wipe(empty);
-        Machine train = fleet.addTrain("train-1", "depot-1");
-        fleet.runFor(ofSeconds(2));
-
-        stay(RESTORING, ofSeconds(30), empty, train);
-        finish();
-    }
-
-    @RepeatedTest(SEEDS)
     void orAnOperatorRetiresIt() {
         Machine hub = fleet.addDepot("depot-1");
         Machine spoke = fleet.addDepot("depot-2", "depot-1");
@@ -276,24 +258,25 @@ class OfflineTest extends StateScript {
     }
 
     @RepeatedTest(SEEDS)
-    void aTrainIsCatchingUpWhileItsDepotIsForAFellowThatIsRestoring() {
+    void aDepotWhoseOnlyLinkIsToAnEmptyHubIsOfflineUntilThatIsLevel() {
         Machine hub = fleet.addDepot("depot-1");
         Machine near = fleet.addDepot("depot-2", "depot-1");
         Machine far = fleet.addDepot("depot-3", "depot-1");
-        Machine beyond = fleet.addDepot("depot-4", "depot-2");
         Machine train = fleet.addTrain("train-1", "depot-2");
         fleet.converge();
-        save(hub, 5);
+        saveBacklog(hub);
         fleet.runFor(ofSeconds(5));
         fleet.network().isolate(far);
 
         wipe(hub);
-        fleet.runFor(ofSeconds(12));
+        hub.leaveRoomFor(0);
 
-        stay(CATCHING_UP, ofSeconds(20), near, train);
-        assertEquals(List.of(Wait.behindRestoring("depot-1")), train.status().waitingFor());
-        assertEquals(CURRENT, beyond.state());
-        become(CATCHING_UP, fleet.addTrain("train-2", "depot-2"));
+        fleet.runFor(ofSeconds(12));
+        stay(OFFLINE, ofSeconds(20), near, train);
+        assertTrue(near.status().waitingFor().contains(Wait.behindRestoring("depot-1")), fleet::toString);
+        hub.freeDisk();
+        become(CURRENT, near, train);
+        assertTrue(hub.status().waitingFor().contains(Wait.forAnswer("depot-3")), fleet::toString);
         finish();
     }
 

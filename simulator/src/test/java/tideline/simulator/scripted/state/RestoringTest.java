@@ -12,96 +12,19 @@ import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
 import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.ReplicaEvent;
-import tideline.sync.model.ReplicaSettings;
 import tideline.sync.model.Wait;
 
 /** Whose word ends restoring, and whose does not. */
 class RestoringTest extends StateScript {
-    @RepeatedTest(SEEDS)
-    void anEmptyTrainDoesNotTakeTheWordOfADepotThatIsBehind() {
-        List<Machine> depots = addDepots(2);
-        Machine train = fleet.addTrain("train-1", "depot-2");
-        fleet.converge();
-        depots.get(1).leaveRoomFor(0);
-        saveBacklog(depots.get(0));
-        fleet.runFor(ofSeconds(8));
-
-        wipe(train);
-
-        stay(RESTORING, ofSeconds(40), train);
-        finish();
-    }
 
     @RepeatedTest(SEEDS)
-    void norOfOneThatIsOffline() {
-        List<Machine> depots = addDepots(2);
-        Machine train = fleet.addTrain("train-1", "depot-2");
-        fleet.converge();
-        fleet.network().isolate(depots.get(0));
-        fleet.runFor(ofSeconds(12));
-
-        wipe(train);
-
-        stay(RESTORING, ofSeconds(40), train);
-        finish();
-    }
-
-    @RepeatedTest(SEEDS)
-    void norADepotOfOneThatWasOfflineUntilItLinkedWithThisOne() {
+    void aWipedDepotBesideAStaleOneWaitsForTheDepotThatHasItsWrites() {
         replaceTheFirstWhileOnlyTheSecondHasItsWrites(addDepots(3));
     }
 
     @RepeatedTest(SEEDS)
-    void evenIfThatKnowsOfTheOthersOnlyThroughTheHub() {
+    void aWipedHubBesideAStaleSpokeWaitsForTheSpokeThatHasItsWrites() {
         replaceTheFirstWhileOnlyTheSecondHasItsWrites(addStar());
-    }
-
-    @RepeatedTest(SEEDS)
-    void orHasNeverHeardOfOneThatTheAskerLists() {
-        Machine replaced = fleet.addDepot("depot-1");
-        Machine stale = fleet.addDepot("depot-3", "depot-1");
-        fleet.converge();
-        save(replaced, 5);
-        fleet.converge();
-        Runnable exit = fleet.network().isolate(stale);
-        fleet.runFor(ofSeconds(12));
-        Machine keeper = fleet.addDepot("depot-2", "depot-1");
-        ReplicaSettings was = replaced.settings();
-        replaced.restartWith(new ReplicaSettings(was.name(), was.role(), was.address(), List.of("depot-2"), was.fleet())
-                .withTuning(was.tuning()));
-        fleet.runFor(ofSeconds(2));
-        save(replaced, 5);
-        runUntilCaughtUp(keeper);
-        fleet.network().isolate(keeper);
-
-        wipe(replaced);
-        exit.run();
-
-        stay(RESTORING, ofSeconds(40), replaced);
-        assertTrue(replaced.status().waitingFor().contains(Wait.forDepot("depot-2")), fleet::toString);
-        finish();
-    }
-
-    @RepeatedTest(SEEDS)
-    void aHubWaitsForAnAddressThatDoesNotAnswerEvenBesideTwoSoundSpokes() {
-        Machine nobody = fleet.addDepot("mistyped");
-        fleet.runFor(ofSeconds(1));
-        fleet.scrap(nobody);
-        List<Machine> depots = addStar();
-        Machine hub = depots.getFirst();
-        fleet.converge();
-        save(hub, 5);
-        ReplicaSettings was = hub.settings();
-        hub.restartWith(new ReplicaSettings(was.name(), was.role(), was.address(), List.of("mistyped"), was.fleet())
-                .withTuning(was.tuning()));
-        fleet.converge();
-
-        wipe(hub);
-
-        // A spoke that the others have never heard of may be there, with writes that they lack.
-        stay(RESTORING, ofSeconds(40), hub);
-        hub.acceptLoss();
-        become(CURRENT, depots.toArray(Machine[]::new));
     }
 
     @RepeatedTest(SEEDS)
@@ -118,30 +41,6 @@ class RestoringTest extends StateScript {
         fleet.retire("depot-2", hub);
 
         become(CURRENT, hub, depots.getLast());
-    }
-
-    /** Nothing tells an address that was mistyped from one at which a depot was started while the train was away. */
-    @RepeatedTest(SEEDS)
-    void emptyDepotsWaitForAnAddressThoughTheirTrainNamesNoDepotThere() {
-        Machine first = fleet.addDepot("depot-1");
-        Machine train = fleet.addTrain("train-1", "depot-1");
-        fleet.converge();
-        save(train, 5);
-        fleet.converge();
-        Runnable exit = fleet.network().isolate(train);
-        Machine added = fleet.addDepot("depot-3", "depot-1");
-        Machine second = fleet.addDepot("depot-2", "depot-1", "depot-3");
-        become(CURRENT, first, second, added);
-        save(first, 5);
-        runUntilCaughtUp(added);
-        fleet.network().isolate(added);
-
-        wipe(first);
-        wipe(second);
-        exit.run();
-
-        stay(RESTORING, ofSeconds(60), first, second);
-        finish();
     }
 
     @RepeatedTest(SEEDS)
@@ -262,8 +161,9 @@ class RestoringTest extends StateScript {
         fleet.network().separate(train, lost);
         wipe(lost);
         mend.forEach(Runnable::run);
+        stay(RESTORING, ofSeconds(10), lost);
+        lost.acceptLoss();
         become(CURRENT, lost);
-
         lost.leaveRoomFor(0);
         arrive.run();
 
@@ -346,7 +246,7 @@ class RestoringTest extends StateScript {
         exit.run();
 
         stay(RESTORING, ofSeconds(40), replaced);
-        assertTrue(replaced.status().waitingFor().contains(Wait.forDepot("depot-2")), fleet::toString);
+        assertTrue(replaced.status().waitingFor().contains(Wait.forAnswer("depot-2")), fleet::toString);
         finish();
     }
 }

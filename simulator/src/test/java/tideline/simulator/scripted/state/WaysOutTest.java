@@ -27,7 +27,7 @@ class WaysOutTest extends StateScript {
         fleet.runFor(ofSeconds(1));
         save(train, 5);
         stay(RESTORING, ofSeconds(30), founder, train);
-        assertEquals(Wait.forSoundReplica(), founder.status().waitingFor().getFirst());
+        assertEquals(Wait.forLevelReplica(), founder.status().waitingFor().getFirst());
         assertTrue(wasReported(ReplicaEvent.Waiting.class));
 
         fleet.network().isolate(founder);
@@ -38,9 +38,9 @@ class WaysOutTest extends StateScript {
         finish();
     }
 
-    /** Its word is not taken while a spoke is away, and meanwhile a clone makes its disk seem old. */
+    /** Each makes the other's disk seem old, again and again. */
     @RepeatedTest(SEEDS)
-    void aFounderWhoseWordNobodyHasTakenMayFoundTheFleetAgain() {
+    void aFounderAndItsCloneDoNotLeaveANewFleetRestoring() {
         Machine hub = fleet.addDepot("depot-1");
         Machine spoke = fleet.addDepot("depot-2", "depot-1");
         Machine founder = fleet.addDepot("depot-3", "depot-1");
@@ -52,7 +52,7 @@ class WaysOutTest extends StateScript {
         Machine clone = fleet.addClone(founder);
         Runnable cloneArrives = fleet.network().isolate(clone);
         arrive.run();
-        fleet.runUntil(() -> founder.state() != RESTORING);
+        fleet.runFor(ofSeconds(10));
         cloneArrives.run();
         fleet.runFor(ofSeconds(3));
         for (Machine namesake : List.of(founder, clone)) {

@@ -5,7 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static tideline.sync.model.ReplicaState.OFFLINE;
-import static tideline.sync.model.ReplicaState.RESTORING;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -52,7 +51,7 @@ class AbsentFellowTest extends Script {
             assertEquals(0, machine.status().unsentWrites(), fleet::toString);
         }
         assertEquals(OFFLINE, depot.state());
-        assertEquals(RESTORING, train.state(), "an offline depot cannot vouch for what its damaged log held");
+        assertEquals(OFFLINE, train.state(), "it has back all that its damaged log held");
         assertTrue(train.status().depotCutOff(), fleet::toString);
 
         fleet.retire("depot-2", depot);

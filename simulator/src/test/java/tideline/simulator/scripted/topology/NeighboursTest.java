@@ -120,7 +120,7 @@ class NeighboursTest extends Yard {
     }
 
     @RepeatedTest(SEEDS)
-    void aFollowerIsCatchingUpWhileItsDepotIsRestoring() {
+    void aFollowerIsOfflineWhileItsDepotIsRestoringAndCutOff() {
         List<Machine> depots = addDepots(2);
         List<Machine> trains = addYard(2, "depot-1");
         fleet.network().separate(depots.get(0), depots.get(1));
@@ -129,7 +129,7 @@ class NeighboursTest extends Yard {
         fleet.runFor(ofSeconds(20));
 
         assertEquals(1, fetchersAmong(trains).size());
-        assertTrue(trains.stream().allMatch(train -> train.state() == ReplicaState.CATCHING_UP), fleet::toString);
+        assertTrue(trains.stream().allMatch(train -> train.state() == ReplicaState.OFFLINE), fleet::toString);
         finish();
     }
 

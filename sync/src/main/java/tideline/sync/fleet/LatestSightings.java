@@ -4,6 +4,7 @@ import static java.util.Comparator.comparing;
 import static java.util.function.BinaryOperator.maxBy;
 import static java.util.stream.Collectors.toSet;
 
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -23,7 +24,7 @@ import tideline.sync.wire.ReportChanges;
 import tideline.sync.wire.Sighting;
 
 /** Picks, from all the reports, the one sighting of each replica that says the most. */
-final class Roster {
+final class LatestSightings {
     /** @param isLive whether the report is */
     record Entry(Sighting sighting, DepotReport report, boolean isLive) {
         boolean isLinked() {
@@ -50,7 +51,7 @@ final class Roster {
     private SortedMap<String, Entry> byName = new TreeMap<>();
     private long changesSeen = -1;
 
-    Roster(Environment env, ReportTable table) {
+    LatestSightings(Environment env, ReportTable table) {
         this.env = env;
         this.table = table;
     }
@@ -60,35 +61,13 @@ final class Roster {
         return entries().get(name);
     }
 
-    boolean isRetired(String name) {
-        return bestOf(name)
-                .filter(seen -> seen.presence() == Sighting.Presence.RETIRED)
-                .isPresent();
-    }
-
-    /** Whether it is retired, or its name has been given to a train. */
-    boolean isNoLongerDepot(String name) {
-        return bestOf(name)
-                .filter(seen -> seen.presence() == Sighting.Presence.RETIRED
-                        || seen.build().role() == Role.TRAIN)
-                .isPresent();
-    }
-
-    /** Without working out the whole list, since it is asked often. */
+    /** Even if it is retired. */
     Optional<Sighting> bestOf(String name) {
         return table.all().stream()
                 .flatMap(report -> Stream.ofNullable(report.sightingOf(name))
                         .map(each -> new Entry(each, report, table.isLive(report))))
                 .max(WORTH)
                 .map(Entry::sighting);
-    }
-
-    List<String> depots() {
-        return entries().values().stream()
-                .map(Entry::sighting)
-                .filter(sighting -> sighting.build().role() == Role.DEPOT)
-                .map(Sighting::name)
-                .toList();
     }
 
     FleetView view() {
@@ -105,6 +84,11 @@ final class Roster {
                 .map(FleetView.Member::name)
                 .toList();
         return new FleetView(env.name(), unreported, members);
+    }
+
+    /** Those of retired replicas too. */
+    Collection<Entry> all() {
+        return new TreeMap<>(choose()).values();
     }
 
     private SortedMap<String, Entry> entries() {

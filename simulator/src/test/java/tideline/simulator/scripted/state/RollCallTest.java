@@ -1,0 +1,375 @@
+package tideline.simulator.scripted.state;
+
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static tideline.sync.model.ReplicaState.CURRENT;
+import static tideline.sync.model.ReplicaState.OFFLINE;
+import static tideline.sync.model.ReplicaState.RESTORING;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.RepeatedTest;
+import tideline.simulator.model.Milestone;
+import tideline.simulator.model.WriteSet;
+import tideline.simulator.world.DiskImage;
+import tideline.simulator.world.Machine;
+import tideline.simulator.world.NetworkRoute;
+import tideline.sync.model.ReplicaSettings;
+import tideline.sync.model.Wait;
+
+/** A known name on an empty or old disk answers nobody until each of its contacts has said what it holds. */
+class RollCallTest extends StateScript {
+    @RepeatedTest(SEEDS)
+    void aWipedDepotWaitsForAnAbsentTrainThatHoldsItsLastWrites() {
+        List<Machine> depots = addDepots(3);
+        Machine lost = depots.getFirst();
+        Machine train = fleet.addTrain("train-1", "depot-1");
+        settle();
+        handWritesOnlyTo(train, lost);
+        Runnable back = fleet.network().isolate(train);
+
+        wipe(lost);
+
+        waitsFor(lost, "train-1");
+        stay(CURRENT, ofSeconds(10), depots.get(1), depots.get(2));
+        back.run();
+        isRestoredWhole(lost);
+    }
+
+    @RepeatedTest(SEEDS)
+    void aWipedDepotWaitsForATrainThatFirstUsedItWhileItWasCutOff() {
+        List<Machine> depots = addDepots(3);
+        Machine lost = depots.getFirst();
+        Machine train = fleet.addTrain("train-1", "depot-2", "depot-1");
+        settle();
+        assertEquals("depot-2", sourceOf(train));
+        fleet.network().separate(train, depots.get(1));
+        handWritesOnlyTo(train, lost);
+        Runnable back = fleet.network().isolate(train);
+
+        wipe(lost);
+
+        waitsFor(lost, "train-1");
+        back.run();
+        isRestoredWhole(lost);
+    }
+
+    @RepeatedTest(SEEDS)
+    void aContactAnswersThroughAnyDepotAndTheAnswerOutlastsARestart() {
+        List<Machine> depots = addChain(3);
+        Machine lost = depots.getFirst();
+        Machine train = fleet.addTrain("train-1", "depot-1", "depot-3");
+        Machine other = fleet.addTrain("train-2", "depot-1");
+        settle();
+        Runnable arrive = fleet.network().separate(train, depots.getLast());
+        fleet.runUntil(() -> sourceOf(train).equals("depot-1"));
+        Runnable back = fleet.network().isolate(other);
+        handWritesOnlyTo(train, lost);
+        fleet.network().separate(train, lost);
+        wipe(lost);
+
+        arrive.run();
+        runUntilCaughtUp(lost);
+        fleet.runFor(ofSeconds(10));
+        fleet.network().isolate(train);
+        depots.forEach(Machine::cutPower);
+        depots.forEach(Machine::start);
+
+        waitsFor(lost, "train-2");
+        back.run();
+        isRestoredWhole(lost);
+    }
+
+    @RepeatedTest(SEEDS)
+    void aWipedTrainWaitsForADepotOutOfReachThatHoldsItsWrites() {
+        List<Machine> depots = addDepots(3);
+        Machine keeper = depots.getFirst();
+        Machine train = fleet.addTrain("train-1", "depot-1", "depot-2");
+        settle();
+        fleet.network().separate(train, depots.get(1));
+        depots.subList(1, 3).forEach(other -> fleet.network().separate(keeper, other));
+        save(train, 5);
+        runUntilCaughtUp(keeper);
+        fleet.network().heal();
+        Runnable back = fleet.network().isolate(keeper);
+
+        wipe(train);
+
+        waitsFor(train, "depot-1");
+        back.run();
+        isRestoredWhole(train);
+    }
+
+    @RepeatedTest(SEEDS)
+    void aWipedTrainWaitsForANeighbourThatHasLeft() {
+        fleet.addDepot("depot-1");
+        List<Machine> yard = addYard(2, "depot-1");
+        settle();
+        Runnable exit = fleet.cutOffFromDepots(yard);
+        save(yard.getFirst(), 5);
+        runUntilCaughtUp(yard.getLast());
+        Runnable back = fleet.network().isolate(yard.getLast());
+
+        wipe(yard.getFirst());
+        exit.run();
+
+        waitsFor(yard.getFirst(), "train-2");
+        back.run();
+        isRestoredWhole(yard.getFirst());
+    }
+
+    @RepeatedTest(SEEDS)
+    void aNeighbourIsNoLongerAskedOnceADepotHoldsAllThatTheTwoShared() {
+        fleet.addDepot("depot-1");
+        List<Machine> yard = addYard(2, "depot-1");
+        save(yard.getFirst(), 5);
+        settle();
+        fleet.network().isolate(yard.getLast());
+        fleet.runFor(ofSeconds(25));
+
+        wipe(yard.getFirst());
+
+        become(CURRENT, yard.getFirst());
+    }
+
+    /** The train's writes went to depot-1, and from there only to a train that the first has never met. */
+    @RepeatedTest(SEEDS)
+    void aCallerWhoseContactWasWipedTooWaitsForThatContactsAnswers() {
+        List<Machine> depots = addDepots(3);
+        Machine writer = fleet.addTrain("train-1", "depot-1");
+        Machine carrier = fleet.addTrain("train-2", "depot-1");
+        settle();
+        depots.subList(1, 3).forEach(other -> fleet.network().separate(depots.getFirst(), other));
+        save(writer, 5);
+        runUntilCaughtUp(carrier);
+        depots.getFirst().kill();
+        fleet.network().heal();
+        Runnable back = fleet.network().isolate(carrier);
+
+        wipe(depots.getFirst());
+        wipe(writer);
+
+        waitsFor(writer, "train-2");
+        back.run();
+        isRestoredWhole(writer);
+        isRestoredWhole(depots.getFirst());
+    }
+
+    @RepeatedTest(SEEDS)
+    void aDepotThatOnlyWaitsForAnswersServesItsTrainsAndRestoresNewOnes() {
+        List<Machine> depots = addDepots(2);
+        Machine parked = fleet.addTrain("parked", "depot-1");
+        Machine train = fleet.addTrain("train-1", "depot-1");
+        settle();
+        fleet.network().isolate(parked);
+        keepWriting(depots.getLast(), train);
+
+        wipe(depots.getFirst());
+
+        waitsFor(depots.getFirst(), "parked");
+        become(CURRENT, fleet.addTrain("train-2", "depot-1"));
+        stay(CURRENT, ofSeconds(20), depots.getLast(), train);
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void retiringTheContactOrAcceptingTheLossEndsTheWait() {
+        List<Machine> depots = addDepots(2);
+        List<Machine> parked = List.of(fleet.addTrain("train-1", "depot-1"), fleet.addTrain("train-2", "depot-2"));
+        settle();
+        parked.forEach(fleet::scrap);
+        wipe(depots.getFirst());
+        waitsFor(depots.getFirst(), "train-1");
+
+        fleet.retire("train-1", depots.getLast());
+        become(CURRENT, depots.getFirst());
+
+        wipe(depots.getLast());
+        waitsFor(depots.getLast(), "train-2");
+        depots.getLast().acceptLoss();
+        become(CURRENT, depots.getLast());
+    }
+
+    @RepeatedTest(SEEDS)
+    void aRetiredNameHoldsNoRollCallEvenWhenItsLastWritesTurnUpLate() {
+        List<Machine> depots = addDepots(3);
+        Machine replaced = depots.getFirst();
+        Machine carrier = fleet.addTrain("train-1", "depot-1");
+        Machine parked = fleet.addTrain("parked", "depot-1");
+        settle();
+        fleet.network().isolate(parked);
+        handWritesOnlyTo(carrier, replaced);
+        Runnable back = fleet.network().isolate(carrier);
+        fleet.runFor(ofSeconds(12));
+        fleet.retire("depot-1", depots.getLast());
+        fleet.runFor(ofSeconds(1));
+
+        wipe(replaced);
+        become(CURRENT, replaced);
+
+        back.run();
+        runUntilCaughtUp(replaced);
+        become(CURRENT, replaced);
+    }
+
+    @RepeatedTest(SEEDS)
+    void aRolledBackDiskHoldsARollCallOnceItProvesOld() {
+        List<Machine> depots = addDepots(3);
+        Machine reverted = depots.getFirst();
+        Machine train = fleet.addTrain("train-1", "depot-1");
+        settle();
+        DiskImage image = reverted.backUp();
+        save(reverted, 5);
+        fleet.converge();
+        handWritesOnlyTo(train, reverted);
+        Runnable back = fleet.network().isolate(train);
+
+        reverted.restore(image);
+        reverted.start();
+
+        waitsFor(reverted, "train-1");
+        back.run();
+        fleet.runUntil(() -> reverted.state() != RESTORING);
+        assertTrue(reverted.shown().containsAll(fleet.clients().saved()), fleet::toString);
+    }
+
+    @RepeatedTest(SEEDS)
+    void aLoneDepotLearnsFromItsFirstTrainThatItMustWaitForAnother() {
+        Machine depot = fleet.addDepot("depot-1");
+        Machine near = fleet.addTrain("train-1", "depot-1");
+        Machine far = fleet.addTrain("train-2", "depot-1");
+        settle();
+        Runnable arrive = fleet.network().isolate(near);
+        save(depot, 5);
+        runUntilCaughtUp(far);
+        Runnable back = fleet.network().isolate(far);
+
+        wipe(depot);
+        arrive.run();
+
+        waitsFor(depot, "train-2");
+        become(CURRENT, near);
+        back.run();
+        isRestoredWhole(depot);
+    }
+
+    @RepeatedTest(SEEDS)
+    void anAddressThatHasNeverAnsweredHoldsUpNeitherAWipedHubNorItsFleet() {
+        Machine nobody = fleet.addDepot("mistyped");
+        fleet.runFor(ofSeconds(1));
+        fleet.scrap(nobody);
+        Machine hub = fleet.addDepot("depot-1");
+        Machine spoke = fleet.addDepot("depot-2", "depot-1");
+        fleet.foundAt(hub);
+        fleet.converge();
+        save(hub, 5);
+        settle();
+        ReplicaSettings was = hub.settings();
+        hub.restore(DiskImage.blank());
+
+        hub.restartWith(new ReplicaSettings(was.name(), was.role(), was.address(), List.of("mistyped"), was.fleet())
+                .withTuning(was.tuning()));
+
+        isRestoredWhole(hub);
+        become(CURRENT, hub, spoke);
+    }
+
+    @RepeatedTest(SEEDS)
+    void aNewTrainIsServedAtADepotThatIsCutOff() {
+        List<Machine> depots = addDepots(2);
+        fleet.converge();
+        save(depots.getLast(), 5);
+        settle();
+        fleet.network().isolate(depots.getFirst());
+        fleet.runFor(ofSeconds(12));
+
+        Machine train = fleet.addTrain("train-1", "depot-2");
+
+        become(OFFLINE, train);
+        assertEquals(5, train.shown().size());
+    }
+
+    @RepeatedTest(SEEDS)
+    void aWipedTrainAtADepotThatIsBehindHasItsPastAndIsNotCurrent() {
+        List<Machine> depots = addDepots(2);
+        Machine train = fleet.addTrain("train-1", "depot-2");
+        fleet.converge();
+        save(train, 5);
+        settle();
+        depots.getLast().leaveRoomFor(0);
+        saveBacklog(depots.getFirst());
+        fleet.runFor(ofSeconds(8));
+
+        wipe(train);
+
+        long untilMillis = fleet.nowMillis() + 40_000;
+        fleet.runUntil(() -> {
+            assertTrue(train.state() != CURRENT, fleet::toString);
+            assertTrue(train.state() == RESTORING || train.shown().size() == 5, fleet::toString);
+            return fleet.nowMillis() >= untilMillis;
+        });
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void aTrainThatCallsAtARefillingDepotAndLeavesHoldsUpNoOtherReplica() {
+        List<Machine> depots = addDepots(3);
+        Machine replaced = depots.getFirst();
+        Machine passing = fleet.addTrain("train-1", "depot-1");
+        Machine other = fleet.addTrain("train-2", "depot-2", "depot-3");
+        fleet.converge();
+        saveBacklog(depots.getLast());
+        settle();
+        fleet.runFor(BEYOND_RETENTION);
+        Runnable call = fleet.network().isolate(passing);
+        replaced.kill();
+        save(passing, 1);
+        depots.subList(1, 3).forEach(depot -> fleet.network().setRoute(replaced, depot, NetworkRoute.slow(1)));
+        wipe(replaced);
+        fleet.runFor(ofSeconds(2));
+
+        call.run();
+        fleet.runUntil(() -> passing.status().links().getFirst().up());
+        fleet.runFor(ofSeconds(2));
+        fleet.network().isolate(passing);
+
+        stay(CURRENT, ofSeconds(60), depots.get(1), depots.get(2), other);
+        finish();
+    }
+
+    /** Every roster is the same, and every train has greeted all its depots. */
+    private void settle() {
+        fleet.converge();
+        fleet.runFor(ofSeconds(10));
+    }
+
+    /** The depot is then stopped, and the network healed. */
+    private void handWritesOnlyTo(Machine train, Machine depot) {
+        List<Runnable> mend = fleet.machines().stream()
+                .filter(other -> other != train && other != depot)
+                .map(other -> fleet.network().separate(depot, other))
+                .toList();
+        save(depot, 5);
+        runUntilCaughtUp(train);
+        depot.kill();
+        mend.forEach(Runnable::run);
+    }
+
+    private void waitsFor(Machine caller, String contact) {
+        become(RESTORING, caller);
+        stay(RESTORING, ofSeconds(40), caller);
+        assertEquals(List.of(Wait.forAnswer(contact)), rollCallWaitsOf(caller).toList(), fleet::toString);
+    }
+
+    private static Stream<Wait> rollCallWaitsOf(Machine caller) {
+        return caller.status().waitingFor().stream().filter(wait -> wait.reason() == Wait.Reason.ROLL_CALL);
+    }
+
+    private void isRestoredWhole(Machine caller) {
+        WriteSet all = fleet.clients().saved();
+        assertTrue(fleet.timeline().runUntil(() -> caller.state() != RESTORING, 60_000), fleet::toString);
+        assertTrue(caller.shown().containsAll(all), fleet::toString);
+        assertTrue(fleet.milestones().of(Milestone.ROLL_CALL_CHECKED) > 0);
+    }
+}

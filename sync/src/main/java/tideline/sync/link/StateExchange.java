@@ -1,0 +1,328 @@
+package tideline.sync.link;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tideline.base.bytes.MalformedException;
+import tideline.clock.ClockMap;
+import tideline.sync.host.Environment;
+import tideline.sync.roster.RollCalls;
+import tideline.sync.roster.Roster;
+import tideline.sync.roster.TrainsNews;
+import tideline.sync.state.Lag;
+import tideline.sync.state.ReplicaStateTracker;
+import tideline.sync.state.ReplicaStateTracker.Report;
+import tideline.sync.state.StateMemory;
+import tideline.sync.wire.Answer;
+import tideline.sync.wire.Listing;
+import tideline.sync.wire.Member;
+import tideline.sync.wire.Message;
+import tideline.sync.wire.Message.PeerStatus;
+import tideline.sync.wire.StateMessage;
+import tideline.sync.wire.StateMessage.Answers;
+import tideline.sync.wire.StateMessage.Listings;
+import tideline.sync.wire.StateMessage.RosterDigest;
+import tideline.sync.wire.StateMessage.Standing;
+import tideline.sync.wire.StateMessage.Unmet;
+import tideline.sync.wire.Target;
+import tideline.sync.wire.UpstreamLag;
+
+/**
+ * Passes targets, the roster and the answers to roll calls over one link, always in that order. A new edition of a depot's
+ * entry ends its old target, so the new target must be there first. An answer means nothing without its call.
+ */
+public final class StateExchange implements StateFeature {
+    /** Until then a train is told only that its depot is behind. Most targets are met sooner, and each is a whole map. */
+    private static final long LASTING_MILLIS = 1_000;
+
+    /** Between two targets that are not urgent, and between two batches of the roster's changes to a train. */
+    private static final long PACE_MILLIS = 500;
+
+    private final Environment env;
+    private final Session session;
+    private final ReplicaStateTracker tracker;
+    private final StateMemory memory;
+    private final Roster roster;
+    private final RollCalls rollCalls;
+    private final TrainsNews trainsNews;
+
+    // What the peer has said.
+    private @Nullable Standing theirs;
+    private @Nullable RosterDigest theirDigest;
+    private boolean hasTheirRoster;
+
+    // What the peer has been told. The roster's revision is negative until the digests have crossed.
+    private @Nullable Standing told;
+    private final Map<String, Target> toldTargets = new HashMap<>();
+    private long toldRoster = -1;
+    private long toldAnswers;
+    private long toldCalls;
+    private boolean hasToldOfParked;
+    private long nextTargetMillis = Long.MIN_VALUE;
+    private long nextRosterMillis = Long.MIN_VALUE;
+    private int turn;
+
+    /** Until the peer has been sent all of the roster. It would otherwise take its name for new, and hold no roll call. */
+    private boolean isWordWithheld;
+
+    public StateExchange(Environment env, Session session, ReplicaStateTracker tracker) {
+        this.env = env;
+        this.session = session;
+        this.tracker = tracker;
+        memory = tracker.memory();
+        roster = memory.roster();
+        rollCalls = memory.rollCalls();
+        trainsNews = new TrainsNews(roster, session.name());
+        isWordWithheld = session.told().isWordWithheld();
+    }
+
+    @Override
+    public boolean on(Message.Tagged message) {
+        if (!(message instanceof StateMessage news)) {
+            return false;
+        }
+        switch (news) {
+            case Standing standing -> on(standing);
+            case RosterDigest digest -> {
+                MalformedException.unless(theirs != null && theirDigest == null, "a digest out of turn");
+                theirDigest = digest;
+                pump();
+            }
+            case Listings(var listings) -> on(listings);
+            case Unmet(var target) -> {
+                MalformedException.unless(session.isDepot(), "a train has no targets to pass on");
+                memory.backlogs().add(target);
+            }
+            case Answers(var answers, var writes) ->
+                rollCalls.offer(
+                        session.name(), new Answers(believesAll() ? answers : trainsNews.credible(answers), writes));
+        }
+        session.reconsider();
+        return true;
+    }
+
+    @Override
+    public void pump() {
+        tellStanding();
+        if (theirDigest == null) {
+            return;
+        }
+        if (env.isDepot() && !(memory.backlogs().isEmpty() && toldTargets.isEmpty())) {
+            tellTargets();
+        }
+        if (toldRoster < 0) {
+            tell(roster.differingFrom(theirDigest));
+        } else if (toldRoster < roster.revision()
+                && env.nowMillis() >= nextRosterMillis
+                && session.link().isWritable()) {
+            tell(roster.changedAfter(toldRoster, this));
+        }
+        if (toldRoster == roster.revision()
+                && (toldAnswers < rollCalls.revision() || toldCalls < roster.callsRevision())) {
+            tellAnswers();
+        }
+    }
+
+    /** An answer that waited for a parcel which has since been given up would wait for ever. */
+    @Override
+    public void tick() {
+        if (hasToldOfParked && memory.heldBeyondTheLog().isEmpty()) {
+            hasToldOfParked = false;
+            toldAnswers = 0;
+        }
+    }
+
+    @Override
+    public PeerStatus statusFor(Report report, boolean wantsStream, int root) {
+        if (isWordWithheld != tracker.withholdsWord()
+                || isWordWithheld != session.told().isWordWithheld()) {
+            if (toldRoster >= 0) {
+                tell(roster.changedAfter(toldRoster, this));
+            }
+            isWordWithheld = tracker.withholdsWord();
+            // A train must hold all that its depot has caught up on before it is current. A depot has had the targets.
+            session.told().sendMap(!session.isDepot());
+        }
+        pump();
+        List<UpstreamLag> lags = report.lags().stream()
+                .filter(lag -> !session.isDepot() || isNewsToDepot(lag))
+                .limit(UpstreamLag.MOST_IN_A_HEARTBEAT)
+                .map(lag -> lag.told().withinBounds())
+                .toList();
+        return new PeerStatus(report.state(), report.cutOff(), wantsStream, lags, 0, root);
+    }
+
+    @Override
+    public boolean withholdsWord() {
+        return isWordWithheld || tracker.withholdsWord();
+    }
+
+    @Override
+    public boolean isBriefed() {
+        return hasTheirRoster && session.heard().heartbeat() != null;
+    }
+
+    @Override
+    public boolean isLevel() {
+        return !session.heard().announcement().restoring();
+    }
+
+    @Override
+    public boolean hasGivenWord() {
+        return isBriefed() && isLevel() && session.heard().deadlines().hasVouched();
+    }
+
+    @Override
+    public boolean relaysWrites() {
+        return theirs != null && theirs.relaysWrites();
+    }
+
+    @Override
+    public long sequence() {
+        return theirs == null ? roster.listingOf(session.name()).sequence() : theirs.sequence();
+    }
+
+    @Override
+    public boolean isUploadAwaitedSince(long millis) {
+        return false;
+    }
+
+    private void on(Standing standing) {
+        if (theirs == null && session.isDepot()) {
+            memory.own().noteCertificate(standing.yourCertificate());
+        }
+        theirs = standing;
+    }
+
+    private void on(List<Listing> listings) {
+        MalformedException.unless(theirDigest != null, "a roster comes before its digest");
+        boolean believesAll = believesAll();
+        for (Listing listing : listings) {
+            if (believesAll) {
+                roster.merge(listing, this);
+            } else {
+                trainsNews.credible(listing).ifPresent(part -> roster.merge(part, this));
+            }
+        }
+        if (session.isDepot() && memory.backlogs().hasAnyLapsed()) {
+            // Whatever the holder still has of those writes is in this depot's map, or in one of its targets.
+            session.heard().makeLatestMapDue();
+        }
+        hasTheirRoster = true;
+        memory.own().review();
+    }
+
+    /** A depot that has lost its roster may have only its trains' copies, and a train that lists no depot its neighbours'. */
+    private boolean believesAll() {
+        return session.isDepot()
+                || (env.isDepot()
+                        ? !memory.own().isRestored()
+                        : env.settings().peers().isEmpty());
+    }
+
+    private void tellStanding() {
+        boolean isBetweenDepots = env.isDepot() && session.isDepot();
+        if (told != null && !isBetweenDepots && toldRoster == roster.revision()) {
+            return;
+        }
+        var standing = new Standing(
+                roster.listingOf(env.name()).sequence(),
+                isBetweenDepots && tracker.relaysWrites(),
+                isBetweenDepots ? memory.depots().heard() : List.of(),
+                env.isDepot() && told == null ? session.certificate() : "");
+        if (told == null) {
+            session.link().send(standing);
+            session.link().send(roster.digest());
+            told = new Standing(standing.sequence(), standing.relaysWrites(), standing.linkedDepots(), "");
+        } else if (!standing.equals(told)) {
+            session.link().send(standing);
+            told = standing;
+        }
+    }
+
+    /** A depot is sent a new target at once, unless it hears the holder itself. All others go one at a time, in turn. */
+    private void tellTargets() {
+        toldTargets.keySet().removeIf(holder -> !memory.backlogs().isAnyHeldBy(holder));
+        List<Target> targets = memory.backlogs().all();
+        for (int i = 0; i < targets.size(); i++) {
+            int index = (turn + i) % targets.size();
+            Target target = targets.get(index);
+            Target before = toldTargets.get(target.holder());
+            if (isFirstHand(target.holder()) || target.equals(before)) {
+                continue;
+            }
+            boolean isUrgent = before == null ? session.isDepot() : before.sequence() != target.sequence();
+            boolean isDue = env.nowMillis() >= nextTargetMillis
+                    && memory.backlogs().ageMillis(target) >= LASTING_MILLIS
+                    && session.link().isWritable();
+            if (isUrgent || isDue) {
+                session.link().send(new Unmet(target));
+                toldTargets.put(target.holder(), target);
+                nextTargetMillis = env.nowMillis() + PACE_MILLIS;
+            }
+        }
+        turn = (turn + 1) % Math.max(1, targets.size());
+    }
+
+    private void tell(List<Listing> listings) {
+        boolean mayEndTargets =
+                listings.stream().anyMatch(each -> each.disks().stream().anyMatch(Member::isDepot));
+        if (env.isDepot() && mayEndTargets && !session.told().isMapCurrent()) {
+            session.told().sendMap(false);
+        }
+        if (toldRoster < 0 || !listings.isEmpty()) {
+            session.link().send(new Listings(listings));
+            nextRosterMillis = env.nowMillis() + (env.isDepot() && !session.isDepot() ? PACE_MILLIS : 0);
+        }
+        toldRoster = roster.revision();
+    }
+
+    /** The peer ignores the answers to a call that it takes to be closed, so all go again when the open calls change. */
+    private void tellAnswers() {
+        // While writes flow, the links that carry them reach every depot, and the others can be spared a map each.
+        boolean isSpared = env.isDepot()
+                && session.isDepot()
+                && !session.isStreaming()
+                && !session.heard().announcement().newest().equals(env.newest());
+        if (!roster.calling().isEmpty() && (isSpared || !session.link().isWritable())) {
+            return;
+        }
+        long after = toldCalls < roster.callsRevision() ? 0 : toldAnswers;
+        List<Answer> answers = wantsAnswers() ? rollCalls.takenAfter(after) : List.of();
+        if (!answers.isEmpty()) {
+            ClockMap beyond = memory.heldBeyondTheLog();
+            hasToldOfParked |= !beyond.isEmpty();
+            session.link().send(new Answers(answers, env.newest().union(beyond)));
+        }
+        toldAnswers = rollCalls.revision();
+        toldCalls = roster.callsRevision();
+    }
+
+    /** Of a depot's trains only a caller needs them, unless some caller can be reached only through its neighbours. */
+    private boolean wantsAnswers() {
+        return !env.isDepot()
+                || session.isDepot()
+                || roster.calling().stream()
+                        .anyMatch(caller -> caller.name().equals(session.name()) || listsNoDepot(caller));
+    }
+
+    /** A depot has the named lags as targets. No depot is told what it owes itself, or two would wait for each other. */
+    private boolean isNewsToDepot(Lag lag) {
+        return switch (lag.kind()) {
+            case NAMED -> false;
+            case QUEUED -> !isFirstHand(lag.source());
+            case RELAYED -> !lag.source().equals(session.name()) && lag.told().hops() <= UpstreamLag.MAX_HOPS;
+        };
+    }
+
+    private boolean isFirstHand(String depot) {
+        return depot.equals(session.name())
+                || (theirs != null && theirs.linkedDepots().contains(depot));
+    }
+
+    private boolean listsNoDepot(Listing caller) {
+        return caller.current().stream()
+                .anyMatch(disk -> !disk.isDepot() && disk.contacts().stream().allMatch(roster::isNoLongerDepot));
+    }
+}

@@ -1,0 +1,23 @@
+package tideline.sync.link;
+
+import tideline.sync.state.PeerState;
+import tideline.sync.state.ReplicaStateTracker.Report;
+import tideline.sync.wire.Message;
+import tideline.sync.wire.Message.PeerStatus;
+
+/** What one link carries about the states of its two ends. */
+public interface StateFeature extends LinkFeature, PeerState {
+    /** What a heartbeat would say now. This first sends whatever must go ahead of it. */
+    PeerStatus statusFor(Report report, boolean wantsStream, int root);
+
+    /** See {@link Message.MapAnnouncement#restoring}. */
+    boolean withholdsWord();
+
+    /** For the messages about states that only the previous version has. Returns false if they are out of place. */
+    default boolean onUntagged(Message message) {
+        return false;
+    }
+
+    /** Called twice a second. */
+    default void tick() {}
+}

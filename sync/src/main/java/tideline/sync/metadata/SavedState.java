@@ -1,0 +1,118 @@
+package tideline.sync.metadata;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tideline.base.bytes.ByteReader;
+import tideline.base.bytes.FieldReader;
+import tideline.base.bytes.FieldWriter;
+import tideline.clock.ClockMap;
+import tideline.sync.wire.Answer;
+import tideline.sync.wire.Listing;
+import tideline.sync.wire.Member;
+import tideline.sync.wire.Target;
+
+/**
+ * All that a replica's state depends on, apart from its links.
+ *
+ * @param backlogs the targets that depots have announced
+ * @param ownWrites writes of this replica's name that peers hold, and that its disk lacks
+ * @param hasUnnamedDepot whether release 0.1.0 had met other depots, whose names it did not save
+ */
+public record SavedState(
+        OwnDisk disk,
+        Losses losses,
+        List<Listing> roster,
+        List<Answer> answers,
+        List<Target> backlogs,
+        List<Target> ownWrites,
+        boolean hasUnnamedDepot) {
+    /** For a folder that has no metadata. */
+    public static final SavedState BLANK =
+            new SavedState(OwnDisk.UNKNOWN, Losses.NONE, List.of(), List.of(), List.of(), List.of(), false);
+
+    /**
+     * @param entry this replica's in the roster; null if the disk is empty, restored or copied, and so needs a new id
+     * @param accusers the certificates of the peers that have shown the disk to be old
+     * @param newFleet whether it was given {@code --new-fleet}, and has yet to found one
+     * @param restoreId a random name for the present period of restoring, or 0 if that has yet to get one
+     */
+    public record OwnDisk(@Nullable Member entry, List<String> accusers, boolean newFleet, long restoreId) {
+        public static final OwnDisk UNKNOWN = new OwnDisk(null, List.of(), false, 0);
+    }
+
+    /**
+     * @param isDamaged whether the log has been set aside, and the replica has not caught up since
+     * @param lost writes that the disk once held, and lacks
+     * @param forgiven lost writes that an operator has given up
+     * @param doubtedWallMillis the last start at which it was restoring, or 0. It may have lost what it held before then.
+     */
+    public record Losses(boolean isDamaged, ClockMap lost, ClockMap forgiven, long doubtedWallMillis) {
+        public static final Losses NONE = new Losses(false, ClockMap.EMPTY, ClockMap.EMPTY, 0);
+    }
+
+    /** Whether the replica starts as restoring. */
+    public boolean isRestoring() {
+        return mayBeOld() || losses.isDamaged() || !losses.lost().isEmpty();
+    }
+
+    /** Whether the disk may lack more than damage has taken. */
+    public boolean mayBeOld() {
+        return disk.entry() == null || !disk.entry().isRestored() || !ownWrites.isEmpty();
+    }
+
+    public SavedGaps gaps() {
+        return new SavedGaps(
+                mayBeOld(),
+                backlogs.stream().map(Target::writes).reduce(ClockMap.EMPTY, ClockMap::union),
+                losses.forgiven());
+    }
+
+    /** For a disk that was restored or copied. It may be far older than its fleet, so it may no longer found one. */
+    SavedState ofUnknownAge() {
+        return new SavedState(OwnDisk.UNKNOWN, losses, roster, List.of(), backlogs, ownWrites, hasUnnamedDepot);
+    }
+
+    /** The answers stood for writes that may now be gone. */
+    SavedState afterDamage() {
+        return new SavedState(
+                new OwnDisk(disk.entry(), disk.accusers(), disk.newFleet(), 0),
+                new Losses(true, losses.lost(), losses.forgiven(), losses.doubtedWallMillis()),
+                roster,
+                List.of(),
+                backlogs,
+                ownWrites,
+                hasUnnamedDepot);
+    }
+
+    void writeTo(FieldWriter out) {
+        out.groups(1, disk.entry() == null ? List.<Member>of() : List.of(disk.entry()), Member::writeTo)
+                .values(2, disk.accusers(), (certificate, to) -> to.string(certificate))
+                .flag(3, disk.newFleet())
+                .number(4, disk.restoreId())
+                .flag(5, losses.isDamaged())
+                .value(6, losses.lost()::writeTo)
+                .value(7, losses.forgiven()::writeTo)
+                .number(8, losses.doubtedWallMillis())
+                .groups(9, roster, Listing::writeTo)
+                .values(10, answers, Answer::writeTo)
+                .groups(11, backlogs, (target, to) -> target.writeTo(to, ClockMap.EMPTY))
+                .groups(12, ownWrites, (target, to) -> target.writeTo(to, ClockMap.EMPTY))
+                .flag(13, hasUnnamedDepot);
+    }
+
+    static SavedState readFrom(FieldReader in) {
+        int any = Integer.MAX_VALUE;
+        return new SavedState(
+                new OwnDisk(
+                        in.groups(1, 1, Member::readFrom).stream().findFirst().orElse(null),
+                        in.values(2, any, ByteReader::string),
+                        in.flag(3),
+                        in.number(4)),
+                new Losses(in.flag(5), in.value(6, ClockMap::readFrom), in.value(7, ClockMap::readFrom), in.number(8)),
+                in.groups(9, any, Listing::readFrom),
+                in.values(10, any, Answer::readFrom),
+                in.groups(11, any, from -> Target.readFrom(from, ClockMap.EMPTY)),
+                in.groups(12, any, from -> Target.readFrom(from, ClockMap.EMPTY)),
+                in.flag(13));
+    }
+}

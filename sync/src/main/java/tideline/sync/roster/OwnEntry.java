@@ -1,0 +1,261 @@
+package tideline.sync.roster;
+
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import tideline.base.Invariant;
+import tideline.sync.host.Environment;
+import tideline.sync.wire.Listing;
+import tideline.sync.wire.Member;
+
+/**
+ * This replica's own entry in the roster, and the stage that its disk has reached.
+ *
+ * <pre>
+ * from             to               when
+ * (an empty disk)  JOINING
+ * JOINING          RESTORED         it becomes level
+ * CALLING          LEVEL_CALLING    it becomes level
+ * LEVEL_CALLING    RESTORED         it holds every answer, or the name's earlier disks are retired
+ * JOINING          CALLING          the name turns out to have had another disk; this takes a new disk id
+ * RESTORED         CALLING          the disk proves to be old; this takes a new disk id
+ * any              RESTORED         an operator accepts the loss, or all who called the disk old are revoked
+ * </pre>
+ */
+public final class OwnEntry {
+    private enum Stage {
+        JOINING,
+        CALLING,
+        LEVEL_CALLING,
+        RESTORED
+    }
+
+    private static final int MOST_ACCUSERS = 16;
+
+    private final Environment env;
+    private final Roster roster;
+    private final long run;
+    private final NavigableSet<String> contacts = new TreeSet<>();
+
+    /** The certificates of the peers that have shown a restored disk to be old. Empty if the call has another cause. */
+    private final NavigableSet<String> accusers = new TreeSet<>();
+
+    // Two live copies of one replica would outbid each other for ever, so each rival is outbid only once in a run.
+    private final Set<Long> outbidDisks = new HashSet<>();
+    private final Set<Long> outbidRuns = new HashSet<>();
+    private boolean hasCalled;
+
+    private boolean hasHeardFromPeers;
+
+    private Stage stage = Stage.JOINING;
+    private long disk;
+    private long generation = 1;
+    private int featureLevel;
+    private String certificate = "";
+    private Member entry;
+
+    /**
+     * @param saved null for a disk that is empty or may be old
+     * @param run this run's {@link tideline.sync.wire.Message.Hello#instance}
+     */
+    public OwnEntry(Environment env, Roster roster, @Nullable Member saved, List<String> savedAccusers, long run) {
+        this.env = env;
+        this.roster = roster;
+        this.run = env.isDepot() ? run : 0;
+        disk = saved == null || saved.isStandIn() ? env.host().random().nextLong() : saved.disk();
+        if (saved != null) {
+            stage = saved.isCalling()
+                    ? saved.isLevel() ? Stage.LEVEL_CALLING : Stage.CALLING
+                    : saved.isLevel() ? Stage.RESTORED : Stage.JOINING;
+            generation = Math.max(1, saved.generation());
+
+            certificate = saved.certificate();
+            featureLevel = saved.featureLevel();
+            contacts.addAll(env.isDepot() ? List.of() : saved.contacts());
+            accusers.addAll(savedAccusers);
+        }
+        entry = describe(saved == null ? 0 : saved.sequence());
+        review();
+    }
+
+    /** As it was last published. */
+    public Member entry() {
+        return entry;
+    }
+
+    public List<String> accusers() {
+        return List.copyOf(accusers);
+    }
+
+    public boolean isLevel() {
+        return stage == Stage.LEVEL_CALLING || stage == Stage.RESTORED;
+    }
+
+    public boolean isCalling() {
+        return stage == Stage.CALLING || stage == Stage.LEVEL_CALLING;
+    }
+
+    public boolean isRestored() {
+        return stage == Stage.RESTORED;
+    }
+
+    /** Whether an operator has retired this name before, and so accepted that its last writes may turn up late. */
+    public boolean followsRetirement() {
+        return roster.listingOf(env.name()).retiredAt() > 0;
+    }
+
+    /** Reacts to what the roster now says of this name. */
+    public void review() {
+        boolean hasRival = rivals().stream().anyMatch(rival -> !isRestored() || rival.generation() >= generation);
+        if (hasRival && (stage == Stage.JOINING || (isRestored() && !hasCalled))) {
+            openCall();
+        } else if (stage == Stage.LEVEL_CALLING && !hasRival) {
+            stage = Stage.RESTORED;
+        }
+        if (!accusers.isEmpty() && accusers.stream().allMatch(env.host().revocations()::isRevoked)) {
+            stage = Stage.RESTORED;
+        }
+        publish(false);
+    }
+
+    public void becomeLevel() {
+        Invariant.require(!isLevel(), "a disk that is %s becomes level", stage);
+        stage = isCalling() ? Stage.LEVEL_CALLING : Stage.RESTORED;
+        review();
+    }
+
+    public void endRestoring() {
+        stage = Stage.RESTORED;
+        publish(false);
+    }
+
+    /** A peer with this certificate has shown that the name has made writes which this disk lacks. */
+    public void proveOld(String accuser) {
+        boolean restsOnAccusers = isRestored() || !accusers.isEmpty();
+        if (!isCalling()) {
+            openCall();
+        }
+        if (restsOnAccusers && accusers.size() < MOST_ACCUSERS) {
+            accusers.add(accuser);
+        }
+        publish(false);
+    }
+
+    /** For a fleet that has met this name, and has no roster to say so. */
+    public void noteNameIsKnown() {
+        if (stage == Stage.JOINING && !followsRetirement()) {
+            openCall();
+            publish(false);
+        }
+    }
+
+    /** See {@link Member#featureLevel}. */
+    public void supportFeatureLevel(int level) {
+        if (level != featureLevel) {
+            featureLevel = level;
+            publish(true);
+        }
+    }
+
+    /** For a depot that has been out of touch. No retirement that was made meanwhile then covers what it announces. */
+    public void renew() {
+        publish(true);
+    }
+
+    public void noteHeardFromPeers() {
+        if (!hasHeardFromPeers) {
+            hasHeardFromPeers = true;
+            publish(true);
+        }
+    }
+
+    public void noteCertificate(String label) {
+        boolean isNews = !label.equals(certificate);
+        certificate = label;
+        publish(isNews);
+    }
+
+    public void addContact(String name) {
+        if (!env.isDepot() && contacts.size() < Member.MOST_CONTACTS && contacts.add(name)) {
+            publish(true);
+        }
+    }
+
+    public void dropContacts(Collection<String> names) {
+        if (contacts.removeAll(names)) {
+            publish(true);
+        }
+    }
+
+    /** The name's other disks, unless they are retired. */
+    private List<Member> rivals() {
+        Listing listing = roster.listingOf(env.name());
+        return listing.disks().stream()
+                .filter(other -> other.disk() != disk && !listing.isRetired(other))
+                .toList();
+    }
+
+    /** Answers that were given before now say nothing of what this disk lacks, so the call needs a new id. */
+    private void openCall() {
+        disk = env.host().random().nextLong();
+        stage = Stage.CALLING;
+        hasCalled = true;
+    }
+
+    /** @param isChanged whether something has changed here that a clone's edition need not show */
+    private void publish(boolean isChanged) {
+        Listing listing = roster.listingOf(env.name());
+
+        for (Member other : listing.disks()) {
+            if (other.disk() != disk && other.generation() >= generation) {
+                generation = Math.min(Member.MOST, other.generation() + (outbidDisks.add(other.disk()) ? 1 : 0));
+            }
+        }
+        if (isRestored()) {
+            accusers.clear();
+        }
+        Member listed = listing.disk(disk).orElse(null);
+        if (listed != null && listed.sequence() > entry.sequence() && !env.isDepot()) {
+            // This disk may be an old image, and have forgotten these.
+            listed.contacts().stream()
+                    .limit(Member.MOST_CONTACTS - contacts.size())
+                    .forEach(contacts::add);
+        }
+        if (isChanged || listed == null || listing.isRetired(listed) || !says(listed)) {
+            long earlier = Math.max(entry.sequence(), listing.sequence());
+            entry = describe(0).after(Math.max(earlier, env.loop().wallMillis()));
+            roster.merge(Listing.of(env.name(), entry));
+            env.changed();
+        } else {
+            entry = describe(listed.sequence());
+        }
+    }
+
+    private boolean says(Member listed) {
+        return (listed.run() == run || !outbidRuns.add(listed.run()))
+                && listed.role() == env.settings().role()
+                && listed.generation() >= generation
+                && listed.isLevel() == isLevel()
+                && listed.isCalling() == isCalling()
+                && listed.contacts().containsAll(contacts);
+    }
+
+    private Member describe(long sequence) {
+        return new Member(
+                env.settings().role(),
+                disk,
+                generation,
+                sequence,
+                run,
+                isLevel(),
+                isCalling(),
+                env.isDepot() && !isLevel() && !hasHeardFromPeers,
+                featureLevel,
+                certificate,
+                List.copyOf(contacts));
+    }
+}

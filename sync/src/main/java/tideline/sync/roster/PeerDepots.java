@@ -1,0 +1,97 @@
+package tideline.sync.roster;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** The roster's other depots, and which of them this replica can reach. */
+public final class PeerDepots {
+    /** Stands for the depots that called this one while it ran release 0.1.0, which saved no names. */
+    public static final String UNNAMED = "unnamed-depot";
+
+    private final Roster roster;
+    private final String self;
+    private boolean hasUnnamed;
+    private List<String> names = List.of();
+    private long revisionSeen;
+    private List<String> linked = List.of();
+    private List<String> heard = List.of();
+    private Set<String> reported = Set.of();
+
+    public PeerDepots(Roster roster, String self, boolean hasUnnamed) {
+        this.roster = roster;
+        this.self = self;
+        this.hasUnnamed = hasUnnamed;
+        refresh();
+    }
+
+    /** Those that are neither retired nor revoked. */
+    public List<String> names() {
+        if (revisionSeen != roster.depotsRevision()) {
+            refresh();
+        }
+        return names;
+    }
+
+    public boolean isEmpty() {
+        return names().isEmpty();
+    }
+
+    public boolean isAnyLinked() {
+        return !linked.isEmpty();
+    }
+
+    /** Those that are linked and are not silent. The same list until it changes. */
+    public List<String> heard() {
+        return heard;
+    }
+
+    /** Those to which no chain of links leads. */
+    public List<String> outOfReach() {
+        return names().stream()
+                .filter(name -> !linked.contains(name) && !(isAnyLinked() && reported.contains(name)))
+                .toList();
+    }
+
+    public boolean areAllInReach() {
+        return outOfReach().isEmpty();
+    }
+
+    public void noteLinks(List<String> nowLinked, List<String> nowHeard) {
+        linked = nowLinked;
+        heard = nowHeard.equals(heard) ? heard : nowHeard;
+    }
+
+    /**
+     * Called at each tick, which is also how revocations are noticed.
+     *
+     * @param inReach as the view of the fleet has them
+     * @return the depots that have been revoked since the last call
+     */
+    public List<String> tick(Collection<String> inReach) {
+        reported = Set.copyOf(inReach);
+        List<String> before = names;
+        refresh();
+        return before.stream()
+                .filter(name -> !names.contains(name) && roster.knows(name) && !roster.isNoLongerDepot(name))
+                .toList();
+    }
+
+    public boolean hasUnnamed() {
+        return hasUnnamed;
+    }
+
+    /** For when a level depot has told of the others, or an operator says that there are none. */
+    public void forgetUnnamed() {
+        hasUnnamed = false;
+        refresh();
+    }
+
+    private void refresh() {
+        revisionSeen = roster.depotsRevision();
+        names = Stream.concat(roster.depotNames().stream(), hasUnnamed ? Stream.of(UNNAMED) : Stream.of())
+                .filter(name -> !name.equals(self))
+                .toList();
+    }
+}

@@ -1,0 +1,215 @@
+package tideline.sync.roster;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import tideline.clock.ClockMap;
+import tideline.sync.commit.TrackedMap;
+import tideline.sync.wire.Answer;
+import tideline.sync.wire.Listing;
+import tideline.sync.wire.Member;
+import tideline.sync.wire.StateMessage.Answers;
+
+/**
+ * The answers that this replica has to the fleet's open roll calls, its own and others'.
+ *
+ * <p>A member that has lost its disk may have given writes to any of its contacts, so it asks them all. A depot's contacts
+ * are the other depots and the trains that list it. A train's are those that its entries list. If a contact is calling
+ * too, it may have lost those writes in turn, so its own contacts must have answered it.
+ */
+public final class RollCalls {
+    /** Each waiting offer has a map of the whole fleet. This comes to some 30 MB. */
+    private static final long MOST_OFFERED_HEADS = 2_000_000;
+
+    private static final int MOST_OFFERS_A_PEER = 4;
+
+    /** Answers that are taken once these writes are readable. An offer outlives its link, as the writes may. */
+    private static final class Offer {
+        final Set<Answer> answers;
+        final ClockMap writes;
+        int firstUnreadable;
+
+        Offer(List<Answer> answers, ClockMap writes) {
+            this.answers = new LinkedHashSet<>(answers);
+            this.writes = writes;
+        }
+    }
+
+    private final Roster roster;
+    private final TrackedMap readable;
+
+    /** Numbered as they were taken. Each is to a call that was open at the last tick. */
+    private final NavigableMap<Long, Answer> numbered = new TreeMap<>();
+
+    private final Set<Answer> taken = new HashSet<>();
+
+    /** By peer. The peer that first made one comes first. */
+    private final Map<String, Deque<Offer>> offers = new LinkedHashMap<>();
+
+    private long revision;
+
+    public RollCalls(Roster roster, TrackedMap readable, List<Answer> saved) {
+        this.roster = roster;
+        this.readable = readable;
+        saved.forEach(this::take);
+    }
+
+    /** Grows with each answer that is taken. */
+    public long revision() {
+        return revision;
+    }
+
+    public List<Answer> takenAfter(long earlierRevision) {
+        return List.copyOf(numbered.tailMap(earlierRevision, false).values());
+    }
+
+    /** The caller must hold all that the answer stands for. */
+    public void take(Answer answer) {
+        if (taken.size() < Answers.MOST_ANSWERS && taken.add(answer)) {
+            numbered.put(++revision, answer);
+        }
+    }
+
+    public void offer(String peer, Answers offered) {
+        Set<Long> open = openCalls();
+        List<Answer> fresh = offered.answers().stream()
+                .filter(answer -> open.contains(answer.call()) && !taken.contains(answer))
+                .toList();
+        var offer = new Offer(fresh, offered.writes());
+        if (!fresh.isEmpty() && !takeIfHeld(offer)) {
+            Deque<Offer> waiting = offers.computeIfAbsent(peer, _ -> new ArrayDeque<>());
+            if (waiting.size() == MOST_OFFERS_A_PEER) {
+                // A peer's later map covers its earlier ones.
+                waiting.removeLast().answers.stream()
+                        .limit(Answers.MOST_ANSWERS - fresh.size())
+                        .forEach(offer.answers::add);
+            }
+            waiting.add(offer);
+        }
+    }
+
+    /** Answers each open call that asks this member. */
+    public void answerAs(String name, Member self) {
+        for (Listing caller : roster.calling()) {
+            if (!caller.name().equals(name) && isAsked(caller, roster.listingOf(name))) {
+                callsOf(caller).forEach(call -> take(new Answer(call, self.disk(), !self.isCalling())));
+            }
+        }
+    }
+
+    /** Takes the offers whose writes have come, and forgets the calls that have closed. */
+    public void tick(Predicate<String> isLinked) {
+        Set<Long> open = openCalls();
+        numbered.values().removeIf(answer -> !open.contains(answer.call()));
+        taken.removeIf(answer -> !open.contains(answer.call()));
+        long heads = 0;
+        for (Deque<Offer> waiting : offers.values()) {
+            waiting.forEach(
+                    offer -> offer.answers.removeIf(each -> !open.contains(each.call()) || taken.contains(each)));
+            waiting.removeIf(offer -> offer.answers.isEmpty() || takeIfHeld(offer));
+            heads += headsIn(waiting);
+        }
+        offers.values().removeIf(Deque::isEmpty);
+        // A peer that has left offers its answers again when it returns.
+        for (String peer : heads > MOST_OFFERED_HEADS ? List.copyOf(offers.keySet()) : List.<String>of()) {
+            if (heads > MOST_OFFERED_HEADS
+                    && !isLinked.test(peer)
+                    && offers.remove(peer) instanceof Deque<Offer> gone) {
+                heads -= headsIn(gone);
+            }
+        }
+    }
+
+    /** The members whose answers a call still lacks, sorted. */
+    public SortedSet<String> unanswered(String name, long call) {
+        SortedSet<String> missing = new TreeSet<>();
+        collectUnanswered(name, name, call, new HashSet<>(Set.of(call)), missing);
+        return missing;
+    }
+
+    /** The members that a name's call asks. One that has no entry yet is asked too, since only its news is missing. */
+    public List<String> askedBy(Listing caller) {
+        List<String> asked = new ArrayList<>(contactsIn(caller).toList());
+        if (isDepotIn(caller)) {
+            roster.all().stream().filter(each -> isAsked(caller, each)).forEach(each -> asked.add(each.name()));
+        }
+        return asked.stream()
+                .filter(name -> !name.equals(caller.name()))
+                .distinct()
+                .toList();
+    }
+
+    /** The ids of a name's open calls. */
+    public static Stream<Long> callsOf(Listing caller) {
+        return caller.current().stream().filter(Member::isCalling).map(Member::disk);
+    }
+
+    private void collectUnanswered(String self, String caller, long call, Set<Long> followed, Set<String> missing) {
+        for (String name : askedBy(roster.listingOf(caller))) {
+            if (name.equals(self)) {
+                continue;
+            }
+            if (!roster.knows(name)) {
+                missing.add(name);
+            }
+            for (Member contact : roster.disksOf(name)) {
+                // A train of a release without a roster cannot answer. It is waited for only while it is linked.
+                if (taken.contains(new Answer(call, contact.disk(), true))
+                        || (contact.isStandIn() && !contact.isDepot())) {
+                    continue;
+                }
+                if (!contact.isCalling() || !taken.contains(new Answer(call, contact.disk(), false))) {
+                    missing.add(name);
+                } else if (followed.add(contact.disk())) {
+                    collectUnanswered(self, name, contact.disk(), followed, missing);
+                }
+            }
+        }
+    }
+
+    private boolean takeIfHeld(Offer offer) {
+        offer.firstUnreadable = readable.firstMissing(offer.writes, offer.firstUnreadable);
+        if (offer.firstUnreadable < offer.writes.size()) {
+            return false;
+        }
+        offer.answers.forEach(this::take);
+        return true;
+    }
+
+    private Set<Long> openCalls() {
+        return new HashSet<>(
+                roster.calling().stream().flatMap(RollCalls::callsOf).toList());
+    }
+
+    private static boolean isAsked(Listing caller, Listing member) {
+        return contactsIn(caller).anyMatch(member.name()::equals)
+                || (isDepotIn(caller)
+                        && (isDepotIn(member) || contactsIn(member).anyMatch(caller.name()::equals)));
+    }
+
+    private static boolean isDepotIn(Listing listing) {
+        return listing.disks().stream().anyMatch(disk -> disk.isDepot() && !listing.isRetired(disk));
+    }
+
+    private static Stream<String> contactsIn(Listing listing) {
+        return listing.disks().stream()
+                .filter(disk -> !listing.isRetired(disk))
+                .flatMap(disk -> disk.contacts().stream());
+    }
+
+    private static long headsIn(Deque<Offer> offers) {
+        return offers.stream().mapToLong(offer -> offer.writes.size()).sum();
+    }
+}

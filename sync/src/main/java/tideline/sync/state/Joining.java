@@ -1,0 +1,173 @@
+package tideline.sync.state;
+
+import java.util.List;
+import tideline.sync.host.Environment;
+import tideline.sync.metadata.FleetMembership;
+import tideline.sync.model.Wait;
+import tideline.sync.roster.OwnEntry;
+import tideline.sync.roster.PeerDepots;
+import tideline.sync.roster.RollCalls;
+import tideline.sync.roster.Roster;
+import tideline.sync.state.Surroundings.LinkedPeer;
+
+/**
+ * Takes a new, empty or old disk through its two steps. It becomes <em>level</em> by holding a map that a level depot
+ * gave. If its name has had another disk, it must then hold every answer to its roll call. This also answers others' calls.
+ */
+final class Joining {
+    private static final int MOST_LISTED = 20;
+
+    private final Environment env;
+    private final Roster roster;
+    private final OwnEntry own;
+    private final RollCalls rollCalls;
+    private final PeerDepots depots;
+    private final Targets backlogs;
+    private final FleetMembership fleet;
+    private boolean mayFound;
+
+    /** As of the revisions below, or of the last tick. */
+    private List<String> unanswered = List.of();
+
+    private long revisionsSeen = -1;
+    private List<Long> calls = List.of();
+    private long lastCallMillis;
+
+    Joining(
+            Environment env,
+            Roster roster,
+            OwnEntry own,
+            RollCalls rollCalls,
+            PeerDepots depots,
+            Targets backlogs,
+            FleetMembership fleet,
+            boolean mayFound) {
+        this.env = env;
+        this.roster = roster;
+        this.own = own;
+        this.rollCalls = rollCalls;
+        this.depots = depots;
+        this.backlogs = backlogs;
+        this.fleet = fleet;
+        this.mayFound = mayFound;
+    }
+
+    boolean mayFound() {
+        return mayFound;
+    }
+
+    /** Revocations and uploads are looked at afresh. */
+    void tick() {
+        revisionsSeen = -1;
+    }
+
+    void review(Surroundings around) {
+        if (env.isDepot()
+                && !own.isLevel()
+                && around.unansweredPeers().isEmpty()
+                && around.depots().stream().allMatch(Joining::isNotLevel)) {
+            own.noteHeardFromPeers();
+        }
+        if (!own.isLevel() && (hasWord(around) || mayDoWithoutDepot(around))) {
+            if (!hasWord(around)) {
+                fleet.found();
+            }
+            mayFound = false;
+            own.becomeLevel();
+        }
+        if (revisionsSeen != revisions()) {
+            reviewCalls(around);
+            revisionsSeen = revisions();
+        }
+    }
+
+    void list(Surroundings around, List<Pending> waits) {
+        if (!own.isLevel()) {
+            boolean hasLevelDepot =
+                    around.depots().stream().anyMatch(depot -> depot.state().isLevel());
+            if (!env.isDepot() || hasLevelDepot) {
+                waits.add(Pending.restoring(takesNeighboursWord() ? Wait::forLevelNeighbour : Wait::forLevelDepot));
+            } else {
+                waits.add(Pending.restoring(mayFound ? Wait::forFounding : Wait::forLevelReplica));
+                depots.outOfReach().forEach(name -> waits.add(Pending.restoring(() -> Wait.forDepot(name))));
+            }
+        }
+        if (own.isCalling()) {
+            unanswered.forEach(name -> waits.add(Pending.restoring(() -> Wait.forAnswer(name))));
+            if (own.isLevel() && unanswered.isEmpty()) {
+                waits.add(Pending.restoring(Wait::forUploads));
+            }
+        }
+    }
+
+    List<String> unanswered() {
+        return own.isCalling() ? unanswered : List.of();
+    }
+
+    void giveUp() {
+        if (env.isDepot() && !own.isLevel()) {
+            fleet.found();
+        }
+        mayFound = false;
+        own.endRestoring();
+    }
+
+    private void reviewCalls(Surroundings around) {
+        List<Long> open = roster.calling().stream().flatMap(RollCalls::callsOf).toList();
+        lastCallMillis = calls.containsAll(open) ? lastCallMillis : env.nowMillis();
+        calls = open;
+        if (own.isCalling()) {
+            unanswered = rollCalls.unanswered(env.name(), own.entry().disk()).stream()
+                    .limit(MOST_LISTED)
+                    .toList();
+        }
+        if (open.isEmpty() || awaitsUploads(around, lastCallMillis)) {
+            return;
+        }
+        if (own.isCalling() && own.isLevel() && unanswered.isEmpty()) {
+            own.endRestoring();
+        }
+        rollCalls.answerAs(env.name(), own.entry());
+    }
+
+    private long revisions() {
+        return roster.revision() + rollCalls.revision();
+    }
+
+    private boolean hasWord(Surroundings around) {
+        return (takesNeighboursWord() ? around.linked() : around.depots())
+                .stream().anyMatch(peer -> peer.state().hasGivenWord());
+    }
+
+    private boolean takesNeighboursWord() {
+        return env.settings().hasNeighbours() && env.settings().peers().isEmpty();
+    }
+
+    /** With every depot in reach and none level, a train that is not restoring has the best copy, unless the fleet is new. */
+    private boolean mayDoWithoutDepot(Surroundings around) {
+        if (!env.isDepot()
+                || !backlogs.isEmpty()
+                || !depots.areAllInReach()
+                || !around.depots().stream().allMatch(Joining::isNotLevel)) {
+            return false;
+        }
+        return (mayFound && isFleetNew())
+                || (around.linked().stream().anyMatch(peer -> peer.state().hasGivenWord())
+                        && !awaitsUploads(around, env.nowMillis()));
+    }
+
+    private static boolean isNotLevel(LinkedPeer depot) {
+        return depot.state().isBriefed() && !depot.state().isLevel();
+    }
+
+    private static boolean awaitsUploads(Surroundings around, long sinceMillis) {
+        return around.linked().stream().anyMatch(peer -> peer.state().isUploadAwaitedSince(sinceMillis));
+    }
+
+    /** Only once every depot has heard from all its peers is it known that no fleet lies beyond one of them. */
+    private boolean isFleetNew() {
+        return roster.depotNames().stream()
+                .flatMap(name -> roster.disksOf(name).stream())
+                .noneMatch(disk -> disk.awaitsPeers() || (disk.isLevel() && !disk.isStandIn()));
+    }
+}

@@ -1,0 +1,22 @@
+package tideline.sync.state;
+
+/** What a linked peer has said about its own standing, in whichever version of the protocol. */
+public interface PeerState {
+    /** Whether its first heartbeat, its targets and its roster have come. Until then nothing is known to be complete. */
+    boolean isBriefed();
+
+    /** Whether a depot can make others current: it has caught up with the fleet once, and has lost nothing since. */
+    boolean isLevel();
+
+    /** Whether this replica holds a map that the peer gave while it was level, or for a train, not restoring. */
+    boolean hasGivenWord();
+
+    /** Whether a depot may be a parent in the tree of depots. */
+    boolean relaysWrites();
+
+    /** See {@link tideline.sync.wire.Target#sequence}. */
+    long sequence();
+
+    /** Whether this is a train that cannot answer a roll call, was linked at about that time, and has yet to upload. */
+    boolean isUploadAwaitedSince(long millis);
+}

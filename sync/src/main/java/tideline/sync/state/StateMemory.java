@@ -1,0 +1,299 @@
+package tideline.sync.state;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tideline.clock.ClockMap;
+import tideline.sync.commit.FollowUps;
+import tideline.sync.commit.Salvager;
+import tideline.sync.commit.TrackedMap;
+import tideline.sync.host.Environment;
+import tideline.sync.metadata.FleetMembership;
+import tideline.sync.metadata.ReplicaMetadata;
+import tideline.sync.metadata.SavedState;
+import tideline.sync.model.ReplicaEvent;
+import tideline.sync.roster.OwnEntry;
+import tideline.sync.roster.PeerDepots;
+import tideline.sync.roster.RollCalls;
+import tideline.sync.roster.Roster;
+import tideline.sync.state.Surroundings.LinkedPeer;
+import tideline.sync.wire.Membership;
+import tideline.sync.wire.Message.Heartbeat;
+import tideline.sync.wire.Target;
+
+/** All that a replica has learnt which bears on its state, and which outlives links and restarts. */
+public final class StateMemory {
+    /** A writer has one head, and another for each fork. More can only be made up. */
+    private static final int MOST_OWN_HEADS = 64;
+
+    private final Environment env;
+    private final long run;
+    private final Roster roster;
+    private final OwnEntry own;
+    private final RollCalls rollCalls;
+    private final PeerDepots depots;
+    private final Targets backlogs;
+    private final Targets ownWrites;
+    private final Damage damage;
+    private final Joining joining;
+    private volatile long restoreId;
+
+    /** Whether the name's earlier writes may turn up without that being a sign of an old disk. */
+    private boolean expectsLateWrites;
+
+    /** When a depot was last heard, or else the start. */
+    private long lastHeardMillis;
+
+    private long revision;
+    private List<Long> partsSeen = List.of();
+    private long rosterAtTick;
+
+    /** @param metadata null if the folder has none */
+    public StateMemory(
+            Environment env,
+            TrackedMap readable,
+            FleetMembership fleet,
+            Salvager salvager,
+            FollowUps followUps,
+            @Nullable ReplicaMetadata metadata) {
+        this.env = env;
+
+        SavedState saved = metadata == null ? SavedState.BLANK : metadata.state();
+        run = env.host().random().nextLong();
+        roster = new Roster(env.host().revocations(), saved.roster());
+        own = new OwnEntry(env, roster, saved.disk().entry(), saved.disk().accusers(), run);
+        rollCalls = new RollCalls(roster, readable, saved.answers());
+        boolean mayHaveCallers = env.isDepot() && env.settings().peers().isEmpty();
+        depots = new PeerDepots(roster, env.name(), saved.hasUnnamedDepot() && mayHaveCallers);
+        backlogs = new Targets(env, roster, readable, saved.backlogs());
+        ownWrites = new Targets(env, roster, readable, saved.ownWrites());
+        ClockMap confirmed = metadata == null ? ClockMap.EMPTY : metadata.confirmed();
+        damage = new Damage(
+                env, roster, depots, readable, salvager, followUps, saved.losses(), confirmed, saved.isRestoring());
+        boolean isTold = env.settings().newFleet() && !belongsToAFleet(metadata);
+        if (env.settings().newFleet() && !isTold) {
+            env.report(new ReplicaEvent.NewFleetIgnored());
+        }
+        joining = new Joining(
+                env,
+                roster,
+                own,
+                rollCalls,
+                depots,
+                backlogs,
+                fleet,
+                isTold || saved.disk().newFleet());
+        restoreId = saved.disk().restoreId();
+        lastHeardMillis = env.nowMillis();
+    }
+
+    /** Random at each start. See {@link tideline.sync.wire.Message.Hello#instance}. */
+    public long run() {
+        return run;
+    }
+
+    public Roster roster() {
+        return roster;
+    }
+
+    public OwnEntry own() {
+        return own;
+    }
+
+    public RollCalls rollCalls() {
+        return rollCalls;
+    }
+
+    public PeerDepots depots() {
+        return depots;
+    }
+
+    public Targets backlogs() {
+        return backlogs;
+    }
+
+    public Damage damage() {
+        return damage;
+    }
+
+    Targets ownWrites() {
+        return ownWrites;
+    }
+
+    Joining joining() {
+        return joining;
+    }
+
+    /** Writes that this replica answers for, and that its log may lack. */
+    public ClockMap heldBeyondTheLog() {
+        return damage.lost()
+                .union(env.outbox().shown())
+                .union(env.outbox().lastTags())
+                .notPlainlyIn(env.newest());
+    }
+
+    /** Whether a crash now must bring the replica back as restoring. */
+    public boolean needsRestoring() {
+        return mayBeOld() || damage.lacksWrites();
+    }
+
+    /** Whether a depot can make others current. It may still be waiting for the answers to its roll call. */
+    public boolean isLevel() {
+        return own.isLevel() && !damage.isMending();
+    }
+
+    /** Whether it has had all that its links will bring, though it may still lack writes that it knows of. */
+    public boolean hasCaughtUp() {
+        return own.isLevel() && damage.hasCaughtUp();
+    }
+
+    /** Names the present period of restoring, across restarts. It is 0 outside one. From any thread. */
+    public long restoreId() {
+        return restoreId;
+    }
+
+    /** Grows with each change that must be saved at once. Others' entries can be had again, and wait for a routine save. */
+    public long revision() {
+        List<Long> parts = List.of(
+                backlogs.revision(),
+                ownWrites.revision(),
+                damage.revision(),
+                own.entry().sequence(),
+                restoreId,
+                env.isDepot() ? roster.depotsRevision() : 0,
+                depots.hasUnnamed() ? 1L : 0L,
+                rosterAtTick);
+        revision += parts.equals(partsSeen) ? 0 : 1;
+        partsSeen = parts;
+        return revision;
+    }
+
+    public SavedState saved() {
+        return new SavedState(
+                new SavedState.OwnDisk(own.entry(), own.accusers(), joining.mayFound(), restoreId),
+                damage.saved(),
+                roster.all(),
+                rollCalls.takenAfter(0),
+                backlogs.all(),
+                ownWrites.all(),
+                depots.hasUnnamed());
+    }
+
+    /** @param heldOwn the writes of this replica's name that the peer holds */
+    public void onLinkUp(LinkedPeer peer, ClockMap heldOwn) {
+        own.addContact(peer.name());
+        if (env.isDepot() && peer.isDepot() && lastHeardMillis <= env.nowMillis() - Heartbeat.REPORTED_SILENCE_MILLIS) {
+            own.renew();
+        }
+        ownWrites.removeIf(target -> target.holder().equals(peer.name()));
+        if (noteOwnWrites(peer, heldOwn)) {
+            env.report(new ReplicaEvent.OldDisk(peer.name()));
+        }
+    }
+
+    /** Ends every wait. Returns what was given up, in words. */
+    public List<String> acceptLoss() {
+        List<String> givenUp = new ArrayList<>();
+        boolean wasRestoring = needsRestoring();
+        backlogs.all()
+                .forEach(each -> givenUp.add(count(each.writes()) + " of the writes that " + each.holder() + " held"));
+        ownWrites
+                .all()
+                .forEach(each -> givenUp.add(
+                        count(each.writes()) + " of this replica's own writes, which " + each.holder() + " held"));
+        if (damage.giveUp() instanceof ClockMap lost && !lost.isEmpty()) {
+            givenUp.add(count(lost) + " of the writes that this disk held before it was damaged");
+        }
+        if (!joining.unanswered().isEmpty()) {
+            givenUp.add("the answers to its roll call from " + String.join(", ", joining.unanswered()));
+        }
+        if (wasRestoring) {
+            givenUp.add("any other writes that this disk once held, and that no replica brings back");
+        }
+        if (env.isDepot()) {
+            backlogs.all().forEach(roster::supersede);
+        }
+        backlogs.removeIf(_ -> true);
+        ownWrites.removeIf(_ -> true);
+        expectsLateWrites |= own.isCalling();
+        joining.giveUp();
+        givenUp.forEach(what -> env.report(new ReplicaEvent.LossAccepted(what)));
+        env.changed();
+        return givenUp;
+    }
+
+    /** Takes in what the depots have announced, and crosses off what has come. */
+    void review(Surroundings around, boolean wasRestoring) {
+        List<? extends LinkedPeer> linked = around.depots();
+        depots.noteLinks(
+                linked.stream().map(LinkedPeer::name).toList(),
+                linked.stream()
+                        .filter(depot -> depot.isAnswering() && !depot.isSuperseded())
+                        .map(LinkedPeer::name)
+                        .toList());
+        for (LinkedPeer depot : linked) {
+            lastHeardMillis = Math.max(lastHeardMillis, depot.heardMillis());
+            long sequence = depot.state().sequence();
+            if (depot.heard().takeTarget(depot.heardMillis(), sequence) instanceof ClockMap due
+                    && !depot.isSuperseded()) {
+                backlogs.replace(new Target(depot.name(), sequence, depot.certificate(), due));
+                noteOwnWrites(depot, due.notPlainlyIn(env.newest()).writtenBy(env.name(), env.lineage()));
+            }
+            if (depot.state().hasGivenWord()) {
+                expectsLateWrites |= own.followsRetirement();
+                if (depots.hasUnnamed()) {
+                    depots.forgetUnnamed();
+                }
+            }
+        }
+        backlogs.review(name -> linked.stream().anyMatch(depot -> depot.name().equals(name)));
+        ownWrites.review(around::isLinked);
+        joining.review(around);
+        damage.review(around, mayBeOld(), wasRestoring);
+        if (needsRestoring() == (restoreId == 0)) {
+            restoreId = restoreId == 0 ? env.host().random().nextLong() | 1 : 0;
+        }
+    }
+
+    void tick(Surroundings around) {
+        own.review();
+        rollCalls.tick(around::isLinked);
+        joining.tick();
+        damage.tick(around);
+        // A depot that forgot a train in a crash would take it for new, if the train then lost its disk.
+        rosterAtTick = env.isDepot() ? roster.revision() + rollCalls.revision() : 0;
+    }
+
+    private boolean mayBeOld() {
+        return !own.isRestored() || !ownWrites.isEmpty();
+    }
+
+    /** Returns whether this disk lacks some of them. */
+    private boolean noteOwnWrites(LinkedPeer peer, ClockMap heldOwn) {
+        ClockMap news = damage.unexplained(heldOwn);
+        // Those that are logged will be readable in a moment, and say nothing against the disk.
+        if (news.isEmpty() || env.logged().covers(news)) {
+            return false;
+        }
+        ClockMap lacked = ClockMap.of(news.heads().stream()
+                .filter(head -> !env.logged().covers(head))
+                .limit(MOST_OWN_HEADS)
+                .toList());
+        ownWrites.replace(new Target(peer.name(), peer.state().sequence(), peer.certificate(), lacked));
+        // A disk that is joining learns from the roster whether its name is known, or has been retired.
+        if (own.isLevel() && !expectsLateWrites) {
+            own.proveOld(peer.certificate());
+        }
+        return true;
+    }
+
+    private String count(ClockMap writes) {
+        return "at least " + Math.max(1, env.causalContext(env.newest()).countMissing(writes));
+    }
+
+    private boolean belongsToAFleet(@Nullable ReplicaMetadata saved) {
+        return saved == null
+                ? !env.newest().isEmpty() || !env.storage().salvage().isEmpty()
+                : saved.membership().stage() != Membership.Stage.NEW || !saved.restoring();
+    }
+}

@@ -1,0 +1,117 @@
+package tideline.sync.wire;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.List;
+import java.util.UUID;
+import tideline.base.bytes.FieldReader;
+import tideline.base.bytes.FieldWriter;
+import tideline.base.bytes.MalformedException;
+import tideline.clock.Clock;
+import tideline.sync.model.Role;
+
+/**
+ * The roster's entry for one disk of one member. The member writes it, unless its release has no roster.
+ *
+ * @param disk random, and drawn again when the disk proves to be old. It also names the member's roll call.
+ * @param generation higher than that of any earlier disk that the member has heard of
+ * @param sequence orders the editions of all the name's disks, and its retirements. It is at least the wall time, so that
+ *     those which are made in ignorance of each other usually come in their true order too.
+ * @param run a depot's {@link Message.Hello#instance}, so that each start makes a new edition; 0 for a train
+ * @param isLevel whether this disk has once caught up with the fleet. It never becomes false again.
+ * @param isCalling whether the roll call is open. Once the disk is level and the call is closed, neither changes.
+ * @param awaitsPeers whether this is a depot that is not level, and has yet to hear from some peer that it lists
+ * @param featureLevel the highest that the member's release supports
+ * @param certificate as a depot last saw it, or empty
+ * @param contacts for a train, the members that it may have given writes to, sorted. A depot lists none.
+ */
+public record Member(
+        Role role,
+        long disk,
+        long generation,
+        long sequence,
+        long run,
+        boolean isLevel,
+        boolean isCalling,
+        boolean awaitsPeers,
+        int featureLevel,
+        String certificate,
+        List<String> contacts) {
+    public static final int MOST_CONTACTS = 512;
+
+    /** For each counter. Only a made-up entry comes near it. */
+    public static final long MOST = 1L << 60;
+
+    private static final int LONGEST_CERTIFICATE = 256;
+
+    /** The entry that others write for a member which runs a release without a roster. */
+    public static Member standIn(String name, Role role, long sequence, long run, String certificate) {
+        long disk = UUID.nameUUIDFromBytes(name.getBytes(UTF_8)).getLeastSignificantBits();
+        return new Member(role, disk, 0, sequence, run, true, false, false, 0, certificate, List.of());
+    }
+
+    public boolean isStandIn() {
+        return generation == 0;
+    }
+
+    public boolean isDepot() {
+        return role == Role.DEPOT;
+    }
+
+    /** Whether the disk holds all that the name's earlier disks held, as far as the fleet can supply that. */
+    public boolean isRestored() {
+        return isLevel && !isCalling;
+    }
+
+    /** The next edition, with no other change. */
+    public Member after(long earlierSequence) {
+        return new Member(
+                role,
+                disk,
+                generation,
+                Math.min(MOST, earlierSequence + 1),
+                run,
+                isLevel,
+                isCalling,
+                awaitsPeers,
+                featureLevel,
+                certificate,
+                contacts);
+    }
+
+    public void writeTo(FieldWriter out) {
+        out.flag(1, isDepot())
+                .number(2, disk)
+                .number(3, generation)
+                .number(4, sequence)
+                .number(5, run)
+                .flag(7, isLevel)
+                .flag(8, isCalling)
+                .flag(6, awaitsPeers)
+                .number(9, featureLevel)
+                .string(10, certificate)
+                .values(11, contacts, (name, to) -> to.string(name));
+    }
+
+    public static Member readFrom(FieldReader in) {
+        return new Member(
+                in.flag(1) ? Role.DEPOT : Role.TRAIN,
+                in.number(2),
+                in.numberUpTo(3, MOST),
+                in.numberUpTo(4, MOST),
+                in.number(5),
+                in.flag(7),
+                in.flag(8),
+                in.flag(6),
+                (int) in.numberUpTo(9, Short.MAX_VALUE),
+                readCertificate(in, 10),
+                in.values(11, MOST_CONTACTS, Clock::readWriter));
+    }
+
+    /** See {@link tideline.sync.host.Connection#certificate}. */
+    public static String readCertificate(FieldReader in, int field) {
+        String certificate = in.string(field);
+        MalformedException.unless(certificate.length() <= LONGEST_CERTIFICATE, "a certificate's label is too long");
+        return certificate;
+    }
+}

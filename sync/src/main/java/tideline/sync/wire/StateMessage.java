@@ -1,0 +1,123 @@
+package tideline.sync.wire;
+
+import java.util.List;
+import tideline.base.bytes.ByteReader;
+import tideline.base.bytes.FieldReader;
+import tideline.base.bytes.FieldWriter;
+import tideline.base.bytes.MalformedException;
+import tideline.clock.Clock;
+import tideline.clock.ClockMap;
+
+/**
+ * The messages that spread the roster, targets and the answers to roll calls. Each end of a new link sends its
+ * {@link Standing} and {@link RosterDigest}. It answers the other's with its targets, and then with {@link Listings}.
+ */
+public sealed interface StateMessage extends Message.Tagged {
+    /** Also the most that a roster takes. */
+    int MOST_NAMES = 20_000;
+
+    /**
+     * Sent first, and again when it changes.
+     *
+     * @param sequence that of the sender's own {@link Listing}
+     * @param relaysWrites false for a depot that is still catching up, and so must be nobody's parent
+     * @param linkedDepots between depots: those that the sender hears, and whose targets it therefore has first-hand
+     * @param yourCertificate from a depot: the receiver's, for its entry in the roster
+     */
+    record Standing(long sequence, boolean relaysWrites, List<String> linkedDepots, String yourCertificate)
+            implements StateMessage {
+        @Override
+        public int kind() {
+            return 1;
+        }
+
+        @Override
+        public void writeTo(FieldWriter out, ClockMap base) {
+            out.number(1, sequence)
+                    .flag(2, relaysWrites)
+                    .values(3, linkedDepots, (name, to) -> to.string(name))
+                    .string(4, yourCertificate);
+        }
+    }
+
+    /** The roster's names fall into buckets. This has a hash for each bucket that is not empty. */
+    record RosterDigest(List<Bucket> buckets) implements StateMessage {
+        public static final int BUCKETS = 256;
+
+        public record Bucket(int number, long hash) {}
+
+        @Override
+        public int kind() {
+            return 2;
+        }
+
+        @Override
+        public void writeTo(FieldWriter out, ClockMap base) {
+            out.values(1, buckets, (bucket, to) -> to.oneByte(bucket.number()).fixedLong(bucket.hash()));
+        }
+    }
+
+    /** The first has the buckets that differ, and may be empty. Later ones have what has changed since. */
+    record Listings(List<Listing> listings) implements StateMessage {
+        @Override
+        public int kind() {
+            return 3;
+        }
+
+        @Override
+        public void writeTo(FieldWriter out, ClockMap base) {
+            out.groups(1, listings, Listing::writeTo);
+        }
+    }
+
+    /** From a depot: a target that it has yet to meet. */
+    record Unmet(Target target) implements StateMessage {
+        @Override
+        public int kind() {
+            return 4;
+        }
+
+        @Override
+        public void writeTo(FieldWriter out, ClockMap base) {
+            target.writeTo(out, base);
+        }
+    }
+
+    /** @param writes what the receiver must hold before it takes these answers */
+    record Answers(List<Answer> answers, ClockMap writes) implements StateMessage {
+        public static final int MOST_ANSWERS = 100_000;
+
+        @Override
+        public int kind() {
+            return 5;
+        }
+
+        @Override
+        public void writeTo(FieldWriter out, ClockMap base) {
+            out.values(1, answers, Answer::writeTo).value(2, to -> writes.writeChanges(base, to));
+        }
+    }
+
+    static StateMessage read(int kind, FieldReader in, ClockMap base) {
+        return switch (kind) {
+            case 1 ->
+                new Standing(
+                        in.numberUpTo(1, Member.MOST),
+                        in.flag(2),
+                        in.values(3, Membership.MOST_DEPOTS, Clock::readWriter),
+                        Member.readCertificate(in, 4));
+            case 2 -> new RosterDigest(in.values(1, RosterDigest.BUCKETS, StateMessage::readBucket));
+            case 3 -> new Listings(in.groups(1, MOST_NAMES, Listing::readFrom));
+            case 4 -> new Unmet(Target.readFrom(in, base));
+            case 5 ->
+                new Answers(
+                        in.values(1, Answers.MOST_ANSWERS, Answer::readFrom),
+                        in.value(2, from -> WireFields.readMap(base, from)));
+            default -> throw new MalformedException("unknown message about the state");
+        };
+    }
+
+    private static RosterDigest.Bucket readBucket(ByteReader in) {
+        return new RosterDigest.Bucket(in.oneByte() & 0xff, in.fixedLong());
+    }
+}

@@ -1,0 +1,92 @@
+package tideline.sync.roster;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static tideline.sync.roster.RosterTest.member;
+
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import tideline.clock.ClockMap;
+import tideline.clock.Lineage;
+import tideline.clock.Tag;
+import tideline.sync.commit.TrackedMap;
+import tideline.sync.host.Revocations;
+import tideline.sync.model.Role;
+import tideline.sync.wire.Answer;
+import tideline.sync.wire.Listing;
+import tideline.sync.wire.StateMessage.Answers;
+
+class RollCallsTest {
+    private static final long CALL = 11;
+
+    private final Roster roster = new Roster(Revocations.NONE, List.of());
+    private ClockMap readable = ClockMap.EMPTY;
+    private final RollCalls calls = new RollCalls(roster, new TrackedMap(new Lineage(), () -> readable), List.of());
+
+    @BeforeEach
+    void wipeTheFirstDepot() {
+        roster.merge(Listing.of("depot-1", member(Role.DEPOT, 10, 1, 1, false), member(Role.DEPOT, CALL, 2, 2, true)));
+        roster.merge(Listing.of("depot-2", member(Role.DEPOT, 20, 1, 1, false)));
+        roster.merge(Listing.of("near", member(Role.TRAIN, 30, 1, 1, false, "depot-1", "far")));
+        roster.merge(Listing.of("far", member(Role.TRAIN, 40, 1, 1, false, "depot-2", "near")));
+    }
+
+    @Test
+    void aDepotAsksTheOtherDepotsAndOnlyTheTrainsThatListIt() {
+        awaits("depot-2", "near");
+        roster.retire("near", 5);
+        awaits("depot-2");
+    }
+
+    @Test
+    void anAnswerCountsOnlyOnceItsWritesAreReadableEvenIfItsSenderHasLeft() {
+        ClockMap writes = ClockMap.of(List.of(new Tag(1, 5)));
+        calls.offer("near", new Answers(List.of(new Answer(CALL, 30, true)), writes));
+        calls.tick(_ -> false);
+        awaits("depot-2", "near");
+
+        readable = writes;
+        calls.tick(_ -> false);
+
+        awaits("depot-2");
+    }
+
+    @Test
+    void aContactThatIsCallingTooPassesTheQuestionToItsOwnContacts() {
+        calls.take(new Answer(CALL, 20, true));
+        roster.merge(Listing.of("near", member(Role.TRAIN, 31, 2, 2, true)));
+        awaits("near");
+
+        calls.take(new Answer(CALL, 31, false));
+        awaits("far");
+
+        calls.take(new Answer(31, 40, true));
+        awaits();
+    }
+
+    @Test
+    void aContactWhoseCallHasClosedMustAnswerAgain() {
+        calls.take(new Answer(CALL, 20, true));
+        roster.merge(Listing.of("near", member(Role.TRAIN, 31, 2, 3, false, "depot-1")));
+
+        calls.take(new Answer(CALL, 31, false));
+        awaits("near");
+
+        calls.take(new Answer(CALL, 31, true));
+        awaits();
+    }
+
+    @Test
+    void theAnswerOfADiskThatHasBeenReplacedDoesNotCount() {
+        calls.take(new Answer(CALL, 20, true));
+        calls.take(new Answer(CALL, 30, true));
+
+        roster.merge(Listing.of("depot-2", member(Role.DEPOT, 21, 2, 2, true)));
+
+        awaits("depot-2");
+    }
+
+    private void awaits(String... names) {
+        assertEquals(List.of(names), List.copyOf(calls.unanswered("depot-1", CALL)));
+    }
+}
