@@ -3,7 +3,6 @@ package tideline.log;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.MalformedException;
 import tideline.base.disk.Disk;
 import tideline.clock.ClockMap;
@@ -13,20 +12,12 @@ import tideline.record.block.Block;
  * The committed blocks that can still be read from a segment that may be damaged, in order.
  *
  * @param unbroken how many of them come before the first gap
- * @param afterGaps those that come after the last
- * @param gapMillis when the first gap's commit arrived, or else the one before it, or else the next; 0 if no mark is left
  * @param gapsEnd the offset at which the last gap that had a committed frame in it ends, or 0
  * @param wasRefused whether the disk refused some of it, so that another reading may find more
  * @param hasReceipt whether it is known to end where these blocks do
  */
-record ReadableBlocks(
-        List<Block> blocks,
-        int unbroken,
-        List<Block> afterGaps,
-        long gapMillis,
-        long gapsEnd,
-        boolean wasRefused,
-        boolean hasReceipt) {
+record ReadableBlocks(List<Block> blocks, int unbroken, long gapsEnd, boolean wasRefused, boolean hasReceipt) {
+
     private record Found(long end, Block block) {}
 
     private record Gap(long start, long end) {}
@@ -55,7 +46,7 @@ record ReadableBlocks(
         int unbroken = Integer.MAX_VALUE;
         // The head is never torn.
         long committedEnd = Math.max(1, committedBytes);
-        long gapMillis = 0;
+
         boolean hasReceipt = false;
         while (true) {
             long offset = frames.offset();
@@ -75,12 +66,6 @@ record ReadableBlocks(
             if (frame.kind() == LogFrame.Kind.DATA) {
                 found.add(new Found(frames.offset(), Block.parse(frame.payload())));
             }
-            if (frame.kind() == LogFrame.Kind.COMMIT
-                    && (gaps.isEmpty()
-                            || gapMillis == 0
-                            || frame.syncedThrough() <= gaps.getFirst().start())) {
-                gapMillis = new ByteReader(frame.payload()).signedLong();
-            }
             hasReceipt = frame.kind() == LogFrame.Kind.RECEIPT;
             // A mark with a gap in its commit may be the surviving piece of a torn tail, which was never confirmed.
             boolean wholeCommit = frame.kind() == LogFrame.Kind.COMMIT
@@ -95,17 +80,6 @@ record ReadableBlocks(
                 .mapToLong(Gap::end)
                 .max()
                 .orElse(0);
-        List<Block> afterGaps = found.stream()
-                .filter(each -> each.end > gapsEnd && each.end <= end)
-                .map(Found::block)
-                .toList();
-        return new ReadableBlocks(
-                blocks,
-                Math.min(unbroken, blocks.size()),
-                afterGaps,
-                gapMillis,
-                gapsEnd,
-                file.wasRefused(),
-                hasReceipt);
+        return new ReadableBlocks(blocks, Math.min(unbroken, blocks.size()), gapsEnd, file.wasRefused(), hasReceipt);
     }
 }

@@ -1,12 +1,9 @@
 package tideline.log;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -16,26 +13,28 @@ import tideline.base.bytes.ByteWriter;
 import tideline.base.bytes.MalformedException;
 import tideline.base.disk.ChecksummedFile;
 import tideline.base.disk.Disk;
-import tideline.base.disk.DiskFullException;
-import tideline.base.disk.ReadRefusedException;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.clock.Tag;
+import tideline.clock.TickSet;
 import tideline.record.block.Block;
 
 /**
- * A log that was set aside, because it or its store was damaged, as a source of the writes that no peer may have. It
- * hands them out in order, each once all that was logged before it is held. For one thread at a time.
+ * A log that was set aside, because it or its store was damaged. Its sound blocks spare a peer the sending, and may be
+ * the only copy of writes that were settled on disks which have since been lost. It hands them out in order, each once all
+ * that was logged before it is held. For one thread at a time.
  *
  * <p>Each segment's head names all the writes before it, and {@link OpenSpans} does the same for the end of the last.
- * So what a gap held is known, and a segment is deleted only once another disk has all of that, never for being
- * unreadable.
+ * So what a gap held is known, and a segment is deleted only once all of that is back, never for being unreadable.
  */
 public final class SalvagedLog {
     private static final String PRINTED = "printed";
     private static final String GIVEN_UP = "given-up";
-    private static final String SENT = "sent";
+    private static final String ABANDONED = "abandoned";
+
+    /** Stands for the writes in a gap of which nothing says what it held. No replica ever holds it. */
+    private static final ClockMap UNKNOWN = ClockMap.of(List.of(new Tag(0, ByteReader.MAX_TICK)));
 
     /**
      * @param checkpoint null if its head is unreadable
@@ -44,7 +43,12 @@ public final class SalvagedLog {
     private record Piece(
             @Nullable ClockMap checkpoint,
             ReadableBlocks remains,
-            @Nullable ClockMap end) {}
+            @Nullable ClockMap end) {
+        /** A damaged head is a gap too, since it alone said what came before the segment. */
+        int beforeGap() {
+            return checkpoint == null ? 0 : remains.unbroken();
+        }
+    }
 
     /**
      * @param isWhole whether these are all the writes that the log had
@@ -104,35 +108,9 @@ public final class SalvagedLog {
         return known.isWhole();
     }
 
-    /** Whether a start would take it as it is, so that nothing can have been lost from its end. */
-    public boolean isSound(Lineage lineage) {
-        try {
-            LogInspection.extentOf(disk, lineage);
-            return true;
-        } catch (LogDamagedException | ReadRefusedException _) {
-            return false;
-        }
-    }
-
     /** Every write that it is known to have had, readable or not. Some of these tags may imply others. */
     public ClockMap known() {
         return known.writes();
-    }
-
-    /** The writes that only its spans name, which an older release does not read. */
-    public ClockMap lostEnd() {
-        Map<Long, Long> named = new HashMap<>();
-        Consumer<Tag> name = tag -> named.merge(tag.clock(), tag.tick(), Math::max);
-        if (!segments.isEmpty()) {
-            int last = segments.size() - 1;
-            remainsAt(last).blocks().forEach(block -> block.ranges().lastTags().forEach(name));
-            if (checkpointAt(last) instanceof ClockMap checkpoint) {
-                checkpoint.heads().forEach(name);
-            }
-        }
-        return ClockMap.of(spans.writes().heads().stream()
-                .filter(tag -> named.getOrDefault(tag.clock(), 0L) < tag.tick())
-                .toList());
     }
 
     /** Whether all that it had is proven to be among these. */
@@ -152,39 +130,41 @@ public final class SalvagedLog {
      * @param held what is durable in the new log, which only grows
      */
     public List<Block> next(CausalContext held) {
-        return next(held, _ -> false);
+        return firstUnplaced(held) instanceof Piece piece ? following(piece, held) : List.of();
     }
 
-    /** @param provesGapsFilled is asked where nothing says what the gaps held, and is given the blocks after the last */
-    public List<Block> next(CausalContext held, Predicate<List<Block>> provesGapsFilled) {
-        return firstUnplaced(held) instanceof Piece piece ? following(piece, held, provesGapsFilled) : List.of();
-    }
-
-    /** Likewise for a peer, which may hold less than the last that asked. */
-    public List<Block> nextFor(CausalContext held) {
-        if (segments.isEmpty() || (checkpointAt(0) instanceof ClockMap first && !held.covers(first))) {
-            return List.of();
+    /**
+     * Gives each readable block that has a write which is not held, with what must be held before it. After a gap, that
+     * includes whatever the gap may have had.
+     */
+    public void forEachUnplaced(CausalContext held, BiConsumer<ClockMap, Block> action) {
+        firstUnplaced(held);
+        ClockMap before = ClockMap.EMPTY;
+        for (int index = placed; index < segments.size(); index++) {
+            Piece piece = new Piece(checkpointAt(index), remainsAt(index), endOf(index));
+            List<Block> blocks = piece.remains().blocks();
+            before = piece.checkpoint() == null ? before : piece.checkpoint();
+            for (int i = 0; i < blocks.size(); i++) {
+                if (i == piece.beforeGap()) {
+                    var missing = new MissingWrites(held.copy());
+                    blocks.forEach(block -> missing.pass(block.ranges()));
+                    before = before.union(piece.end() == null ? UNKNOWN : missing.upTo(piece.end()));
+                }
+                if (!held.covers(blocks.get(i).ranges())) {
+                    action.accept(before, blocks.get(i));
+                }
+                before = before.advance(blocks.get(i).ranges());
+            }
         }
-        int from = segments.size() - 1;
-        while (from > 0 && !(checkpointAt(from) instanceof ClockMap before && held.covers(before))) {
-            from--;
-        }
-        return IntStream.range(from, segments.size())
-                .mapToObj(index -> new Piece(checkpointAt(index), remainsAt(index), endOf(index)))
-                .filter(piece -> !areHeld(piece, held))
-                .findFirst()
-                .map(piece -> following(piece, held, _ -> false))
-                .orElse(List.of());
     }
 
-    private static List<Block> following(Piece piece, CausalContext held, Predicate<List<Block>> provesGapsFilled) {
+    private static List<Block> following(Piece piece, CausalContext held) {
         if (piece.checkpoint() != null && !held.covers(piece.checkpoint())) {
             return List.of();
         }
         List<Block> blocks = piece.remains().blocks();
-        // A damaged head is a gap too, since it alone said what came before the segment.
-        int beforeGap = piece.checkpoint() == null ? 0 : piece.remains().unbroken();
-        boolean passesGap = beforeGap < blocks.size() && areGapsFilled(piece, held, provesGapsFilled);
+        int beforeGap = piece.beforeGap();
+        boolean passesGap = beforeGap < blocks.size() && areGapsFilled(piece, held);
         CausalContext grown = held.copy();
         List<Block> offered = new ArrayList<>();
         for (Block block : passesGap ? blocks : blocks.subList(0, beforeGap)) {
@@ -204,11 +184,16 @@ public final class SalvagedLog {
         return firstUnplaced(held) != null || (hasStore && !isHeld(held));
     }
 
-    /** If the next of those follow a gap that nothing accounts for, about when that was logged. */
-    public OptionalLong unnamedGapMillis(CausalContext held) {
-        return firstUnplaced(held) instanceof Piece piece && piece.end() == null
-                ? OptionalLong.of(piece.remains().gapMillis())
-                : OptionalLong.empty();
+    /** Likewise, leaving out the writes that are parked in the outbox. */
+    public boolean hasUnplaced(CausalContext held, TickSet parked) {
+        if (hasStore && !isHeld(held)) {
+            return true;
+        }
+        return unplaced(held).anyMatch(block -> {
+            var ticks = new TickSet();
+            ticks.add(block.ranges());
+            return !ticks.minus(held).minus(parked).isEmpty();
+        });
     }
 
     /** Every readable block with a write that is not held, whether or not it could follow on. */
@@ -238,31 +223,10 @@ public final class SalvagedLog {
         return index >= 0 && checkpointAt(index) instanceof ClockMap before ? before : ClockMap.EMPTY;
     }
 
-    /**
-     * Deletes its first segment, for a caller that is moving the blocks to the new log and has found the disk full.
-     * Returns whether it did.
-     *
-     * @param reached the segment whose blocks the caller has in hand. It has moved those before.
-     */
-    public boolean makeRoomForMove(long reached, CausalContext stored) {
-        // The last may go only if the spans go on naming its writes.
-        boolean mayGo = !segments.isEmpty()
-                && segments.getFirst().number() <= reached
-                && (segments.size() > 1 || spans.bytesOf(reached) > 0)
-                && endOf(0) instanceof ClockMap end
-                && stored.covers(end)
-                && !remainsAt(0).wasRefused();
-        if (mayGo) {
-            deleteFirst();
-        }
-        return mayGo;
-    }
-
-    /** Deletes what is held here, and on another disk too. Until then it is a second copy, should the store fail. */
-    public void deleteIfSafe(CausalContext held, Predicate<ClockMap> isOnAnotherDisk) {
-        Predicate<ClockMap> isSafe = writes -> held.covers(writes) && isOnAnotherDisk.test(writes);
-        deleteWhile(isSafe);
-        if (!isSpent && known.isWhole() && !known.mayHideMore() && isSafe.test(known.writes())) {
+    /** Deletes what is held again. Until the store has flushed it, the new log or the outbox has the second copy. */
+    public void deleteIfHeld(CausalContext held) {
+        deleteWhile(held::covers);
+        if (!isSpent && known.isWhole() && !known.mayHideMore() && held.covers(known.writes())) {
             // In this order, or a crash could leave a segment without what says that its gaps are filled.
             disk.syncFolder();
             while (!segments.isEmpty()) {
@@ -274,13 +238,9 @@ public final class SalvagedLog {
         }
     }
 
-    /**
-     * Makes room by deleting the segments that a peer can replace. The next one's head still names their writes.
-     *
-     * @param areKept says of some writes whether they must stay, whatever the peer says
-     */
-    public void giveWay(CausalContext heldByPeer, Predicate<ClockMap> areKept) {
-        deleteWhile(writes -> heldByPeer.covers(writes) && !areKept.test(writes));
+    /** Makes room by deleting the segments that a peer can replace. The next one's head still names their writes. */
+    public void giveWay(CausalContext heldByPeer) {
+        deleteWhile(heldByPeer::covers);
     }
 
     /** Whether the disk has refused some of what was read, so that another reading may find more. */
@@ -336,29 +296,24 @@ public final class SalvagedLog {
     /** Notes that an operator has been given all its {@link #unplaced} writes. */
     public void markPrinted() {
         disk.replace(PRINTED, ChecksummedFile.toBytes(new ByteWriter().bool(true)));
-    }
-
-    /** Notes that they have also been given up, and so may have been imported. Deleting the file undoes that. */
-    public void markGivenUp() {
-        disk.replace(GIVEN_UP, new byte[0]);
-    }
-
-    /** Notes all the writes that may have gone from salvage to a peer. A full disk gets an empty file, which stands for any. */
-    public void markSent(ClockMap writes) {
-        var out = new ByteWriter();
-        writes.writeTo(out);
-        try {
-            disk.replace(SENT, ChecksummedFile.toBytes(out));
-        } catch (DiskFullException _) {
-            disk.replace(SENT, new byte[0]);
+        if (isAbandoned()) {
+            abandon();
         }
     }
 
-    public ClockMap sent() {
-        return disk.list().contains(SENT)
-                ? ChecksummedFile.parse(disk.readIfAble(SENT), ClockMap::readFrom)
-                        .orElse(known())
-                : ClockMap.EMPTY;
+    /**
+     * Notes that an operator has accepted the loss, so that nothing more is taken from it. Writes that have been printed
+     * are then also <em>given up</em>, and not printed again unless that file is deleted.
+     */
+    public void abandon() {
+        disk.replace(ABANDONED, new byte[0]);
+        if (wasPrinted()) {
+            disk.replace(GIVEN_UP, new byte[0]);
+        }
+    }
+
+    public boolean isAbandoned() {
+        return wasGivenUp() || disk.list().contains(ABANDONED);
     }
 
     public boolean wasGivenUp() {
@@ -378,7 +333,7 @@ public final class SalvagedLog {
      * since it may be cut off from whoever has the gap's writes. A write would then be seen without one that its
      * author had read, and a delete that overtook its value could be reclaimed before that value came.
      */
-    private static boolean areGapsFilled(Piece piece, CausalContext held, Predicate<List<Block>> isProven) {
+    private static boolean areGapsFilled(Piece piece, CausalContext held) {
         CausalContext placed = held.copy();
         for (Block block : piece.remains().blocks()) {
             if (!placed.admits(block.ranges())) {
@@ -386,7 +341,7 @@ public final class SalvagedLog {
             }
             placed.add(block.ranges());
         }
-        return piece.end() == null ? isProven.test(piece.remains().afterGaps()) : placed.covers(piece.end());
+        return piece.end() != null && placed.covers(piece.end());
     }
 
     private static boolean areHeld(Piece piece, CausalContext held) {

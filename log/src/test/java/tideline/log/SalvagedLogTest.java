@@ -44,21 +44,21 @@ class SalvagedLogTest {
 
         assertEquals(List.of(), salvage.next(history.heldAt(30)));
         assertTrue(salvage.isHeld(history.heldAt(30)));
-        salvage.deleteIfSafe(history.heldAt(30), _ -> true);
+        salvage.deleteIfHeld(history.heldAt(30));
         assertTrue(salvage.isSpent());
         assertFalse(Log.exists(disk));
     }
 
     @Test
-    void nothingIsDeletedBeforeAnotherDiskHoldsIt() {
+    void nothingIsDeletedBeforeItIsHeldAgain() {
         log.raise(history.mapAt(30));
         log.append(history.next(1), 0);
         SalvagedLog salvage = new SalvagedLog(disk);
 
         assertEquals(List.of(), salvage.next(history.heldAt(31)));
-        salvage.deleteIfSafe(history.heldAt(31), history.heldAt(29)::covers);
+        salvage.deleteIfHeld(history.heldAt(29));
         assertTrue(disk.list().contains(SEGMENT));
-        salvage.deleteIfSafe(history.heldAt(31), history.heldAt(30)::covers);
+        salvage.deleteIfHeld(history.heldAt(30));
         assertFalse(disk.list().contains(SEGMENT));
         assertFalse(salvage.isSpent());
     }
@@ -83,7 +83,7 @@ class SalvagedLogTest {
         SalvagedLog salvage = new SalvagedLog(disk);
 
         assertEquals(List.of(), salvage.next(history.heldAt(12)));
-        salvage.deleteIfSafe(history.heldAt(30), _ -> true);
+        salvage.deleteIfHeld(history.heldAt(30));
         assertFalse(salvage.isHeld(history.heldAt(30)));
         assertTrue(disk.list().contains(SEGMENT));
     }
@@ -100,11 +100,19 @@ class SalvagedLogTest {
     }
 
     @Test
-    void aLostEndCanBeNamedToAnOlderRelease() {
-        assertTrue(new SalvagedLog(disk).lostEnd().isEmpty());
-        disk.open(SEGMENT).truncate(offsets.get(29));
+    void eachIntactBlockNeedsAllThatWasLoggedBeforeItGapsIncluded() {
+        disk.open(SEGMENT).write(offsets.get(10), new byte[40]);
+        List<Tag> given = new ArrayList<>();
 
-        assertEquals(history.tags(29, 30), new SalvagedLog(disk).lostEnd().heads());
+        new SalvagedLog(disk).forEachUnplaced(history.heldAt(4), (needs, block) -> {
+            Tag tag = block.writes().getFirst().tag();
+            int position = history.tags(0, 30).indexOf(tag);
+            assertTrue(new CausalContext(history.lineage, needs).covers(history.mapAt(position)));
+            given.add(tag);
+        });
+
+        assertEquals(history.tags(4, 10), given.subList(0, 6));
+        assertEquals(history.tags(12, 30), given.subList(given.size() - 18, given.size()));
     }
 
     @Test
@@ -182,9 +190,9 @@ class SalvagedLogTest {
         log.append(history.next(1), 0);
         SalvagedLog salvage = new SalvagedLog(disk);
 
-        salvage.giveWay(history.heldAt(29), _ -> false);
+        salvage.giveWay(history.heldAt(29));
         assertTrue(disk.list().contains(SEGMENT));
-        salvage.giveWay(history.heldAt(31), _ -> false);
+        salvage.giveWay(history.heldAt(31));
         assertFalse(disk.list().contains(SEGMENT));
 
         assertEquals(history.mapAt(30), history.mapAt(30).join(salvage.onlyInStore(history.lineage), history.lineage));

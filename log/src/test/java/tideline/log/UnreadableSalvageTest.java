@@ -30,9 +30,9 @@ class UnreadableSalvageTest {
 
         SalvagedLog salvage = new SalvagedLog(disk);
         assertEquals(List.of(), salvage.next(history.heldAt(0)));
-        salvage.deleteIfSafe(history.heldAt(0), _ -> true);
+        salvage.deleteIfHeld(history.heldAt(0));
         assertFalse(salvage.isHeld(history.heldAt(0)));
-        salvage.deleteIfSafe(history.heldAt(3), _ -> true);
+        salvage.deleteIfHeld(history.heldAt(3));
 
         assertTrue(disk.list().stream().anyMatch(name -> name.startsWith(SEGMENT)), disk.list()::toString);
 

@@ -398,7 +398,7 @@ public final class Server implements AutoCloseable {
         wantsRoomOfStores = wantsRoom
                 ? !folder.quarantine().stores().isEmpty()
                 : folder.quarantine().hasStoreInTheWay();
-        boolean isRestoring = stored.reviewSetAside();
+        boolean isRestoring = replica.state() == ReplicaState.RESTORING;
         boolean reserved = stored.raiseFormat(folder) && folder.reserve().refill();
         return !isRestoring && folder.quarantine().clearIfSpent() && reserved;
     }

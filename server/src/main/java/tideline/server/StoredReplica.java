@@ -22,7 +22,6 @@ import tideline.log.LogLimits;
 import tideline.log.outbox.Outbox;
 import tideline.server.disk.CopyDetector;
 import tideline.server.disk.Quarantine;
-import tideline.server.disk.SetAsideStamps;
 import tideline.store.RocksStore;
 import tideline.store.StoreInspection;
 import tideline.store.api.StoreDamagedException;
@@ -35,12 +34,10 @@ import tideline.sync.host.Storage;
 import tideline.sync.metadata.Memo;
 import tideline.sync.metadata.ReplicaMetadata;
 import tideline.sync.model.ReplicaSettings;
-import tideline.sync.model.ReplicaState;
 import tideline.sync.model.Role;
 
 /** A replica, recovered from the log and the store in its data folder, and not yet started. */
-record StoredReplica(
-        Replica replica, Storage storage, RocksStore store, LineageCopy lineageCopy, SetAsideStamps setAside)
+record StoredReplica(Replica replica, Storage storage, RocksStore store, LineageCopy lineageCopy)
         implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(StoredReplica.class);
 
@@ -90,18 +87,11 @@ record StoredReplica(
         return storage.outbox().root().exists() && folder.raiseFormat();
     }
 
-    /** Now and then, from any thread. Returns whether the replica is restoring. */
-    boolean reviewSetAside() {
-        boolean isRestoring = replica.state() == ReplicaState.RESTORING;
-        setAside.review(new CausalContext(storage.lineage(), store.applied()), isRestoring);
-        return isRestoring;
-    }
-
     /** Nothing may be using the store: its native memory goes with it. */
     @Override
     public void close() {
         try (var closing = new ResourceStack()) {
-            closing.add(setAside);
+
             closing.add(storage.outbox());
             closing.add(storage.log());
             closing.add(lineageCopy);
@@ -151,21 +141,18 @@ record StoredReplica(
             if (config.replica().role() == Role.DEPOT) {
                 store.prepareSnapshots(PreparationPolicy.ofDepot(config.logRetention()));
             }
-            var setAside = opened.add(new SetAsideStamps(
-                    quarantine, lineage, store.applied(), host.loop().wallMillis()));
-            store.outrank(setAside);
             Outbox outbox = opened.add(Outbox.open(
                     new FileDisk(folder.outbox()), lineage, log.limits().segmentBytes()));
             var storage = new Storage(disk, lineage, log, outbox, store, quarantine.logs());
             var stored = new StoredReplica(
-                    Replica.open(settingsFor(config, folder), host, storage), storage, store, lineageCopy, setAside);
+                    Replica.open(settingsFor(config, folder), host, storage), storage, store, lineageCopy);
             Consumer<StoreDamagedException> note = found -> {
                 stored.replica().noteDamage(found);
                 SuspectTables.note(folder.store(), found.place());
             };
             damage.forEach(note);
             store.onDamage(note);
-            stored.reviewSetAside();
+
             opened.keepOpen();
             return stored;
         }

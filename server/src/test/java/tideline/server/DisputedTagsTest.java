@@ -40,7 +40,6 @@ import tideline.record.Op;
 import tideline.record.Write;
 import tideline.server.Config.Security;
 import tideline.server.certs.CertificateAuthority;
-import tideline.server.disk.Quarantine;
 import tideline.sync.metadata.LastContact;
 import tideline.sync.metadata.Memo;
 import tideline.sync.metadata.ReplicaMetadata;
@@ -359,9 +358,6 @@ class DisputedTagsTest {
         saveTen();
         loseStore();
         TestServer.train(dir, "train-1", NOBODY).close();
-        new Quarantine(dir.resolve("train-1/salvage"))
-                .logs()
-                .forEach(log -> log.markSent(ClockMap.of(List.of(new Tag(lastSent.clock(), lastSent.tick() + 1)))));
 
         depot.close();
         revokeThief();

@@ -49,13 +49,13 @@ class OnlyCopyTest {
         try (var depot = depot();
                 var newTrain = TestServer.train(dir, "new-train", depot.listenAddress());
                 var newDepot = new TestServer(config("new-depot", Role.DEPOT, depot))) {
-            for (TestServer replica : List.of(newTrain, newDepot, depot)) {
-                eventually(
-                        "it has all that the depot has",
-                        () -> replica.get("/v1/records/notes/2?allow_partial=true")
-                                        .status()
-                                == 200);
-            }
+            eventually(
+                    "the new depot keeps the blind write",
+                    () -> newDepot.get("/v1/status")
+                                    .json()
+                                    .findValue("parked_writes")
+                                    .asInt()
+                            == 1);
             newDepot.get("/v1/status?wait_for=current&timeout=1s").expect(503);
             for (TestServer replica : List.of(newTrain, newDepot, depot)) {
                 assertRestoring(replica);
@@ -67,6 +67,9 @@ class OnlyCopyTest {
                             saved,
                             replica.get(RECORD + "?wait_for=current&timeout=60s")
                                     .text());
+                    eventually(
+                            "it shows the blind write",
+                            () -> replica.get("/v1/records/notes/2").status() == 200);
                 }
             }
         }

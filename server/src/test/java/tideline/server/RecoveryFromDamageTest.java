@@ -33,6 +33,7 @@ import tideline.log.LogLimits;
 import tideline.log.LogRead;
 import tideline.log.SalvagedLog;
 import tideline.server.Config.Security;
+import tideline.server.disk.Quarantine;
 import tideline.server.offline.UnplacedWrites;
 import tideline.server.offline.Verification;
 import tideline.store.StoreRemains;
@@ -92,9 +93,8 @@ class RecoveryFromDamageTest {
         }
     }
 
-    /** With real addresses, which the simulator does not tell from names. */
     @Test
-    void aTrainVisitsAllItsDepotsToPassAGapThatNothingNames() throws Exception {
+    void unsentWritesBehindAGapThatOnlyTheOutboxAccountsForAreSent() throws Exception {
         try (var depot = TestServer.depot(dir, "depot");
                 var fellow = new TestServer(config("fellow", Role.DEPOT, 1L << 30, depot.listenAddress()))) {
             String[] both = {depot.listenAddress(), fellow.listenAddress()};
@@ -106,13 +106,11 @@ class RecoveryFromDamageTest {
                 write(depot, 10, "");
                 eventually("the train has them", () -> export(depot).equals(export(train)));
             }
-            // A train forgets the names at addresses that it no longer lists.
-            byte[] withNames = Files.readAllBytes(file("log/memo"));
+
             try (var train = train(NOBODY)) {
                 write(train, 1, "");
             }
-            Files.write(file("log/memo"), withNames);
-            loseFlushes();
+            FileTrees.delete(file("store"));
             Files.delete(file("log/open-spans"));
             spoil(file(FIRST_SEGMENT), 50);
 
@@ -154,26 +152,6 @@ class RecoveryFromDamageTest {
             }
             assertMendsTo(before, depot);
         }
-    }
-
-    /** Those do not read the spans, but they do wait for what the head of a set-aside log names. */
-    @Test
-    void aLostEndIsNamedWhereOlderReleasesLook() throws Exception {
-        Tag last;
-        try (var train = train(NOBODY)) {
-            write(train, 2, "");
-            last = Lineage.parse(train.put("/v1/records/notes/last", "{}").tag());
-        }
-        loseFlushes();
-        try (FileChannel segment = FileChannel.open(file(FIRST_SEGMENT), WRITE)) {
-            segment.truncate(segment.size() - 100);
-        }
-
-        train(NOBODY).close();
-
-        assertEquals(
-                List.of(last),
-                new SalvagedLog(new FileDisk(file("salvage/0000-log"))).known().heads());
     }
 
     @Test
@@ -268,7 +246,7 @@ class RecoveryFromDamageTest {
         try (DataFolder folder = DataFolder.open(file(""), "train")) {
             assertEquals(40, UnplacedWrites.print(folder, new StringWriter()));
             folder.quarantine().logs().forEach(SalvagedLog::markPrinted);
-            folder.quarantine().logs().forEach(SalvagedLog::markGivenUp);
+            folder.quarantine().logs().forEach(SalvagedLog::abandon);
 
             ClockMap later = ClockMap.of(List.of(new Tag(7, 1)));
             folder.quarantine().awaitWrites(later);
@@ -294,7 +272,7 @@ class RecoveryFromDamageTest {
                     .awaitWrites(StoreRemains.byLabels(TableRemains.tablesIn(file("store")))
                             .writes());
             folder.quarantine().logs().forEach(SalvagedLog::markPrinted);
-            folder.quarantine().logs().forEach(SalvagedLog::markGivenUp);
+            folder.quarantine().logs().forEach(SalvagedLog::abandon);
         }
         try (var train = train(NOBODY)) {
             write(train, 1, "");
@@ -341,7 +319,8 @@ class RecoveryFromDamageTest {
 
         String printed = printed();
         try (var train = train(NOBODY)) {
-            train.call("POST", "/v1/batch?allow_partial=true", printed).expect(200);
+            acceptLoss(train);
+            train.call("POST", "/v1/batch", printed).expect(200);
             assertEquals(
                     "{\"heat\":5,\"tilt\":1,\"wear\":900}",
                     train.get(asset + "?allow_partial=true").json().get("body").toString());
@@ -395,7 +374,7 @@ class RecoveryFromDamageTest {
         try (var train = train(NOBODY)) {
             train.put(asset, "{\"wear\":900}").expect(200);
         }
-        loseFlushes();
+        FileTrees.delete(file("store"));
 
         assertFalse(printed().contains("wear"));
     }
@@ -419,7 +398,13 @@ class RecoveryFromDamageTest {
             }
 
             depot.call("POST", "/v1/batch", printed()).expect(200);
-
+            FileTrees.delete(file("store"));
+            try (var train = train(depot.listenAddress())) {
+                acceptLoss(train);
+                eventually(
+                        "the newer reading is shown",
+                        () -> depot.get(asset + "?allow_partial=true").text().contains("900"));
+            }
             assertEquals(900, depot.get(asset).json().at("/body/wear").asInt());
         }
     }
@@ -440,6 +425,7 @@ class RecoveryFromDamageTest {
 
         String printed = printed();
         try (var train = train(NOBODY)) {
+            acceptLoss(train);
             train.call("POST", "/v1/batch", printed).expect(200);
             assertEquals(List.of("{\"a\":2,\"b\":1} []"), valuesIn(train));
         }
@@ -459,6 +445,7 @@ class RecoveryFromDamageTest {
 
         String printed = printed();
         try (var train = train(NOBODY)) {
+            acceptLoss(train);
             train.call("POST", "/v1/batch", printed).expect(200);
             assertEquals(List.of("{\"a\":2,\"b\":1} []"), valuesIn(train));
         }
@@ -512,22 +499,22 @@ class RecoveryFromDamageTest {
     }
 
     @Test
-    void anImportShowsThatWhatWasForcedHadBeenPrintedFromACopy() throws Exception {
-        Path log = file("salvage/0001-log");
+    void acceptingTheLossBringsBackTheIntactWritesBehindItWithoutAnImport() throws Exception {
         try (var train = train(NOBODY)) {
             write(train, 11, "");
         }
         loseFlushes();
         spoil(file(FIRST_SEGMENT), 50);
         train(NOBODY).close();
-        String printed = printed();
 
-        try (var train = train(NOBODY)) {
-            train.call("POST", "/v1/accept-loss?force=true", "").expect(200);
-            assertFalse(new SalvagedLog(new FileDisk(log)).wasPrinted());
-            train.call("POST", "/v1/batch", printed).expect(200);
-            assertTrue(new SalvagedLog(new FileDisk(log)).wasPrinted());
-            eventually("it is left to the operator", () -> Files.exists(log.resolve("given-up")));
+        try (var depot = TestServer.depot(dir, "depot");
+                var train = train(depot.listenAddress())) {
+            eventually("the depot keeps them", () -> parkedAt(depot) == 5 * 40);
+            train.call("POST", "/v1/accept-loss", "").expect(200);
+
+            eventually("the depot has dropped the originals", () -> parkedAt(depot) == 0);
+            assertEquals(10 * 40, export(depot).lines().count());
+            assertEquals(export(depot), export(train));
         }
     }
 
@@ -569,7 +556,8 @@ class RecoveryFromDamageTest {
 
             String printed = printed();
             try (var train = train(NOBODY)) {
-                train.call("POST", "/v1/batch?allow_partial=true", printed).expect(200);
+                acceptLoss(train);
+                train.call("POST", "/v1/batch", printed).expect(200);
                 var record = train.get(path + "?allow_partial=true").json();
                 assertEquals("{\"a\":3} {}", record.get("body") + " " + record.get("conflicts"));
             }
@@ -659,6 +647,7 @@ class RecoveryFromDamageTest {
             }
         }
         FileTrees.delete(dir.resolve("depot/store"));
+        FileTrees.delete(dir.resolve("depot/outbox"));
         spoil(dir.resolve("depot/" + FIRST_SEGMENT), 50);
         TestServer.depot(dir, "depot").close();
 
@@ -748,9 +737,9 @@ class RecoveryFromDamageTest {
                 var status = train.get("/v1/status").json();
                 assertEquals("restoring", status.get("state").asText());
                 assertEquals("lost-writes", status.at("/waiting_for/0/reason").asText());
-                assertTrue(status.get("unsent_writes").asInt() >= 6 * 40, status.toString());
+                assertTrue(status.get("unsent_writes").asInt() >= 40, status.toString());
+                eventually("the depot keeps the intact ones", () -> parkedAt(depot) == 5 * 40);
                 assertTrue(status.get("salvage_waiting").asBoolean());
-                train.call("POST", "/v1/accept-loss", "").expect(409);
             }
             assertEquals(1, problems().size());
             var lines = new StringWriter();
@@ -766,6 +755,13 @@ class RecoveryFromDamageTest {
                         train.call("POST", "/v1/accept-loss", "").expect(200).json();
                 assertTrue(accepted.get("given_up").toString().contains("240"), accepted.toString());
                 train.get("/v1/records/notes/439?wait_for=current&timeout=60s").expect(200);
+                eventually("the depot has dropped the originals", () -> parkedAt(depot) == 0);
+                assertEquals(
+                        0,
+                        depot.get("/v1/records/notes/439")
+                                .json()
+                                .get("conflicts")
+                                .size());
             }
             assertEquals(1, problems().size(), "nothing was deleted");
         }
@@ -816,6 +812,20 @@ class RecoveryFromDamageTest {
                     .collect(joining());
             replica.call("POST", "/v1/batch" + query, lines).expect(200);
         }
+    }
+
+    /** As after {@code tideline salvage}. */
+    private void acceptLoss(TestServer train) throws Exception {
+        new Quarantine(file("salvage")).logs().forEach(SalvagedLog::markPrinted);
+        assertTrue(train.call("POST", "/v1/accept-loss?force=true", "")
+                .expect(200)
+                .json()
+                .get("saved")
+                .asBoolean());
+    }
+
+    private static int parkedAt(TestServer replica) throws Exception {
+        return replica.get("/v1/status").json().findValue("parked_writes").asInt();
     }
 
     /** As if the replica had been killed before its first flush, and had lost its outbox, so that only the log has its writes. */

@@ -390,18 +390,17 @@ class StoreFaultTest {
                     .store()
                     .apply(Blocks.encode(List.of(write), train.storage().lineage()));
         }
+        // That write went round the log, so only a start puts it in the shown map.
+        train(NOBODY).close();
         Quarantine.condemn(file("store"));
         if (!canBeOpened) {
             Files.writeString(file("store/CURRENT"), "MANIFEST-999999\n");
         }
         try (var train = train(NOBODY)) {
-            train.put("/v1/records/work/2?merge=latest", "{}").expect(200);
             train.put("/v1/records/work/1?merge=latest", "{}").expect(200);
+            train.call("POST", "/v1/accept-loss?force=true", "").expect(200);
             try (View view = train.storage().store().view()) {
                 assertTrue(view.find(new Key("work", "1")).highestStamp() > ahead);
-                if (seconds > 60) {
-                    assertTrue(view.find(new Key("work", "2")).highestStamp() < ahead, "it spoils no other record");
-                }
             }
         }
     }
@@ -453,6 +452,7 @@ class StoreFaultTest {
                 assertEquals(
                         RECORDS,
                         train.get("/v1/status").json().get("unsent_writes").asInt());
+                train.call("POST", "/v1/accept-loss", "").expect(409);
                 train.call("POST", "/v1/accept-loss?force=true", "").expect(200);
             }
             try (DataFolder folder = DataFolder.open(file(""), "train")) {

@@ -47,6 +47,9 @@ public final class SimulateCommand implements Callable<Integer> {
     @Option(names = "--revocations", description = "Also revoke certificates, and neither restore nor clone any disk.")
     boolean revokes;
 
+    @Option(names = "--damage", description = "Also damage logs and lose stores, again and again.")
+    boolean damages;
+
     @Option(names = "--messages", description = "In a single seed's story, show every message too.")
     boolean showsMessages;
 
@@ -105,7 +108,10 @@ public final class SimulateCommand implements Callable<Integer> {
     }
 
     private Simulation simulation() {
-        return runsStore ? Simulation.STORE : revokes ? Simulation.REVOCATIONS : Simulation.PROTOCOL;
+        if (runsStore) {
+            return Simulation.STORE;
+        }
+        return damages ? Simulation.DAMAGE : revokes ? Simulation.REVOCATIONS : Simulation.PROTOCOL;
     }
 
     private void replay() {

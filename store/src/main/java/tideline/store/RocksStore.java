@@ -34,7 +34,6 @@ import tideline.store.api.Store;
 import tideline.store.api.StoreDamagedException;
 import tideline.store.api.View;
 import tideline.store.memtable.AppliedMaps;
-import tideline.store.memtable.FormerStamps;
 import tideline.store.memtable.HotRecordCache;
 import tideline.store.memtable.LiveValueCache;
 import tideline.store.memtable.MemtableBudget;
@@ -126,11 +125,6 @@ public final class RocksStore implements Store {
                 return super.open(options.setParanoidChecks(false), place);
             }
         });
-    }
-
-    /** From now on, local writes also outrank these. */
-    public void outrank(FormerStamps former) {
-        liveValueCache.outrank(former);
     }
 
     @Override

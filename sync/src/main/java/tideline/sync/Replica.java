@@ -2,9 +2,9 @@ package tideline.sync;
 
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
 import tideline.clock.Stamps;
@@ -21,13 +21,11 @@ import tideline.sync.catchup.SenderFactory;
 import tideline.sync.commit.Applier;
 import tideline.sync.commit.Confirmations;
 import tideline.sync.commit.CopyNotes;
-import tideline.sync.commit.FollowUps;
 import tideline.sync.commit.GroupCommitter;
 import tideline.sync.commit.InvariantChecker;
+import tideline.sync.commit.LostWrites;
 import tideline.sync.commit.OutboxUpkeep;
 import tideline.sync.commit.OutboxWriter;
-import tideline.sync.commit.Salvager;
-import tideline.sync.commit.StoreRecovery;
 import tideline.sync.commit.TrackedMap;
 import tideline.sync.commit.VisibleMap;
 import tideline.sync.commit.Waiters;
@@ -50,6 +48,7 @@ import tideline.sync.metadata.MetadataSaver;
 import tideline.sync.metadata.ReplicaMetadata;
 import tideline.sync.metadata.SavedGaps;
 import tideline.sync.migration.Migrations;
+import tideline.sync.migration.OldOutlines;
 import tideline.sync.model.ClockMaps;
 import tideline.sync.model.FleetView;
 import tideline.sync.model.ReplicaHealth;
@@ -62,6 +61,11 @@ import tideline.sync.parcel.Admission;
 import tideline.sync.parcel.ParcelExchange;
 import tideline.sync.previous.PreviousMembers;
 import tideline.sync.previous.PreviousVersion;
+import tideline.sync.refill.LossAcceptance;
+import tideline.sync.refill.OutboxLoss;
+import tideline.sync.refill.ReissuedParcels;
+import tideline.sync.refill.SetAsideLogs;
+import tideline.sync.refill.StoreRecovery;
 import tideline.sync.retention.LogLeases;
 import tideline.sync.retention.LogMaintenance;
 import tideline.sync.retention.Reclaimer;
@@ -110,7 +114,11 @@ public final class Replica {
     private final VisibleMap visible;
     private final TrackedMap readable;
     private final InvariantChecker invariants;
-    private final Salvager salvager;
+    private final LostWrites lost;
+    private final SetAsideLogs setAside;
+    private final LossAcceptance lossAcceptance;
+    private final ReissuedParcels reissuedParcels;
+    private final OldOutlines oldOutlines;
 
     private final LogLeases leases;
     private final LogMaintenance logMaintenance;
@@ -143,9 +151,11 @@ public final class Replica {
         permit = new CatchUpPermit(env);
         var methodPolicy = new CatchUpMethodPolicy(env);
 
+        lost = new LostWrites(env);
         confirmations = new Confirmations(
                 env,
                 outboxWriter,
+                lost,
                 saved == null ? ClockMap.EMPTY : saved.confirmed(),
                 saved == null ? "" : saved.confirmer(),
                 saved == null ? ClockMap.EMPTY : saved.doubted(),
@@ -153,8 +163,8 @@ public final class Replica {
                 saved == null ? new SavedGaps(false, ClockMap.EMPTY, ClockMap.EMPTY) : saved.gaps(),
                 saved != null && saved.restoring());
         applier = new Applier(env);
-        var followUps = new FollowUps(env);
-        committer = new GroupCommitter(env, outboxWriter, applier, confirmations, followUps);
+
+        committer = new GroupCommitter(env, outboxWriter, applier, confirmations, lost);
         outboxUpkeep = new OutboxUpkeep(env, outboxWriter);
         outboxRelease = new OutboxRelease(env, confirmations.unsettled(), confirmations.parked());
         admission = new Admission(env, committer, confirmations);
@@ -170,8 +180,11 @@ public final class Replica {
         broadcast = new LiveBroadcast(env, confirmations);
 
         fleet = new FleetMembership(env, saved);
-        salvager = new Salvager(env, committer, applier, confirmations);
-        memory = new StateMemory(env, readable, fleet, salvager, followUps, saved);
+        setAside = new SetAsideLogs(env, committer, confirmations, lost);
+        lossAcceptance = new LossAcceptance(env, outboxWriter, lost, setAside, confirmations);
+        reissuedParcels = new ReissuedParcels(env, confirmations);
+        oldOutlines = new OldOutlines(env, committer, applier, confirmations);
+        memory = new StateMemory(env, readable, fleet, lost, () -> !oldOutlines.isOver(), saved);
         snapshots = new SnapshotPool(env, memory.depots(), confirmations);
         stateTracker = new ReplicaStateTracker(env, memory, fleet);
         previousMembers = new PreviousMembers(env, memory, () -> links().surroundings(), () -> links().fleetTracker());
@@ -198,8 +211,8 @@ public final class Replica {
 
     /** Blocks while it replays the log into the store, so that the first reader sees every saved write. */
     public static Replica open(ReplicaSettings settings, Host host, Storage storage) {
-        StoreRecovery.run(
-                storage, settings.name(), storage.log().resumeMillis(host.loop().wallMillis()));
+        StoreRecovery.run(storage, storage.log().resumeMillis(host.loop().wallMillis()));
+        OutboxLoss.review(storage, settings);
         Migrations.run(storage, settings);
         var outboxWriter = new OutboxWriter(storage);
         DiskRoom.suffices(outboxWriter::catchUp);
@@ -230,7 +243,7 @@ public final class Replica {
         long waitedMillis = env.nowMillis() - sinceMillis;
         boolean isDone = handover.handedOverAgoMillis() != null;
         if (isDone || waitedMillis >= HANDOVER_MILLIS || !(owesCopies || links.canHandOver())) {
-            then.accept(isDone && !salvager.holdsWaitingWrites());
+            then.accept(isDone && !setAside.holdWaitingWrites());
         } else {
             env.loop().schedule(HANDOVER_POLL_MILLIS, () -> handOver(sinceMillis, then));
         }
@@ -263,14 +276,7 @@ public final class Replica {
     /** @param key what the tags are to be kept under in the {@link tideline.sync.commit.ReceiptFile}, if anything */
     public void write(List<Edit> edits, @Nullable String key, Consumer<WriteOutcome> done) {
         env.loop().requireCurrent();
-        if (edits.isEmpty() || edits.getFirst().salvaged() == null) {
-            committer.write(edits, key, done);
-        } else {
-            List<Tag> originals = edits.stream()
-                    .map(edit -> Objects.requireNonNull(edit.salvaged()).tag())
-                    .toList();
-            salvager.noteImported(originals, () -> committer.write(edits, key, done));
-        }
+        committer.write(edits, key, done);
     }
 
     /** From any thread, before any salvaged edit is written. */
@@ -377,10 +383,10 @@ public final class Replica {
                 links.isDepotCutOff(),
                 links.source(),
                 maps().newest().size(),
-                unsentWrites(),
+                confirmations.unsentWrites(),
                 confirmations.describeOutbox(),
                 handover.handedOverAgoMillis(),
-                salvager.holdsWaitingWrites(),
+                setAside.holdWaitingWrites(),
                 Math.max(0, Stamps.millis(env.counters().highestStampReceived) - wallMillis),
                 committer.isDiskFull(),
                 env.settings().linkVersion(),
@@ -430,14 +436,21 @@ public final class Replica {
      */
     public Optional<List<String>> acceptLoss(boolean isForced) {
         env.loop().requireCurrent();
-        return !isForced && salvager.holdsUnprintedWrites() ? Optional.empty() : Optional.of(memory.acceptLoss());
+        if (!isForced && setAside.holdUnprintedWrites()) {
+            return Optional.empty();
+        }
+        return Optional.of(Stream.concat(lossAcceptance.accept(isForced).stream(), memory.acceptLoss().stream())
+                .toList());
     }
 
     /** For when that has been saved, and the state has followed. */
     public Runnable whenLossAccepted(Runnable then) {
         long revision = memory.revision();
         return waiters.await(
-                () -> metadataSaver.hasSaved(revision) && (!stateTracker.isRestoring() || memory.needsRestoring()),
+                () -> !lossAcceptance.isUnderWay()
+                        && lost.areAllBack()
+                        && metadataSaver.hasSaved(revision)
+                        && (!stateTracker.isRestoring() || memory.needsRestoring()),
                 then);
     }
 
@@ -456,13 +469,8 @@ public final class Replica {
         return env.isDepot() && !links.knowsOfDepots() && memory.depots().isEmpty() && memory.isLevel();
     }
 
-    private long unsentWrites() {
-        return confirmations.unsentWrites() + memory.damage().ownWritesInSalvage();
-    }
-
     private SessionFactory sessionFactory(CatchUpMethodPolicy methodPolicy) {
-        var senders = new SenderFactory(
-                env, scheduler, leases, logMaintenance, broadcast, snapshots, confirmations, salvager);
+        var senders = new SenderFactory(env, scheduler, leases, logMaintenance, broadcast, snapshots, confirmations);
         var unlogged = new UnloggedBytes(env);
         var methodRule =
                 new CatchUpMethodRule(scheduler, snapshots, env.tuning().longestDeltaMillis());
@@ -519,10 +527,11 @@ public final class Replica {
             confirmations.unsettled().tick(isOnlyDepot());
             boolean needsRoom = committer.isDiskFull() || applier.foundDiskFull() || outboxUpkeep.lacksRoom();
             outboxRelease.tick(needsRoom);
+            reissuedParcels.tick();
             logMaintenance.tick(needsRoom, !snapshots.isEmpty());
             snapshots.tick(needsRoom);
             installation.tick(permit.isTaken());
-            salvager.tick(memory.hasCaughtUp(), wantsRoom() ? links::checkHolders : _ -> List.of());
+            setAside.tick(wantsRoom() ? links::checkHolders : _ -> List.of());
             memory.depots()
                     .tick(links.fleetTracker().map(FleetTracker::depotsInReach).orElse(List.of()))
                     .forEach(reclaimer::forgetDepot);
@@ -555,6 +564,7 @@ public final class Replica {
                 confirmations.disputes().postpone();
             }
             admission.advance();
+            oldOutlines.advance(lost.areAllBack());
             applier.applyNext();
             committer.commitNext();
             installation.advance(links);
@@ -607,7 +617,7 @@ public final class Replica {
 
         @Override
         public long unsentWrites() {
-            return Replica.this.unsentWrites();
+            return confirmations.unsentWrites();
         }
     }
 }

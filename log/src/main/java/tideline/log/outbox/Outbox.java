@@ -16,6 +16,7 @@ import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.log.UnknownFormatException;
+import tideline.record.block.Block;
 import tideline.record.block.Blocks;
 
 /**
@@ -158,6 +159,11 @@ public final class Outbox implements AutoCloseable {
                 entry -> listeners.forEach(listener -> listener.accept(entry)));
     }
 
+    /** For an operator who accepts the loss of the rest. Nothing else lowers the shown map. */
+    public void lowerShown(ClockMap held) {
+        journal.prepare(List.of(), held, highestStamp(), _ -> {}).save();
+    }
+
     /** Gives the listener every parcel that is here, and from then on each new one as soon as it is saved. */
     public void listen(Consumer<Entry> listener) {
         forEach(listener);
@@ -200,6 +206,33 @@ public final class Outbox implements AutoCloseable {
         return new Read(entries, at);
     }
 
+    /**
+     * A map, with all the writes here that follow on from it without a hole in any clock, whatever their needs. The lineage
+     * learns the clocks that they open. It reads every parcel, so it is for rare events.
+     */
+    public ClockMap reachableFrom(ClockMap start) {
+        var reached = new CausalContext(lineage, start);
+        ClockMap[] map = {start};
+        // The order is nearly always a causal one, but a parcel may have come before its clock's earlier ones.
+        ClockMap before;
+        do {
+            before = map[0];
+            forEach(entry -> entry.parcel.blocks().stream().map(Block::ranges).forEach(ranges -> {
+                if (!reached.covers(ranges) && reached.admits(ranges)) {
+                    lineage.fitted(ranges.openings()).forEach(lineage::add);
+                    reached.add(ranges);
+                    map[0] = map[0].advance(ranges);
+                }
+            }));
+        } while (!map[0].equals(before));
+        return map[0];
+    }
+
+    /** For the replica whose outbox this is. Damage may have taken the definition of a clock that it has shown. */
+    public boolean mayBeWrittenBy(String replica, long clock) {
+        return lineage.writerOf(clock) instanceof String writer ? writer.equals(replica) : shown().headTick(clock) > 0;
+    }
+
     /** Drops the parcels of each segment in which a map covers them all, be it the open one. Others stay a while. */
     public void release(ClockMap safe) {
         var covered = new CausalContext(lineage, safe);
@@ -213,11 +246,11 @@ public final class Outbox implements AutoCloseable {
     }
 
     /** Drops exactly these parcels. It reads them all, so it is for rare events. */
-    public void discard(Predicate<Parcel> isDiscarded) {
+    public void discard(Predicate<Entry> isDiscarded) {
         Set<Long> positions = new HashSet<>();
         Map<Long, ClockMap> others = new HashMap<>();
         forEach(entry -> {
-            if (isDiscarded.test(entry.parcel)) {
+            if (isDiscarded.test(entry)) {
                 positions.add(entry.position);
             } else {
                 others.merge(Position.segment(entry.position), entry.parcel.lastTags(), ClockMap::union);
@@ -232,7 +265,7 @@ public final class Outbox implements AutoCloseable {
 
     /** Drops every parcel that has a later tick of a clock. */
     public void discard(long clock, long afterTick) {
-        discard(parcel -> parcel.lastTags().headTick(clock) > afterTick);
+        discard(entry -> entry.parcel.lastTags().headTick(clock) > afterTick);
     }
 
     /** Reads the root and the next segment in turn, so that rot in one copy is found while the other is sound. */

@@ -18,17 +18,24 @@ import tideline.record.block.Blocks;
  *
  * <pre>flags:1  blocks  needs, as changes  [hash before:8  hash after:8]  signature</pre>
  *
- * <p>Flag 1 marks a blind parcel, and flag 2 one with hashes. The others are for contents other than blocks.
+ * <p>Flag 1 marks a blind parcel, flag 2 one with hashes, and flag 4 one that lacks needs. The others are for contents other than blocks.
  *
  * @param needs besides the earlier ticks of the blocks' own clocks, which it may or may not name
  * @param blocks in log order
  * @param hashBefore if the writes are one clock's, its {@linkplain #hash running hash} before them; else {@link #NO_HASH}
  * @param hashAfter likewise, after them
  * @param isBlind whether the writer lacked some of the needs, and so could not list the values that it replaced
+ * @param lacksNeeds whether an operator has given up some of the needs, which are then left out
  * @param signature over {@link #signedBytes}, or empty. It is not copied.
  */
 public record Parcel(
-        ClockMap needs, List<Block> blocks, long hashBefore, long hashAfter, boolean isBlind, byte[] signature) {
+        ClockMap needs,
+        List<Block> blocks,
+        long hashBefore,
+        long hashAfter,
+        boolean isBlind,
+        boolean lacksNeeds,
+        byte[] signature) {
     /** The running hash of a clock that has no writes yet. */
     public static final long FIRST_HASH = 1;
 
@@ -37,11 +44,18 @@ public record Parcel(
 
     private static final int BLIND = 1;
     private static final int HASHED = 2;
+    private static final int LACKS_NEEDS = 4;
     private static final byte[] UNSIGNED = {};
 
     public Parcel {
         blocks = List.copyOf(blocks);
         MalformedException.unless(!blocks.isEmpty(), "a parcel has no writes");
+        MalformedException.unless(!isBlind || lastTagsOf(blocks).size() == 1, "a blind parcel has several clocks");
+    }
+
+    public Parcel(
+            ClockMap needs, List<Block> blocks, long hashBefore, long hashAfter, boolean isBlind, byte[] signature) {
+        this(needs, blocks, hashBefore, hashAfter, isBlind, false, signature);
     }
 
     /** With no hashes and no signature. */
@@ -86,17 +100,22 @@ public record Parcel(
     }
 
     Parcel withNeeds(ClockMap equal) {
-        return new Parcel(equal, blocks, hashBefore, hashAfter, isBlind, signature);
+        return new Parcel(equal, blocks, hashBefore, hashAfter, isBlind, lacksNeeds, signature);
+    }
+
+    /** Unsigned. */
+    public Parcel withLoweredNeeds(ClockMap lowered) {
+        return new Parcel(lowered, blocks, hashBefore, hashAfter, isBlind, true, UNSIGNED);
     }
 
     public Parcel withSignature(byte[] signed) {
-        return new Parcel(needs, blocks, hashBefore, hashAfter, isBlind, signed);
+        return new Parcel(needs, blocks, hashBefore, hashAfter, isBlind, lacksNeeds, signed);
     }
 
     /** @param base any map that the reader will have. The nearer it is to the needs, the fewer bytes they take. */
     public void writeTo(ByteWriter out, ClockMap base) {
         boolean isHashed = hashBefore != NO_HASH || hashAfter != NO_HASH;
-        out.oneByte((isBlind ? BLIND : 0) | (isHashed ? HASHED : 0));
+        out.oneByte((isBlind ? BLIND : 0) | (isHashed ? HASHED : 0) | (lacksNeeds ? LACKS_NEEDS : 0));
         out.list(blocks, (block, to) -> to.sized(block.bytes()));
         MapChanges.write(needs, base, out);
         if (isHashed) {
@@ -116,7 +135,8 @@ public record Parcel(
         ClockMap needs = MapChanges.read(base, in);
         long hashBefore = (flags & HASHED) == 0 ? NO_HASH : in.fixedLong();
         long hashAfter = (flags & HASHED) == 0 ? NO_HASH : in.fixedLong();
-        return new Parcel(needs, blocks, hashBefore, hashAfter, (flags & BLIND) != 0, in.sized());
+        return new Parcel(
+                needs, blocks, hashBefore, hashAfter, (flags & BLIND) != 0, (flags & LACKS_NEEDS) != 0, in.sized());
     }
 
     /** For a reader who lacks the base. */
@@ -134,7 +154,8 @@ public record Parcel(
 
     private static int readFlags(ByteReader in) {
         int flags = in.oneByte();
-        MalformedException.unless((flags & ~(BLIND | HASHED)) == 0, "a parcel has contents of an unknown kind");
+        MalformedException.unless(
+                (flags & ~(BLIND | HASHED | LACKS_NEEDS)) == 0, "a parcel has contents of an unknown kind");
         return flags;
     }
 
@@ -150,6 +171,7 @@ public record Parcel(
                 && hashBefore == parcel.hashBefore
                 && hashAfter == parcel.hashAfter
                 && isBlind == parcel.isBlind
+                && lacksNeeds == parcel.lacksNeeds
                 && Arrays.equals(signature, parcel.signature);
     }
 

@@ -57,7 +57,7 @@ class OutboxTest {
         List<Parcel> kept = save(20);
         Parcel dropped = kept.remove(17);
 
-        outbox.discard(dropped::equals);
+        outbox.discard(entry -> entry.parcel().equals(dropped));
         assertEquals(kept, parcelsIn(open(disk)));
 
         outbox.keep(List.of(dropped));
@@ -73,6 +73,16 @@ class OutboxTest {
         outbox.show(early, 1);
 
         assertEquals(fleet.made(), open(disk).shown());
+    }
+
+    @Test
+    void theShownMapIsLoweredOnRequest() {
+        ClockMap early = fleet.next(40).lastTags();
+        save(3);
+
+        outbox.lowerShown(early);
+
+        assertEquals(early, open(disk).shown());
     }
 
     @Test

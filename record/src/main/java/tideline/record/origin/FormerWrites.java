@@ -5,7 +5,7 @@ import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.clock.Tag;
 
-/** The writes that a replica held before its log or store was damaged. For one thread at a time. */
+/** The writes that a blind write follows: all that its replica had shown, before and since the damage. For one thread at a time. */
 public final class FormerWrites {
     private final Lineage lineage;
     private final String writer;
@@ -16,6 +16,10 @@ public final class FormerWrites {
         this.lineage = lineage;
         this.writer = writer;
         this.held = new CausalContext(lineage, map);
+    }
+
+    void add(Tag tag) {
+        held.add(tag);
     }
 
     boolean include(Tag tag) {

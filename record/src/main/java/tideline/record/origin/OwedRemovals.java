@@ -5,7 +5,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -33,28 +32,23 @@ import tideline.record.merge.RecordState;
  *
  * <ol>
  *   <li>all the former writes are back, and it is one of theirs,
- *   <li>it outranks what that edit found there, and
- *   <li>no later write can have removed a higher one that the edit did not find.
+ * <li>that edit found no value there itself, and
+ *   <li>no later write can have removed a higher one.
  * </ol>
  *
- * Otherwise it stays, as a conflict under the edit's value. {@code FollowUpTwinTest} holds this to such a replica.
+ * Otherwise it stays, as a conflict under the edit's value. {@code BlindTwinTest} holds this to such a replica.
  */
 public final class OwedRemovals {
     private static final int STEP_BYTES = 256 << 10;
 
-    /** More values than this are named by their clocks where that can be done, and only in the last pass. */
+    /** More values than this are named by their clocks where that can be done. */
     private static final int MOST_LISTED = 256;
 
     /** @param isGone whether the record has no value left after it */
     public record Removal(List<Replaced> replaces, boolean isGone) {}
 
-    /** What the first edit to set a field found there, as {@link BlindEdit} has it. */
-    private record Finding(long editStamp, long shownStamp, List<Tag> found) {
-        /** Then each value that it reaches was either gone before the edit, or no higher than the one that was shown. */
-        boolean covers(Tombstone tombstone) {
-            return found.stream().anyMatch(tag -> tag.clock() == tombstone.clock() && tag.tick() >= tombstone.tick());
-        }
-    }
+    /** Whether the first edit to set a field found a value there. */
+    private record Finding(long editStamp, boolean foundValue) {}
 
     /** A field that some edits set, and that none removed. */
     private static final class Setting {
@@ -83,7 +77,7 @@ public final class OwedRemovals {
                 set.remove(name);
                 removed.add(name);
             } else if (!isRemoved(name)) {
-                var finding = new Finding(stamp, field.shownStamp(), edit.found());
+                var finding = new Finding(stamp, field.foundValue());
                 Setting setting = set.computeIfAbsent(name, _ -> new Setting(finding));
                 setting.first = stamp < setting.first.editStamp() ? finding : setting.first;
                 setting.resolves.addAll(edit.resolves());
@@ -97,15 +91,15 @@ public final class OwedRemovals {
     }
 
     /**
-     * @param isLast whether no more former writes are waited for. Until then the fields that were set are left alone
+     *
      * @param choosesShown only if all the former writes are back, and no later write's tombstone may have been reclaimed
      */
-    public Removal in(StoredRecord record, FormerWrites former, boolean isLast, boolean choosesShown) {
+    public Removal in(StoredRecord record, FormerWrites former, boolean choosesShown) {
         if (record instanceof RecordState state && !hasAnyValueOf(former, state)) {
-            return new Removal(List.of(), false);
+            return new Removal(List.of(), state.survivors().isEmpty());
         }
-        var scan = new Scan(record, former, isLast);
-        if (isLast && choosesShown && !set.isEmpty()) {
+        var scan = new Scan(record, former);
+        if (choosesShown && !set.isEmpty()) {
             scan.chooseShown();
         }
         return scan.removal();
@@ -145,23 +139,22 @@ public final class OwedRemovals {
 
         private final StoredRecord record;
         private final FormerWrites former;
-        private final boolean isLast;
+
         private final Map<EntrySlice, Rank> shown = new HashMap<>();
         private final Map<Long, Long> firstKeptTicks = new HashMap<>();
         private long owedValues;
         private boolean keepsAny;
 
-        Scan(StoredRecord record, FormerWrites former, boolean isLast) {
+        Scan(StoredRecord record, FormerWrites former) {
             this.record = record;
             this.former = former;
-            this.isLast = isLast;
         }
 
         /** What the record would show, were it not for the edits. A peer's later value may have replaced the one that it did. */
         void chooseShown() {
             forEachValue((version, name) -> {
                 if (set.get(name) instanceof Setting setting
-                        && version.stamp() > setting.first.shownStamp()
+                        && !setting.first.foundValue()
                         && !former.isOwnAndLater(version.tag())) {
                     shown.merge(
                             name.copy(),
@@ -191,7 +184,7 @@ public final class OwedRemovals {
                 }
             });
             boolean isShortened = isDeleted || owedValues > MOST_LISTED;
-            if (owedValues == 0 || (isShortened && !isDeleted && !isLast)) {
+            if (owedValues == 0) {
                 return new Removal(List.of(), !keepsAny);
             }
             Map<Long, Long> wholeTicks = new TreeMap<>();
@@ -222,15 +215,14 @@ public final class OwedRemovals {
                 return false;
             }
             return isRemoved(name)
-                    || (isLast
-                            && set.get(name) instanceof Setting setting
+                    || (set.get(name) instanceof Setting setting
                             && (former.isOwn(tag)
                                     || setting.resolves.contains(tag)
                                     || (shown.get(name) instanceof Rank rank
                                             && rank.tag().equals(tag))));
         }
 
-        /** Whose it is makes no difference: a peer's, a client's here, or that of a pass which a crash cut short. */
+        /** Whose it is makes no difference: a peer's, a client's here, or an earlier removal. */
         private boolean isLaterAndReachesFormer(Tombstone tombstone) {
             return former.includeSomeOf(tombstone.clock())
                     && !former.include(new Tag(tombstone.removerClock(), tombstone.removerTick()));
@@ -238,9 +230,7 @@ public final class OwedRemovals {
 
         /** Of the highest value's own clock it can have reached only earlier ones, whose stamps are lower. */
         private boolean mayHaveTakenHigher(Tombstone tombstone, EntrySlice name) {
-            return shown.get(name) instanceof Rank highest
-                    && highest.tag().clock() != tombstone.clock()
-                    && !Objects.requireNonNull(set.get(name)).first.covers(tombstone);
+            return shown.get(name) instanceof Rank highest && highest.tag().clock() != tombstone.clock();
         }
 
         private void forEachValue(BiConsumer<RecordVersion, EntrySlice> action) {

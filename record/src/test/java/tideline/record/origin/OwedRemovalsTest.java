@@ -2,7 +2,6 @@ package tideline.record.origin;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -11,8 +10,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import tideline.base.bytes.ByteReader;
-import tideline.base.bytes.ByteWriter;
+import tideline.clock.CausalContext;
 import tideline.clock.Clock;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
@@ -25,45 +23,40 @@ import tideline.record.Merged;
 import tideline.record.Op;
 import tideline.record.Replaced;
 import tideline.record.Write;
+import tideline.record.block.Blocks;
 import tideline.record.merge.RecordState;
 
-/** Blind edits and their follow-ups must leave what the same edits would have, had the replica lacked nothing. */
+/** Blind edits and their removals must leave what the same edits would have, had the replica lacked nothing. */
 class OwedRemovalsTest {
     private static final Key KEY = new Key("notes", "1");
     private static final List<String> WRITERS = List.of("train", "depot", "other");
     private static final long BLIND_CLOCK = 10;
-    private static final long FOLLOW_UP_CLOCK = 11;
+    private static final long REMOVAL_CLOCK = 11;
     private static final int HISTORIES = 3_000;
 
     private final Lineage lineage = new Lineage();
     private final List<Write> former = new ArrayList<>();
     private Random random = new Random(0);
     private long millis = 1;
-    private long followUps;
+    private long removalTicks;
 
     OwedRemovalsTest() {
         IntStream.range(0, WRITERS.size()).forEach(i -> lineage.add(new Clock(i + 1L, WRITERS.get(i), List.of())));
         lineage.add(new Clock(BLIND_CLOCK, "train", List.of()));
-        lineage.add(new Clock(FOLLOW_UP_CLOCK, "train", List.of()));
+        lineage.add(new Clock(REMOVAL_CLOCK, "train", List.of()));
     }
 
     @Test
-    void inAnEmptyStoreTheyLeaveJustTheSame() {
+    void admittedOneAtATimeTheyLeaveJustTheSame() {
         for (int seed = 0; seed < HISTORIES; seed++) {
-            Outcome outcome = play(seed, false);
-            assertEquals(outcome.wanted(), outcome.left(), "seed " + seed);
+            play(seed, 1);
         }
     }
 
-    /** A write may then replace what was only a conflict before the damage, but its follow-up never does. */
     @Test
-    void whileTheFormerWritesComeBackAFollowUpRemovesNothingThatShouldStay() {
+    void admittedTogetherTheyLeaveJustTheSame() {
         for (int seed = 0; seed < HISTORIES; seed++) {
-            Outcome outcome = play(seed, true);
-            Set<String> mustStay = new TreeSet<>(outcome.wanted());
-            mustStay.retainAll(outcome.atPeerMeanwhile());
-            assertTrue(outcome.left().containsAll(mustStay), "seed " + seed + ": " + outcome);
-            assertEquals(fieldsOf(outcome.wanted()), fieldsOf(outcome.left()), "seed " + seed);
+            play(seed, 3);
         }
     }
 
@@ -71,29 +64,24 @@ class OwedRemovalsTest {
     void aValueThatTheReplicaNeverHeldStays() {
         former.add(write(edit(Op.PUT, Field.of("a", "1")), RecordState.EMPTY, new Tag(2, 1)));
         Write unseen = write(edit(Op.PATCH, Field.of("b", "2")), stateOf(former), new Tag(2, 2));
-        var owed = new OwedRemovals();
-        owed.add(BlindEdit.of(edit(Op.DELETE), RecordState.EMPTY, formerWrites()), 1);
 
         RecordState record = stateOf(former).merge(RecordState.of(unseen));
-        assertEquals(Set.of("b=2"), valuesOf(followUp(owed, record, true)));
+        assertEquals(Set.of("b=2"), valuesOf(admit(List.of(blind(edit(Op.DELETE), 1)), record)));
     }
 
     @Test
-    void editsThatFoundOnlyAnOlderValueStillReplaceTheNewest() {
-        Edit setBoth = edit(Op.PUT, Field.of("a", "1"), Field.of("b", "1"));
-        former.add(write(setBoth, RecordState.EMPTY, new Tag(2, 1)));
-        RecordState here = stateOf(former);
-        former.add(write(edit(Op.PATCH, Field.of("a", "2")), here, new Tag(3, 1)));
-        var owed = new OwedRemovals();
-        int tick = 0;
-        for (String name : List.of("a", "b")) {
-            Edit edit = edit(Op.PATCH, Field.of(name, "3"));
-            Write made = write(edit, here, new Tag(BLIND_CLOCK, ++tick));
-            owed.add(BlindEdit.of(edit, here, formerWrites()), made.stamp());
-            here = here.merge(RecordState.of(made));
+    void aBlindWriteSettlesTheConflictsThatItResolvesAndNoOthers() {
+        for (int clock : new int[] {2, 3}) {
+            former.add(write(
+                    edit(Op.PUT, Field.of("a", "1"), Field.of("b", "" + clock)), RecordState.EMPTY, new Tag(clock, 1)));
         }
+        var resolving = new Edit(Op.PATCH, Merge.KEEP, KEY, List.of(Field.of("a", "9")), List.of(new Tag(2, 1)));
+        Write packed = Blocks.encode(List.of(blind(resolving, 1)), lineage)
+                .getFirst()
+                .writes()
+                .getFirst();
 
-        assertEquals(Set.of("a=3", "b=3"), valuesOf(followUp(owed, here.merge(stateOf(former)), true)));
+        assertEquals(Set.of("a=9", "b=2", "b=3"), valuesOf(admit(List.of(packed), stateOf(former))));
     }
 
     /** Why some replaced values must stay as conflicts: in one of these pasts the first value was shown, and in the other not. */
@@ -115,44 +103,36 @@ class OwedRemovalsTest {
     }
 
     @Test
-    void aPutOverThousandsOfFieldsIsFollowedUpByOneTag() {
+    void aPutOverThousandsOfFieldsTakesARemovalOfOneTag() {
         Field[] fields =
                 IntStream.range(0, 5_000).mapToObj(i -> Field.of("f" + i, "1")).toArray(Field[]::new);
         former.add(write(edit(Op.PUT, fields), RecordState.EMPTY, new Tag(2, 1)));
         var owed = new OwedRemovals();
-        owed.add(BlindEdit.of(edit(Op.PUT, fields[0]), RecordState.EMPTY, formerWrites()), 1);
+        owed.add(BlindEdit.of(blind(edit(Op.PUT, fields[0]), 1)), 1);
 
         assertEquals(
                 List.of(new Replaced(new Tag(2, 1), List.of(), true)),
-                owed.in(stateOf(former), formerWrites(), true, true).replaces());
+                owed.in(stateOf(former), formerWrites(), true).replaces());
     }
 
-    private record Outcome(Set<String> wanted, Set<String> atPeerMeanwhile, Set<String> left) {}
-
-    private Outcome play(int seed, boolean comeBackMeanwhile) {
+    private void play(int seed, int together) {
         random = new Random(seed);
         makeFormerWrites();
-        RecordState all = stateOf(former);
-        RecordState wanted = all;
-        RecordState blindOnly = RecordState.EMPTY;
-        RecordState here = RecordState.EMPTY;
-        var owed = new OwedRemovals();
-        for (int tick = 1, edits = 1 + random.nextInt(3), back = 0; tick <= edits; tick++) {
-            back = comeBackMeanwhile ? random.nextInt(back, former.size() + 1) : 0;
-            here = followUp(owed, here.merge(stateOf(former.subList(0, back))), false);
+        RecordState wanted = stateOf(former);
+        RecordState left = wanted;
+        List<Write> parked = new ArrayList<>();
+        for (int tick = 1; tick <= 3; tick++) {
             Edit edit = randomEdit();
-            var tag = new Tag(BLIND_CLOCK, tick);
-            Write made = write(edit, here, tag);
-            BlindEdit outline = BlindEdit.of(edit, here, formerWrites());
-            owed.add(reread(outline), made.stamp());
-            RecordState added = RecordState.of(made);
-            here = here.merge(added);
-            blindOnly = blindOnly.merge(added);
-            wanted = wanted.merge(RecordState.of(write(edit, wanted, tag)));
+            parked.add(blind(edit, tick));
+            wanted = wanted.merge(
+                    RecordState.of(write(edit, wanted, parked.getLast().tag())));
+            if (parked.size() == together) {
+                left = admit(parked, left);
+                former.addAll(parked);
+                parked.clear();
+            }
         }
-        // The second time as after a crash.
-        RecordState left = followUp(owed, followUp(owed, here.merge(all), true), true);
-        return new Outcome(valuesOf(wanted), valuesOf(all.merge(blindOnly)), valuesOf(left));
+        assertEquals(valuesOf(wanted), valuesOf(left), "seed " + seed);
     }
 
     /** Each writer has seen its own writes, and the others' up to some point. */
@@ -191,25 +171,24 @@ class OwedRemovalsTest {
                 .getFirst();
     }
 
-    private RecordState followUp(OwedRemovals owed, RecordState record, boolean isAllBack) {
-        List<Replaced> replaces =
-                owed.in(record, formerWrites(), isAllBack, true).replaces();
-        return record.merge(removal(new Tag(FOLLOW_UP_CLOCK, ++followUps), replaces));
+    private Write blind(Edit edit, long tick) {
+        var needs = new CausalContext(
+                lineage, ClockMap.of(former.stream().map(Write::tag).toList()));
+        return BlindEdit.writesOf(List.of(edit), new Tag(BLIND_CLOCK, tick), needs, 0, ++millis)
+                .getFirst();
+    }
+
+    private RecordState admit(List<Write> blind, RecordState record) {
+        var removals = new BlindRemovals(_ -> record, new Tag(REMOVAL_CLOCK, removalTicks + 1), 0, ++millis);
+        FormerWrites needs = formerWrites();
+        blind.forEach(write -> removals.add(write, needs, true));
+        removalTicks += removals.writes().size();
+        return record.merge(stateOf(removals.writes())).merge(stateOf(blind));
     }
 
     private FormerWrites formerWrites() {
         return new FormerWrites(
                 lineage, "train", ClockMap.of(former.stream().map(Write::tag).toList()));
-    }
-
-    private static RecordState removal(Tag tag, List<Replaced> replaces) {
-        return RecordState.of(new Write(tag, 1, Op.DELETE, Merge.KEEP, KEY, List.of(), replaces));
-    }
-
-    private static BlindEdit reread(BlindEdit edit) {
-        var out = new ByteWriter();
-        edit.writeTo(out);
-        return BlindEdit.readFrom(new ByteReader(out.toBytes()));
     }
 
     private static RecordState stateOf(List<Write> writes) {
@@ -227,12 +206,5 @@ class OwedRemovalsTest {
             }
         }
         return values;
-    }
-
-    private static List<String> fieldsOf(Set<String> values) {
-        return values.stream()
-                .map(value -> value.substring(0, value.indexOf('=')))
-                .distinct()
-                .toList();
     }
 }

@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import tideline.base.disk.Disk;
-import tideline.base.disk.DiskFullException;
 import tideline.base.disk.FileDisk;
 import tideline.base.disk.FileTrees;
 import tideline.clock.ClockMap;
@@ -46,14 +45,6 @@ public final class Quarantine {
     }
 
     public void takeLog(Path log) throws IOException {
-        ClockMap lostEnd = new SalvagedLog(new FileDisk(log)).lostEnd();
-        if (!lostEnd.isEmpty()) {
-            try {
-                awaitWrites(lostEnd);
-            } catch (DiskFullException _) {
-                // Only an older release needs that, since it does not read the spans.
-            }
-        }
         take(log, "log");
     }
 

@@ -44,8 +44,14 @@ final class StrandedLogs {
 
         /** Reducing at each write would take the square of the time, for a record that grows. */
         private void add(Write write) {
+            count++;
+            addUncounted(write);
+        }
+
+        private void addUncounted(Write write) {
+            boolean isFirst = entries.size() == 0;
             Entries.append(write, entries);
-            if (++count > 1 && entries.size() > 2 * reducedBytes) {
+            if (!isFirst && entries.size() > 2 * reducedBytes) {
                 entries = new ByteWriter(0).raw(state().reduced().bytes());
                 reducedBytes = entries.size();
             }
@@ -98,6 +104,13 @@ final class StrandedLogs {
     /** The caller may take from it. */
     Map<Key, Writes> records() {
         return records;
+    }
+
+    /** For one that the outbox has. A log may have it too, which changes nothing. */
+    void addParked(Write write) {
+        if (isWanted.test(write.key())) {
+            records.computeIfAbsent(write.key(), _ -> new Writes()).addUncounted(write);
+        }
     }
 
     private void add(Write write) {

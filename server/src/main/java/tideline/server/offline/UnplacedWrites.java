@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,16 +28,19 @@ import tideline.log.LogInspection;
 import tideline.log.SalvagedLog;
 import tideline.record.Edit;
 import tideline.record.Key;
+import tideline.record.Replaced;
+import tideline.record.Write;
 import tideline.record.entry.Reduction;
 import tideline.record.entry.StoredRecord;
 import tideline.record.merge.RecordState;
+import tideline.record.origin.FormerWrites;
 import tideline.server.DataFolder;
 import tideline.server.http.Problem;
 import tideline.store.StoreRemains;
 import tideline.store.rocks.TableEnds;
 import tideline.store.rocks.TableRemains;
 import tideline.store.row.RowCursor;
-import tideline.sync.commit.SavedBlindEdits;
+import tideline.sync.migration.OldOutlines;
 
 /**
  * The writes that came after one which damage destroyed before any peer had it, or that only a damaged store still has.
@@ -69,13 +73,14 @@ public final class UnplacedWrites {
 
     private final DataFolder folder;
     private final Lineage lineage = new Lineage();
+    private final ParkedWrites parked;
     private final CausalContext held;
     private final List<SalvagedLog> logs;
     private final List<SetAsideStore> stores;
     private final TableRemains present;
     private final SalvagePrinter printer;
 
-    /** What the replica's own log has and its store has not, as after a crash. */
+    /** What the replica's own log has and its store has not, as after a crash, and the parcels that will follow. */
     private final Map<Key, RecordState> unflushed = new HashMap<>();
 
     private long leftOut;
@@ -86,7 +91,8 @@ public final class UnplacedWrites {
                 LogInspection.extentOf(new FileDisk(folder.log()), lineage).newest();
         // If the log was lost too, nothing else says which of the stranded clocks are this replica's.
         folder.quarantine().stores().forEach(store -> LineageCopy.load(new FileDisk(store), lineage));
-        held = new CausalContext(lineage, newest);
+        parked = new ParkedWrites(folder, lineage, newest);
+        held = new CausalContext(lineage, parked.reachable());
         logs = new ArrayList<>(folder.quarantine().logs());
         if (logs.removeIf(SalvagedLog::wasGivenUp)) {
             LOG.warn(
@@ -115,6 +121,7 @@ public final class UnplacedWrites {
         try {
             return writes.printAll(partBytes);
         } finally {
+            writes.parked.close();
             writes.present.close();
             writes.stores.forEach(SetAsideStore::close);
         }
@@ -155,7 +162,8 @@ public final class UnplacedWrites {
         Predicate<Key> isWanted = key -> Math.floorMod(key.id().hashCode(), parts) == part;
         var ofLogs = new StrandedLogs(lineage, folder.name(), held, isWanted, this::inAllStores);
         logs.forEach(ofLogs::read);
-        SavedBlindEdits since = blindEdits(part, parts);
+        parked.forEachStranded(ofLogs::addParked);
+        Map<Key, List<OldOutlines.Owed>> since = owedByBlindWrites(isWanted);
 
         RowCursor presentRows = present.rows();
         boolean hasPresent = !stores.isEmpty() && presentRows.next();
@@ -204,7 +212,11 @@ public final class UnplacedWrites {
     }
 
     private void print(
-            Key key, RecordState ofStores, StrandedLogs.Writes ofLogs, StoredRecord now, SavedBlindEdits since)
+            Key key,
+            RecordState ofStores,
+            StrandedLogs.Writes ofLogs,
+            StoredRecord now,
+            Map<Key, List<OldOutlines.Owed>> since)
             throws IOException {
         if (now.sizeBytes() > MOST_LIVE_BYTES) {
             LOG.warn(
@@ -222,20 +234,36 @@ public final class UnplacedWrites {
             return;
         }
         List<Edit> edits = new SalvagedEdits(
-                        key, stranded, live, since.wouldReplace(key, stranded), new CachedCausalContext(held))
+                        key,
+                        stranded,
+                        live,
+                        wouldReplace(since.getOrDefault(key, List.of()), stranded),
+                        new CachedCausalContext(held))
                 .all();
         leftOut += Math.max(0, ofLogs.count() - edits.size());
         printer.add(edits);
     }
 
-    private SavedBlindEdits blindEdits(int part, int parts) {
+    /** Another writer's value stays where an edit set its field, as nothing says that it would have been the one shown. */
+    private List<Replaced> wouldReplace(List<OldOutlines.Owed> owed, RecordState stranded) {
+        return owed.stream()
+                .flatMap(each -> each
+                        .removals()
+                        .in(stranded, new FormerWrites(lineage, folder.name(), each.former()), false)
+                        .replaces()
+                        .stream())
+                .toList();
+    }
+
+    private Map<Key, List<OldOutlines.Owed>> owedByBlindWrites(Predicate<Key> isWanted) {
         List<Disk> disks = new ArrayList<>(List.of(new FileDisk(folder.log())));
         CausalContext saved = held.copy();
         for (SalvagedLog log : folder.quarantine().logs()) {
             disks.add(log.disk());
             saved.add(log.known());
         }
-        return new SavedBlindEdits(disks, lineage, folder.name(), saved, part, parts);
+        return Stream.concat(OldOutlines.read(disks, saved).stream(), parked.owedByBlindWrites(isWanted).stream())
+                .collect(Collectors.groupingBy(OldOutlines.Owed::key));
     }
 
     private void readUnflushed() {
@@ -246,7 +274,12 @@ public final class UnplacedWrites {
                 .unplaced(flushed)
                 .flatMap(block -> block.writes().stream())
                 .filter(write -> !flushed.covers(write.tag()))
-                .forEach(write -> unflushed.merge(write.key(), RecordState.of(write), RecordState::merge));
+                .forEach(this::addUnflushed);
+        parked.forEachFollowingOn(this::addUnflushed);
+    }
+
+    private void addUnflushed(Write write) {
+        unflushed.merge(write.key(), RecordState.of(write), RecordState::merge);
     }
 
     private RecordState inAllStores(Key key) {

@@ -12,6 +12,7 @@ import tideline.simulator.model.Milestone;
 import tideline.simulator.model.MilestoneCounts;
 import tideline.simulator.model.WriteSet;
 import tideline.sync.model.ReplicaSettings;
+import tideline.sync.model.ReplicaState;
 import tideline.sync.model.Role;
 
 /**
@@ -33,6 +34,9 @@ public final class OutboxAudit {
     private WriteSet inParcels = WriteSet.EMPTY;
     private WriteSet parked = WriteSet.EMPTY;
     private @Nullable WriteSet checkedHeld;
+    private WriteSet blind = WriteSet.EMPTY;
+    private @Nullable ClockMap shownAtStart;
+    private boolean mayLoseWrites;
     private long readThrough;
     private long checkedBytes;
     private @Nullable ClockMap checkedNewest;
@@ -44,7 +48,35 @@ public final class OutboxAudit {
         this.ledger = ledger;
         this.name = settings.name();
         this.outbox = outbox;
+        shownAtStart = outbox.shown();
         this.log = log;
+    }
+
+    /** An operator accepts the loss, which lowers the shown map and may replace parcels. */
+    public void excuseLosses(WriteSet held) {
+        ledger.giveUp(ledger.claimedBy(outbox.shown()).minus(held));
+        outbox.forEach(entry -> ledger.giveUp(ledger.claimedBy(entry.parcel()
+                        .needs()
+                        .where(need -> need.clock() != 0)
+                        .union(entry.parcel().lastTags()))
+                .minus(held)));
+        mayLoseWrites = true;
+    }
+
+    public boolean areBlind(WriteSet writes) {
+        readNewParcels();
+        return !writes.isEmpty() && blind.containsAll(writes);
+    }
+
+    /** Damage never lowers what a replica shows without its saying so. */
+    public void checkState(ReplicaState state, WriteSet readable) {
+        if (state != ReplicaState.RESTORING && shownAtStart != null) {
+            ledger.requireWithin(
+                    ledger.claimedBy(shownAtStart).within(ledger.claimedBy(outbox.shown())),
+                    readable,
+                    "it is not restoring, but lacks what it had shown");
+            shownAtStart = null;
+        }
     }
 
     public void requireParcelsFor(WriteSet acknowledged) {
@@ -61,7 +93,7 @@ public final class OutboxAudit {
             ledger.requireWithin(
                     ledger.claimedBy(newest), ledger.claimedBy(shown), "the log is ahead of the shown map");
         }
-        if (!checkedShown.notPlainlyIn(shown).isEmpty()) {
+        if (!mayLoseWrites && !checkedShown.notPlainlyIn(shown).isEmpty()) {
             ledger.requireWithin(ledger.claimedBy(checkedShown), ledger.claimedBy(shown), "the shown map has fallen");
         }
         checkedNewest = newest;
@@ -82,7 +114,7 @@ public final class OutboxAudit {
         }
         checkedHeld = held;
         milestones.countIf(!parked.within(held).isEmpty(), Milestone.PARCEL_ADMITTED);
-        ledger.requireWithin(parked, inParcels.plus(held), "a parked parcel was dropped");
+        ledger.requireWithin(parked.minus(ledger.givenUp()), inParcels.plus(held), "a parked parcel was dropped");
         parked = inParcels.minus(held);
     }
 
@@ -91,7 +123,9 @@ public final class OutboxAudit {
         if (hasShrunk) {
             parcels.entrySet().removeIf(parcel -> {
                 boolean isGone = !outbox.holds(parcel.getKey());
-                if (isGone) {
+                if (isGone
+                        && !mayLoseWrites
+                        && !ledger.givenUp().containsAll(parcel.getValue().minus(ledger.settled()))) {
                     ledger.requireWithin(
                             parcel.getValue(),
                             ledger.onSecondDisk().plus(ledger.settled()),
@@ -118,8 +152,13 @@ public final class OutboxAudit {
                         .flatMap(block -> block.writes().stream())
                         .mapToInt(write -> ledger.logged(write, name)));
                 everInParcels = everInParcels.plus(writes);
+                if (entry.parcel().isBlind() && !entry.parcel().lacksNeeds()) {
+                    blind = blind.plus(writes);
+                    WriteSet needs = ledger.claimedBy(entry.parcel().needs());
+                    writes.numbers().forEach(number -> ledger.notePast(number, needs));
+                }
                 inParcels = inParcels.plus(writes);
-                ledger.reachedDisk(writes.minus(ledger.writtenBy(name, writes)), role);
+                ledger.reachedDisk(writes, name, role);
                 parcels.put(entry.position(), writes);
             }
             readThrough = read.next();

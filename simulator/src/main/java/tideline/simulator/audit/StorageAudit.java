@@ -131,7 +131,7 @@ public final class StorageAudit {
         if (checkedExtent == null || !extent.newest().equals(checkedExtent.newest())) {
             WriteSet claimed = ledger.claimedBy(extent.newest());
             ledger.requireWithin(held, claimed, "writes that were durable are gone");
-            ledger.reachedDisk(claimed.minus(held), role);
+            ledger.reachedDisk(claimed.minus(held), name, role);
             if (role == Role.DEPOT) {
                 ledger.loggedByDepot(claimed.minus(held), retired.containsAll(peers));
             }

@@ -26,7 +26,8 @@ public final class Ledger {
     /** For each logged write, what a map claims by naming it as a head. */
     private final Map<Tag, WriteSet> ancestries = new HashMap<>();
 
-    private WriteSet onSomeDisk = WriteSet.EMPTY;
+    private WriteSet givenUp = WriteSet.EMPTY;
+
     private WriteSet onSecondDisk = WriteSet.EMPTY;
     private WriteSet onDepot = WriteSet.EMPTY;
     private WriteSet loggedByDepot = WriteSet.EMPTY;
@@ -63,10 +64,10 @@ public final class Ledger {
     }
 
     /** Notes that a disk has come to hold writes that it did not hold before. */
-    public void reachedDisk(WriteSet writes, Role role) {
+    public void reachedDisk(WriteSet writes, String name, Role role) {
         onDepot = role == Role.DEPOT ? onDepot.plus(writes) : onDepot;
-        onSecondDisk = onSecondDisk.plus(writes.within(onSomeDisk));
-        onSomeDisk = onSomeDisk.plus(writes);
+        WriteSet fresh = writes.minus(onSecondDisk);
+        onSecondDisk = onSecondDisk.plus(fresh.minus(writtenBy(name, fresh)));
     }
 
     /** @param mayBeOnlyDepot whether it may rightly take itself for the fleet's only depot */
@@ -121,7 +122,25 @@ public final class Ledger {
     }
 
     public WriteSet pastOf(int number) {
-        return entries.get(number).past();
+        return givenUp.isEmpty()
+                ? entries.get(number).past()
+                : entries.get(number).past().minus(givenUp);
+    }
+
+    /** A blind write follows all that its replica had ever shown, and not only what it shows now. */
+    public void notePast(int number, WriteSet needs) {
+        Entry entry = entries.get(number);
+        entries.set(
+                number, new Entry(entry.write(), entry.writer(), entry.past().plus(needs)));
+    }
+
+    public WriteSet givenUp() {
+        return givenUp;
+    }
+
+    /** An operator has accepted the loss of these, so later writes may be shown without them. */
+    public void giveUp(WriteSet lost) {
+        givenUp = givenUp.plus(lost);
     }
 
     public WriteSet writtenBy(String writer, WriteSet among) {

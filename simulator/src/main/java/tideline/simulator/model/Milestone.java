@@ -33,6 +33,8 @@ public enum Milestone {
     DELIVERED_FOR_NEIGHBOUR,
     /** Writes were logged that had been parked in the outbox. */
     PARCEL_ADMITTED,
+    /** A replica that was below its shown map took a write. */
+    BLIND_WRITE,
     OLD_DISK_NOTICED,
     COMPARED_AMID_WRITES,
     FORK,

@@ -31,6 +31,8 @@ enum Fault {
     JUMP_WALL_CLOCK,
     /** Sixteen bytes of the log are zeroed while the replica is down. */
     DAMAGE_LOG,
+    /** The store is set aside, and the log with it. The outbox stays. */
+    LOSE_STORE,
     /** A file of an index, of a prepared snapshot or of one that is being received is lost or damaged. */
     SPOIL_CACHE;
 
@@ -40,6 +42,6 @@ enum Fault {
 
     /** Whether it can destroy the only copy of an acknowledged write. */
     boolean destroysData() {
-        return this == WIPE_DISK || this == RESTORE_DISK || this == DAMAGE_LOG;
+        return this == WIPE_DISK || this == RESTORE_DISK || this == DAMAGE_LOG || this == LOSE_STORE;
     }
 }

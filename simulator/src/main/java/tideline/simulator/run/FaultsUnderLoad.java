@@ -30,12 +30,14 @@ final class FaultsUnderLoad {
         fleet.tell(() -> "healing");
         fleet.endFaults();
         // Where no disk has lost anything, no replica may need an operator.
-        BooleanSupplier help = nemesis.mayDestroyData() ? new Operator(fleet)::stepInIfNeeded : () -> false;
+        var operator = new Operator(fleet);
+        BooleanSupplier help = nemesis.mayDestroyData() ? operator::stepInIfNeeded : () -> false;
         // Promise 4 speaks of writes that stop, and then no new write can shake a stuck stream loose.
         String lagging = random.nextInt(3) == 0 ? null : recoverUnderLoad(help);
         fleet.endFaults();
         fleet.convergence().require(help);
-        if (!nemesis.mayDestroyData()) {
+        // Damage leaves the outbox, so a loss that it causes is never silent.
+        if (!nemesis.mayReplaceDisks() && !operator.hasSteppedIn()) {
             fleet.convergence().requireNothingLost();
         }
         fleet.convergence().requireRest();

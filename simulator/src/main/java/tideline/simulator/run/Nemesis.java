@@ -102,7 +102,7 @@ final class Nemesis {
             Runnable back = fleet.network().isolate(train);
             fleet.clients().write(train, 1 + random.nextInt(6));
             later(random.nextInt(1_000), () -> {
-                damageLog(train).run();
+                damage(train, train::damageLog).run();
                 back.run();
                 keepDamagingUnsent(train);
             });
@@ -152,6 +152,10 @@ final class Nemesis {
         });
     }
 
+    boolean mayReplaceDisks() {
+        return faults.contains(Fault.WIPE_DISK) || faults.contains(Fault.RESTORE_DISK);
+    }
+
     boolean mayDestroyData() {
         return faults.stream().anyMatch(Fault::destroysData);
     }
@@ -197,7 +201,8 @@ final class Nemesis {
             case RESTORE_DISK -> backUp(victim);
             case CLONE_DISK -> cloneDisk(victim);
             case JUMP_WALL_CLOCK -> jumpWallClock(victim);
-            case DAMAGE_LOG -> damageLog(victim);
+            case DAMAGE_LOG -> damage(victim, victim::damageLog);
+            case LOSE_STORE -> damage(victim, victim::loseStore);
             case SPOIL_CACHE -> restartAfter(victim, victim::spoilCache);
         };
         later(millis, () -> {
@@ -282,12 +287,12 @@ final class Nemesis {
     }
 
     /** Spares one depot that is sound, since a fleet in which none is waits for an operator. */
-    private Runnable damageLog(Machine victim) {
+    private Runnable damage(Machine victim, Runnable harm) {
         Machine spared = fleet.machines().getFirst();
         if (!victim.equals(spared) && spared.isUp() && spared.state() != ReplicaState.RESTORING) {
             // It then comes back by way of another peer, which may never have had what was lost.
             later(random.nextInt(60_000), fleet.network().separate(victim, peerOf(victim, spared)));
-            victim.damageLog();
+            harm.run();
         }
         return victim::start;
     }

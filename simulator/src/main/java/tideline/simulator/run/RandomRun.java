@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import tideline.log.LogLimits;
 import tideline.simulator.world.Fleet;
@@ -59,16 +60,21 @@ final class RandomRun {
 
     /** @throws Violation if a check fails */
     static Fleet run(Fleet fleet) {
-        new RandomRun(fleet).run(false);
+        new RandomRun(fleet).run(false, false);
         return fleet;
     }
 
     static Fleet runWithRevocations(Fleet fleet) {
-        new RandomRun(fleet).run(true);
+        new RandomRun(fleet).run(true, false);
         return fleet;
     }
 
-    private void run(boolean revokes) {
+    static Fleet runWithDamage(Fleet fleet) {
+        new RandomRun(fleet).run(false, true);
+        return fleet;
+    }
+
+    private void run(boolean revokes, boolean damages) {
         buildFleet();
         fleet.foundAt(fleet.at("depot-1"));
         fleet.auditFreshness();
@@ -78,11 +84,15 @@ final class RandomRun {
             beginWithALongGapOnASlowLink();
         }
         List<Fault> faults = Arrays.stream(Fault.values())
-                .filter(fault -> !fault.needsShippedStore())
+                .filter(fault -> !fault.needsShippedStore() && fault != Fault.LOSE_STORE)
                 .filter(fault -> fault == Fault.TUNNEL || fault == Fault.RESET_CONNECTION || random.nextInt(5) < 2)
                 // Across a revocation, an old copy of a disk may rightly take its own writes for a thief's claim.
                 .filter(fault -> !revokes || (fault != Fault.RESTORE_DISK && fault != Fault.CLONE_DISK))
-                .toList();
+                .collect(Collectors.toCollection(ArrayList::new));
+        if (damages) {
+            faults.addAll(Collections.nCopies(1 + faults.size() / 5, Fault.DAMAGE_LOG));
+            faults.addAll(Collections.nCopies(1 + faults.size() / 5, Fault.LOSE_STORE));
+        }
         Nemesis nemesis = new Nemesis(fleet, faults);
         if (revokes) {
             nemesis.keepRevoking(oneOf(5_000, 20_000, 40_000));

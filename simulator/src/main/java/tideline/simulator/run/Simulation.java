@@ -14,6 +14,8 @@ public enum Simulation {
     PROTOCOL(200),
     /** The same fleets, in which somebody else's certificate is revoked now and then. */
     REVOCATIONS(200),
+    /** The same fleets, in which logs are damaged and stores lost again and again. */
+    DAMAGE(200),
     /** The shipped store as well. It needs a process to itself, in which the store's thresholds are shrunken. */
     STORE(1_000);
 
@@ -41,6 +43,7 @@ public enum Simulation {
         return switch (this) {
             case PROTOCOL -> RandomRun.run(fleet);
             case REVOCATIONS -> RandomRun.runWithRevocations(fleet);
+            case DAMAGE -> RandomRun.runWithDamage(fleet);
             case STORE -> StoreRun.run(fleet);
         };
     }
@@ -54,6 +57,9 @@ public enum Simulation {
     }
 
     private boolean shouldReach(Milestone milestone) {
+        if (milestone == Milestone.BLIND_WRITE || this == DAMAGE) {
+            return milestone == Milestone.BLIND_WRITE && this == DAMAGE;
+        }
         return this == STORE
                 ? milestone.needsShippedStore() || SHARED.contains(milestone)
                 : !milestone.needsShippedStore();
@@ -63,6 +69,7 @@ public enum Simulation {
         return switch (this) {
             case PROTOCOL -> "bin/tideline simulate";
             case REVOCATIONS -> "bin/tideline simulate --revocations";
+            case DAMAGE -> "bin/tideline simulate --damage";
             case STORE -> "bin/tideline simulate --store";
         };
     }

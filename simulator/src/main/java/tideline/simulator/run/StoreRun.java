@@ -126,6 +126,7 @@ final class StoreRun {
 
     private List<Fault> chooseFaults() {
         List<Fault> faults = Arrays.stream(Fault.values())
+                .filter(fault -> fault != Fault.LOSE_STORE)
                 .filter(fault -> IN_EVERY_RUN.contains(fault)
                         || random.nextInt(fault.needsShippedStore() || fault == Fault.FILL_DISK ? 3 : 5) == 0)
                 .collect(Collectors.toCollection(ArrayList::new));

@@ -20,6 +20,7 @@ import tideline.simulator.model.Ledger;
 import tideline.simulator.model.Milestone;
 import tideline.simulator.model.Violation;
 import tideline.simulator.model.WriteSet;
+import tideline.sync.model.ReplicaState;
 import tideline.sync.model.WriteOutcome;
 
 /** Makes edits of every kind to a few contended records, and checks each answer. No two strings are the same. */
@@ -132,8 +133,13 @@ public final class Clients {
                     write);
         }
         WriteSet written = WriteSet.of(tags.stream().mapToInt(ledger::numberOf));
-        ledger.requireWithin(written, machine.held(), "a write was acknowledged before it was durable");
-        ledger.requireWithin(written, machine.shown(), "a write was acknowledged before it was readable");
+        if (machine.process().isBlind(written)) {
+            Violation.unless(machine.state() == ReplicaState.RESTORING, "a write was made blind by a sound replica");
+            fleet.milestones().count(Milestone.BLIND_WRITE);
+        } else {
+            ledger.requireWithin(written, machine.held(), "a write was acknowledged before it was durable");
+            ledger.requireWithin(written, machine.shown(), "a write was acknowledged before it was readable");
+        }
         saved = saved.plus(written);
         machine.process().noteSaved(written);
         if (random.nextInt(4) == 0) {

@@ -10,7 +10,6 @@ import tideline.sync.metadata.SavedState;
 import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.Role;
-import tideline.sync.model.Wait;
 import tideline.sync.wire.Target;
 
 /**
@@ -24,11 +23,16 @@ public final class Operator {
 
     private final Fleet fleet;
     private long nextLookMillis;
+    private boolean hasSteppedIn;
 
     /** From the moment of healing. */
     public Operator(Fleet fleet) {
         this.fleet = fleet;
         nextLookMillis = fleet.nowMillis() + PATIENCE_MILLIS;
+    }
+
+    public boolean hasSteppedIn() {
+        return hasSteppedIn;
     }
 
     /** Returns whether it ran the command. */
@@ -39,12 +43,20 @@ public final class Operator {
         WriteSet surviving =
                 WriteSet.union(fleet.machines().stream().map(Machine::held).toList());
         List<Machine> stuck = fleet.machines().stream()
-                .filter(machine -> waitsInVain(stateOf(machine), surviving))
+                .filter(machine -> waitsInVain(machine, surviving))
                 .toList();
+        if (stuck.isEmpty() && fleet.machines().stream().anyMatch(Operator::isRestoring)) {
+            // The fleet has long been whole, so what these parcels need is on no disk, and a roll call waits for them.
+            stuck = fleet.machines().stream()
+                    .filter(machine -> machine.status().outbox().parkedWrites() > 0)
+                    .limit(1)
+                    .toList();
+        }
         if (stuck.isEmpty()) {
             stuck = depotToStartAgainFrom().stream().toList();
         }
         stuck.forEach(Machine::acceptLoss);
+        hasSteppedIn |= !stuck.isEmpty();
         nextLookMillis = fleet.nowMillis() + (stuck.isEmpty() ? 1_000 : PATIENCE_MILLIS);
         return !stuck.isEmpty();
     }
@@ -54,17 +66,10 @@ public final class Operator {
         if (!depots.stream().allMatch(Operator::isRestoring)) {
             return Optional.empty();
         }
-        // Damage can leave a gap whose writes nothing names, so that no train can be known to have filled it.
-        Optional<Machine> damaged = depots.stream()
-                .filter(Machine::hasHadDamage)
-                .filter(depot -> stateOf(depot).losses().lost().isEmpty()
-                        && depot.status().waitingFor().stream()
-                                .anyMatch(wait -> wait.reason() == Wait.Reason.LOST_WRITES))
-                .findFirst();
         boolean isNoneSound = fleet.machines().stream()
                 .allMatch(machine ->
                         isRestoring(machine) && !stateOf(machine).disk().newFleet());
-        return damaged.or(() -> depots.stream().filter(_ -> isNoneSound).findFirst());
+        return depots.stream().filter(_ -> isNoneSound).findFirst();
     }
 
     private static boolean isRestoring(Machine machine) {
@@ -72,13 +77,14 @@ public final class Operator {
     }
 
     /** A depot's return ends its targets throughout the fleet, unless the previous release or a namesake is in the way. */
-    private boolean waitsInVain(SavedState state, WriteSet surviving) {
+    private boolean waitsInVain(Machine waiting, WriteSet surviving) {
+        SavedState state = stateOf(waiting);
         boolean mustLapse = !fleet.hasClones()
                 && fleet.machines().stream()
                         .allMatch(machine -> machine.settings().linkVersion() == ProtocolVersions.NEWEST);
         Stream<Target> targets = Stream.concat(state.backlogs().stream(), state.ownWrites().stream());
         return Stream.concat(
-                        Stream.of(state.losses().lost()),
+                        Stream.of(waiting.process().outbox().shown()),
                         targets.filter(_ -> !mustLapse).map(Target::writes))
                 .anyMatch(writes -> !surviving.containsAll(
                         WriteSet.of(writes.heads().stream().mapToInt(fleet.ledger()::numberOf))));

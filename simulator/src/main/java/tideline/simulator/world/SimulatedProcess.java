@@ -38,6 +38,7 @@ public final class SimulatedProcess {
     private final AuditedStore store;
     private final StateAudit stateAudit;
     private @Nullable Log log;
+    private @Nullable Outbox outbox;
     private @Nullable StorageAudit storageAudit;
     private @Nullable OutboxAudit outboxAudit;
     private @Nullable Replica replica;
@@ -67,8 +68,7 @@ public final class SimulatedProcess {
             return false;
         }
         store.prepareSnapshots(fleet.preparesSnapshots());
-        Outbox outbox =
-                Outbox.open(atStart.outboxFolder(), lineage, machine.limits().segmentBytes());
+        outbox = Outbox.open(atStart.outboxFolder(), lineage, machine.limits().segmentBytes());
         storageAudit =
                 new StorageAudit(fleet.ledger(), machine.settings(), log, store, atStart.held(), fleet.retired());
         outboxAudit = new OutboxAudit(fleet.ledger(), fleet.milestones(), machine.settings(), outbox, log);
@@ -95,6 +95,7 @@ public final class SimulatedProcess {
     void auditState() {
         if (replica != null) {
             Objects.requireNonNull(outboxAudit).check(held());
+            outboxAudit.checkState(replica.state(), store.shown().writes());
             stateAudit.check(replica.state(), store.shown().writes(), fleet.nowMillis());
         }
     }
@@ -124,6 +125,15 @@ public final class SimulatedProcess {
         return saved;
     }
 
+    void excuseLosses() {
+        stateAudit.excuseAll();
+        Objects.requireNonNull(outboxAudit).excuseLosses(held());
+    }
+
+    boolean isBlind(WriteSet writes) {
+        return Objects.requireNonNull(outboxAudit).areBlind(writes);
+    }
+
     void noteSaved(WriteSet writes) {
         saved = saved.plus(writes);
         Objects.requireNonNull(outboxAudit).requireParcelsFor(writes);
@@ -151,6 +161,10 @@ public final class SimulatedProcess {
 
     public Log log() {
         return Objects.requireNonNull(log);
+    }
+
+    public Outbox outbox() {
+        return Objects.requireNonNull(outbox);
     }
 
     public AuditedStore store() {

@@ -2,6 +2,7 @@ package tideline.simulator.run;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -9,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tideline.simulator.model.Milestone;
 import tideline.simulator.world.Fleet;
 
 /** A developer's run takes a few fixed seeds. With {@code CI} set, it takes many more, and some that are new each time. */
@@ -28,9 +30,16 @@ class RandomRunTest {
         passing(Simulation.REVOCATIONS, 1, isCi() ? 100 : 20);
     }
 
+    @Test
+    void everyPromiseHoldsWhileLogsAndStoresAreDamaged() {
+        SeedBatch seeds = passing(Simulation.DAMAGE, 1, isCi() ? 150 : 30);
+
+        assertTrue(seeds.milestones().of(Milestone.BLIND_WRITE) > 0);
+    }
+
     @EnabledIf("isCi")
     @ParameterizedTest
-    @CsvSource({"PROTOCOL, 50", "REVOCATIONS, 20"})
+    @CsvSource({"PROTOCOL, 50", "REVOCATIONS, 20", "DAMAGE, 30"})
     void everyPromiseHoldsOnFreshSeeds(Simulation simulation, int count) {
         long first = ThreadLocalRandom.current().nextLong(1_000_000, 1_000_000_000_000L);
         System.out.printf("Fresh seeds: %s --seed %d --seeds %d%n", simulation.command(), first, count);

@@ -85,7 +85,6 @@ public final class LiveValueCache {
     private @Nullable Tag next;
     private StampChooser stamps = new StampChooser();
     private long stampedClock;
-    private volatile FormerStamps former = FormerStamps.NONE;
 
     /** @param maxWorkBytes the most that one commit may read, or list as replaced */
     public LiveValueCache(Lineage lineage, long maxBytes, long maxWorkBytes) {
@@ -126,10 +125,6 @@ public final class LiveValueCache {
         return (first.clock() == stampedClock && stamps.isSpent()) || tombstones.reaches(first);
     }
 
-    public void outrank(FormerStamps stamps) {
-        former = stamps;
-    }
-
     /** To be shown all that comes from peers, on any thread. */
     public TombstoneWatch tombstones() {
         return tombstones;
@@ -153,7 +148,7 @@ public final class LiveValueCache {
         stamps = clock == stampedClock ? stamps : new StampChooser();
         stampedClock = clock;
         tombstones.watch(clock);
-        long highestStamp = Math.max(view.highestStamp(), former.highest());
+        long highestStamp = view.highestStamp();
         if (!now.isFarBehind(highestStamp)) {
             return stamps.outrankingAll(edits.size(), highestStamp, now.millis());
         }
@@ -161,7 +156,7 @@ public final class LiveValueCache {
         Map<Key, Long> highest = new ConcurrentHashMap<>();
         forEach(
                 edits.stream().map(Edit::key).distinct().toList(),
-                key -> highest.put(key, Math.max(view.find(key).highestStamp(), former.highestIn(key))));
+                key -> highest.put(key, view.find(key).highestStamp()));
         return stamps.outrankingEach(edits, key -> Objects.requireNonNull(highest.get(key)), now);
     }
 

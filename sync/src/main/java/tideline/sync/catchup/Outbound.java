@@ -16,7 +16,6 @@ import tideline.sync.commit.Confirmations;
 import tideline.sync.custody.PeerCustody;
 import tideline.sync.delta.DeltaSender;
 import tideline.sync.delta.PeerFrontier;
-import tideline.sync.delta.SalvageSender;
 import tideline.sync.host.Environment;
 import tideline.sync.model.CatchUpMethod;
 import tideline.sync.model.ReplicaEvent;
@@ -55,9 +54,6 @@ public final class Outbound {
         }
     }
 
-    /** In place of a verdict. The peer then asks again. */
-    private record Salvaging(SalvageSender sender) implements Phase {}
-
     private record Sending(StreamSender<?> sender) implements Phase {}
 
     /** Into the ancestry of the requester's clocks. There is at most one for each request. */
@@ -81,11 +77,6 @@ public final class Outbound {
     private ClockMap lastMap = ClockMap.EMPTY;
 
     private ClockMap superseded = ClockMap.EMPTY;
-
-    /** This replica's writes that the peer has taken from salvage. No map of the peer's need ever name them here. */
-    private ClockMap salvaged = ClockMap.EMPTY;
-
-    private boolean isSalvageOver;
 
     private final MapFootnotes footnotes;
     private final PeerCustody custody;
@@ -159,17 +150,9 @@ public final class Outbound {
             case Ack ack -> {
                 if (phase instanceof Sending(var sender)) {
                     sender.onAck(ack.messages());
-                } else if (phase instanceof Salvaging(var sender)) {
-                    sender.onAck(ack.messages(), own -> salvaged = salvaged.union(own));
-                    pump();
                 }
             }
-            case SalvageHeld held -> {
-                if (!(phase instanceof Salvaging(var sender))) {
-                    throw new MalformedException("an answer to no offer");
-                }
-                sender.notePeerHolds(footnotes.safePartOf(held.part()));
-            }
+            case SalvageHeld _ -> throw new MalformedException("an answer to no offer");
             case Cancel _ -> {
                 close();
                 senders.cancel(peer);
@@ -180,7 +163,7 @@ public final class Outbound {
     /** All that the peer is known to hold, given its newest map. */
     public CausalContext heldBy(ClockMap newest) {
         CausalContext held = env.causalContext(footnotes.safePartOf(newest));
-        for (ClockMap more : List.of(common.heads(), common.yours(), superseded, salvaged, footnotes.alsoHeld())) {
+        for (ClockMap more : List.of(common.heads(), common.yours(), superseded, footnotes.alsoHeld())) {
             held.add(footnotes.safePartOf(more));
         }
         return held;
@@ -285,13 +268,6 @@ public final class Outbound {
                 && judging.inquiry() != Inquiry.WAITING) {
             judge(judging);
         }
-        if (phase instanceof Salvaging(var sender)) {
-            sender.pump();
-            if (sender.isOver()) {
-                isSalvageOver = true;
-                end();
-            }
-        }
         if (phase instanceof Sending(var sender)) {
             if (sender.isStuck()) {
                 end();
@@ -310,8 +286,7 @@ public final class Outbound {
     public void close() {
         if (phase instanceof Sending(var sender)) {
             sender.close();
-        } else if (phase instanceof Salvaging(var sender)) {
-            sender.close();
+
         } else if (phase instanceof Judging judging && judging.inquiry() == Inquiry.WAITING) {
             footnotes.forgetInquiry();
         }
@@ -397,10 +372,6 @@ public final class Outbound {
         if (confirmations.isSuspect(peer)) {
             // Its ancestry has shown that it holds tags which never left this disk.
             phase = judging;
-            return;
-        }
-        if (!isSalvageOver && senders.startFromSalvage(peer, stream, held, custody) instanceof SalvageSender sender) {
-            phase = new Salvaging(sender);
             return;
         }
         Verdict given = Verdict.of(request.newest(), held, extent.oldest(), extent.newest(), env.logged());

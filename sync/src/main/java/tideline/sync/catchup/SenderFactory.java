@@ -1,16 +1,11 @@
 package tideline.sync.catchup;
 
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
-import tideline.clock.CausalContext;
 import tideline.sync.commit.Confirmations;
-import tideline.sync.commit.Salvager;
 import tideline.sync.custody.PeerCustody;
 import tideline.sync.delta.DeltaSender;
 import tideline.sync.delta.LiveBroadcast;
 import tideline.sync.delta.PeerFrontier;
-import tideline.sync.delta.SalvageSender;
 import tideline.sync.host.Environment;
 import tideline.sync.retention.LogLeases;
 import tideline.sync.retention.LogMaintenance;
@@ -25,9 +20,6 @@ import tideline.sync.wire.Peer;
 
 /** Starts a replica's outbound streams, and gives each what they all share. */
 public final class SenderFactory {
-    /** Each keeps up to a segment in memory. Beyond these, a peer is sent only the new log. */
-    private static final int MOST_SALVAGE_SENDERS = 32;
-
     private final Environment env;
     private final UplinkScheduler scheduler;
     private final LogLeases leases;
@@ -35,8 +27,6 @@ public final class SenderFactory {
     private final LiveBroadcast broadcast;
     private final SnapshotPool snapshots;
     private final Confirmations confirmations;
-    private final Salvager salvager;
-    private final List<SalvageSender> salvageSenders = new ArrayList<>();
 
     public SenderFactory(
             Environment env,
@@ -45,8 +35,7 @@ public final class SenderFactory {
             LogMaintenance logMaintenance,
             LiveBroadcast broadcast,
             SnapshotPool snapshots,
-            Confirmations confirmations,
-            Salvager salvager) {
+            Confirmations confirmations) {
         this.env = env;
         this.scheduler = scheduler;
         this.leases = leases;
@@ -54,18 +43,6 @@ public final class SenderFactory {
         this.broadcast = broadcast;
         this.snapshots = snapshots;
         this.confirmations = confirmations;
-        this.salvager = salvager;
-    }
-
-    /** Null unless the peer may lack writes of this replica's that a set-aside log must give it before any newer ones. */
-    @Nullable
-    SalvageSender startFromSalvage(Peer peer, long stream, CausalContext held, PeerCustody custody) {
-        salvageSenders.removeIf(SalvageSender::isClosed);
-        if (held.covers(salvager.overtakable()) || salvageSenders.size() >= MOST_SALVAGE_SENDERS) {
-            return null;
-        }
-        salvageSenders.add(new SalvageSender(env, peer, stream, held, salvager, confirmations, custody));
-        return salvageSenders.getLast();
     }
 
     /** Null if there is nothing that this peer can be sent. */

@@ -42,6 +42,10 @@ public final class Confirmations {
     private final TagDisputes disputes;
     private final UnsettledWrites unsettled;
     private final ParkedParcels parked;
+    private final LostWrites lost;
+
+    /** With any that damage has taken from the log. */
+    private final ClockMap confirmedAtStart;
 
     /** What each linked depot keeps of the unsettled writes. One that links again is asked afresh, since it may be empty. */
     private final Map<Peer, TickSet> keptByDepot = new LinkedHashMap<>();
@@ -58,6 +62,9 @@ public final class Confirmations {
     /** Of disputed writes. Until a peer has this, it may hold only the tags of the originals. */
     private @Nullable Tag lastCopy;
 
+    /** Own writes that a peer has kept while they were parked here, so that no map of the log could name them. */
+    private final TickSet parkedOnPeers = new TickSet();
+
     private ClockMap unattributed;
 
     private ClockMap doubted;
@@ -67,6 +74,7 @@ public final class Confirmations {
     public Confirmations(
             Environment env,
             OutboxWriter outbox,
+            LostWrites lost,
             ClockMap confirmed,
             String confirmer,
             ClockMap doubted,
@@ -74,6 +82,8 @@ public final class Confirmations {
             SavedGaps gaps,
             boolean isRestoring) {
         this.env = env;
+        this.lost = lost;
+        confirmedAtStart = confirmed;
         unsettled = new UnsettledWrites(env, outbox::mayBeBehind);
         parked = new ParkedParcels(env);
         this.written = ownPartOf(env.newest());
@@ -134,6 +144,9 @@ public final class Confirmations {
     public void noteKept(Peer peer, TickSet kept) {
         if (peer.role() == Role.DEPOT) {
             keptByDepot.put(peer, kept);
+        }
+        if (!lost.areAllBack()) {
+            parkedOnPeers.add(ownAmong(parked.writes()).within(kept));
         }
         // An own write counts as sent only with all the earlier ones, or the log could drop some that a wiped depot
         // lacks.
@@ -212,7 +225,33 @@ public final class Confirmations {
     }
 
     public long unsentWrites() {
-        return written.equals(confirmed) ? 0 : env.causalContext(confirmed).countMissing(written);
+        long logged =
+                written.equals(confirmed) ? 0 : env.causalContext(confirmed).countMissing(written);
+        return lost.areAllBack() ? logged : logged + unloggedUnsentWrites();
+    }
+
+    /** Own writes that are parked here, or that damage has taken, and that no depot is known to keep. */
+    private long unloggedUnsentWrites() {
+        TickSet ownParked = ownAmong(parked.writes());
+        ClockMap own = lost.lost().where(head -> env.outbox().mayBeWrittenBy(env.name(), head.clock()));
+        CausalContext safe = env.causalContext(env.newest().union(confirmedAtStart));
+        long taken = safe.countMissing(own)
+                - ownParked.minus(safe).within(env.causalContext(own)).writeCount();
+        return Math.max(0, taken) + keptOnlyHere(ownParked).writeCount();
+    }
+
+    /** The outbox has dropped some parked parcels, and no other has these ticks. On the commit lane. */
+    public void forgetDiscarded(TickSet gone) {
+        unsettled.forget(gone);
+        parked.forget(gone);
+    }
+
+    private TickSet ownAmong(TickSet writes) {
+        var own = new TickSet();
+        writes.spans().stream()
+                .filter(span -> env.outbox().mayBeWrittenBy(env.name(), span.clock()))
+                .forEach(span -> own.add(span.clock(), span.firstTick(), span.lastTick()));
+        return own;
     }
 
     /** Whether any peer has it, be that only a neighbour. */
@@ -221,7 +260,7 @@ public final class Confirmations {
     }
 
     private boolean isClaimed(Tag tag) {
-        return covers(confirmed, tag) || covers(onNeighbours, tag);
+        return covers(confirmed, tag) || covers(onNeighbours, tag) || parkedOnPeers.contains(tag);
     }
 
     /** The peer holds these writes of this replica's. */

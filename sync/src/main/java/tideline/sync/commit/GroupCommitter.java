@@ -12,7 +12,6 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tideline.base.disk.DiskFullException;
-import tideline.base.disk.ReadRefusedException;
 import tideline.clock.ClockMap;
 import tideline.record.Edit;
 import tideline.store.api.Draft;
@@ -39,6 +38,8 @@ public final class GroupCommitter {
     /** A depot's trains send hundreds of tiny blocks a second. One stream alone sends less often, and never waits. */
     private static final long GATHER_MILLIS = 25;
 
+    private record BlindDelivery(RemoteBatch batch, Removals removals) {}
+
     private sealed interface Attempt {}
 
     private record Committed(LogWriter.Commit commit) implements Attempt {}
@@ -53,11 +54,6 @@ public final class GroupCommitter {
 
     private record AllCopied() implements Attempt {}
 
-    private record FollowedUp(LogWriter.FollowUp step) implements Attempt {}
-
-    /** The disk would not give the edits that are to be followed up. */
-    private record Unread() implements Attempt {}
-
     private record Faulted(RuntimeException cause) implements Attempt {}
 
     private final Environment env;
@@ -65,9 +61,11 @@ public final class GroupCommitter {
     private final Applier applier;
     private final Confirmations confirmations;
     private final HeavyRequests heavy;
-    private final FollowUps followUps;
+    private final OutboxWriter outbox;
+    private final LostWrites lost;
     private final Deque<ClientRequest> requests = new ArrayDeque<>();
     private final Deque<RemoteBatch> deliveries = new ArrayDeque<>();
+    private final Deque<BlindDelivery> blindDeliveries = new ArrayDeque<>();
     private final Map<TagDisputes.Dispute, DisputedWrites> disputed = new HashMap<>();
     private List<RemoteBatch> logging = List.of();
 
@@ -76,7 +74,7 @@ public final class GroupCommitter {
 
     private boolean committing;
     private boolean tookBacklog;
-    private boolean tookFollowUp;
+    private boolean tookBlind;
     private boolean deliveriesHeld;
     private boolean diskFull;
     private boolean measuringRoom;
@@ -84,14 +82,14 @@ public final class GroupCommitter {
     private long gatherUntilMillis;
     private long roomWhenFullBytes;
     private long retryDeliveriesMillis;
-    private long retryFollowUpMillis = Long.MIN_VALUE;
 
     public GroupCommitter(
-            Environment env, OutboxWriter outbox, Applier applier, Confirmations confirmations, FollowUps followUps) {
-        this.followUps = followUps;
+            Environment env, OutboxWriter outbox, Applier applier, Confirmations confirmations, LostWrites lost) {
+        this.outbox = outbox;
+        this.lost = lost;
         this.env = env;
-        this.logWriter = new LogWriter(env, outbox, followUps);
-        this.heavy = new HeavyRequests(env, followUps);
+        this.logWriter = new LogWriter(env, outbox, lost);
+        this.heavy = new HeavyRequests(env);
         this.applier = applier;
         this.gatherUntilMillis = env.nowMillis();
         this.confirmations = confirmations;
@@ -109,6 +107,16 @@ public final class GroupCommitter {
     public void deliver(RemoteBatch batch) {
         deliveries.add(batch);
         commitNext();
+    }
+
+    /** For blind writes whose needs the store shows. They do not keep their place among other deliveries. */
+    public void deliverBlind(RemoteBatch batch, Removals removals) {
+        blindDeliveries.add(new BlindDelivery(batch, removals));
+        commitNext();
+    }
+
+    public boolean isOutboxBehind() {
+        return outbox.mayBeBehind();
     }
 
     /** Forgets what closed streams delivered, unless it is already being logged. */
@@ -168,26 +176,27 @@ public final class GroupCommitter {
             return;
         }
         heavy.startNext(!requests.isEmpty());
-        if (!tookFollowUp && followUp()) {
+        lost.review();
+        if (!tookBlind && commitAnyBlind()) {
             return;
         }
-        tookFollowUp = false;
-        List<ClientRequest> group = takeRequests();
+        tookBlind = false;
+        List<ClientRequest> group = mustWriteBlind() ? List.of() : takeRequests();
         // On a full disk a client's write may fit where a peer's blocks do not, so each is tried alone.
         // And one that has just waited for a slice of a backlog does not wait for another.
         boolean alone = !group.isEmpty() && (diskFull || tookBacklog);
         List<RemoteBatch> slice = alone || (group.isEmpty() && isGathering()) ? List.of() : takeDeliveries();
         tookBacklog = slice.stream().anyMatch(RemoteBatch::backlog);
         if (group.isEmpty() && slice.isEmpty()) {
-            followUp();
+            commitAnyBlind();
             return;
         }
         committing = true;
         logging = slice;
         gatherUntilMillis = slice.isEmpty() ? gatherUntilMillis : env.nowMillis() + GATHER_MILLIS;
         LogWriter.Moment now = now();
-        BlindEdits blind = followUps.watch(!group.isEmpty());
-        env.loop().offload(Lane.COMMIT, () -> tryCommit(group, slice, blind, now), attempt -> {
+
+        env.loop().offload(Lane.COMMIT, () -> tryCommit(group, slice, now), attempt -> {
             committing = false;
             logging = List.of();
             switch (attempt) {
@@ -196,8 +205,7 @@ public final class GroupCommitter {
                 case Faulted(TooHeavyException found) -> putBack(heavy.takeHeaviest(group, found), slice);
                 case Faulted(var cause) -> isolate(group, slice, cause);
                 case StaleDraft _, UnshownDraft _ -> throw new IllegalStateException("there was no draft");
-                case AllCopied _, FollowedUp _, Unread _ ->
-                    throw new IllegalStateException("nothing was being copied or followed up");
+                case AllCopied _ -> throw new IllegalStateException("nothing was being copied");
             }
             env.changed();
             commitNext();
@@ -216,9 +224,7 @@ public final class GroupCommitter {
                 return;
             }
             committing = false;
-            if (result instanceof Drafted drafted && !drafted.blind().all().isEmpty()) {
-                followUps.noteLateEdits();
-            }
+
             putBack(heavy.release(), List.of());
             List<ClientRequest> group = result.group();
             switch (attempt) {
@@ -227,8 +233,7 @@ public final class GroupCommitter {
                 case Faulted(var cause) when group.size() == 1 -> isolate(group, List.of(), cause);
                 case Faulted _ -> group.reversed().forEach(request -> heavy.retry(List.of(request)));
                 case StaleDraft _, UnshownDraft _ -> heavy.retry(group);
-                case AllCopied _, FollowedUp _, Unread _ ->
-                    throw new IllegalStateException("nothing was being copied or followed up");
+                case AllCopied _ -> throw new IllegalStateException("nothing was being copied");
             }
             env.changed();
             commitNext();
@@ -337,44 +342,81 @@ public final class GroupCommitter {
         return commit == null ? new AllCopied() : show(commit);
     }
 
-    /** Returns whether that has taken the lane. Steps of a pass and other commits take turns. */
-    private boolean followUp() {
-        if (env.nowMillis() < retryFollowUpMillis || !(followUps.due() instanceof FollowUps.Stage stage)) {
-            return false;
-        }
-        committing = true;
-        tookFollowUp = true;
-        LogWriter.Moment now = now();
-        env.loop().offload(Lane.COMMIT, () -> tryToFollowUp(stage, now), attempt -> {
-            committing = false;
-            if (attempt instanceof FollowedUp(var step)) {
-                if (step.isPassOver()) {
-                    followUps.notePassOver(step.hasFiles());
-                }
-                announce(List.of(), List.of(), step.commit());
-            } else {
-                retryFollowUpMillis = env.nowMillis() + RETRY_MILLIS;
-                if (attempt instanceof NoRoom(long roomBytes)) {
-                    refuse(List.of(), List.of(), roomBytes);
-                }
-                commitNext();
-            }
-            env.changed();
-        });
-        return true;
+    /** Salvaged edits read no record, and an operator vouches for their place among the others. */
+    private boolean mustWriteBlind() {
+        return !lost.areAllBack() && !requests.isEmpty() && !requests.element().isSalvaged();
     }
 
-    private Attempt tryToFollowUp(FollowUps.Stage stage, LogWriter.Moment now) {
-        LogWriter.FollowUp step;
+    /** Returns whether that has taken the lane. Blind writes, made here or admitted, take turns with other commits. */
+    private boolean commitAnyBlind() {
+        boolean mayWrite = mustWriteBlind() && !lost.holdsClientsBack();
+        if (!blindDeliveries.isEmpty() && mayLogDeliveries()) {
+            admit(blindDeliveries.remove());
+        } else if (mayWrite) {
+            writeBlind(takeRequests());
+        }
+        tookBlind = committing;
+        return committing;
+    }
+
+    private void writeBlind(List<ClientRequest> group) {
+        committing = true;
+        LogWriter.Moment now = now();
+        env.loop().offload(Lane.COMMIT, () -> tryToWriteBlind(group, now), attempt -> {
+            committing = false;
+            switch (attempt) {
+                case Committed(var commit) -> {
+                    setDiskFull(false);
+                    announce(group, List.of(), commit);
+                }
+                case NoRoom(long roomBytes) -> refuse(group, List.of(), roomBytes);
+                case Faulted(var cause) -> isolate(group, List.of(), cause);
+                case StaleDraft _, UnshownDraft _, AllCopied _ ->
+                    throw new IllegalStateException("it was a blind commit");
+            }
+            env.changed();
+            commitNext();
+        });
+    }
+
+    private Attempt tryToWriteBlind(List<ClientRequest> group, LogWriter.Moment now) {
         try {
-            step = logWriter.followUp(stage, now);
+            List<WriteOutcome> answers = logWriter.commitBlind(group, now);
+            confirmations.parked().review();
+            return new Committed(new LogWriter.Commit(List.of(), List.of(), answers, List.of()));
         } catch (DiskFullException _) {
             return new NoRoom(env.storage().disk().usableBytes());
-        } catch (ReadRefusedException _) {
-            return new Unread();
+        } catch (LogWriter.RequestFault fault) {
+            return new Faulted(fault.reason);
         }
-        show(step.commit());
-        return new FollowedUp(step);
+    }
+
+    private void admit(BlindDelivery blind) {
+        committing = true;
+        logging = List.of(blind.batch);
+        LogWriter.Moment now = now();
+        env.loop().offload(Lane.COMMIT, () -> tryToAdmit(blind, now), attempt -> {
+            committing = false;
+            logging = List.of();
+            if (attempt instanceof Committed(var commit)) {
+                announce(List.of(), List.of(blind.batch), commit);
+            } else {
+                refuse(List.of(), List.of(), ((NoRoom) attempt).roomBytes);
+                retryDeliveriesMillis = env.nowMillis() + RETRY_MILLIS;
+                blindDeliveries.addFirst(blind);
+            }
+            env.changed();
+            commitNext();
+        });
+    }
+
+    private Attempt tryToAdmit(BlindDelivery blind, LogWriter.Moment now) {
+        try {
+            RemoteBatch.Outcome outcome = logWriter.admit(blind.batch, blind.removals, now);
+            return new Committed(new LogWriter.Commit(List.of(), List.of(), List.of(), List.of(outcome)));
+        } catch (DiskFullException _) {
+            return new NoRoom(env.storage().disk().usableBytes());
+        }
     }
 
     /** Whether live blocks should wait for others to share their fsync. If so, this comes back for them. */
@@ -406,11 +448,10 @@ public final class GroupCommitter {
         return bytes >= MAX_REMOTE_BYTES;
     }
 
-    private Attempt tryCommit(
-            List<ClientRequest> group, List<RemoteBatch> slice, BlindEdits blind, LogWriter.Moment now) {
+    private Attempt tryCommit(List<ClientRequest> group, List<RemoteBatch> slice, LogWriter.Moment now) {
         LogWriter.Commit commit;
         try {
-            commit = logWriter.commit(group, slice, blind, now);
+            commit = logWriter.commit(group, slice, now);
         } catch (DiskFullException _) {
             return new NoRoom(env.storage().disk().usableBytes());
         } catch (LogWriter.RequestFault fault) {
@@ -517,9 +558,13 @@ public final class GroupCommitter {
         return group;
     }
 
+    private boolean mayLogDeliveries() {
+        return !deliveriesHeld && applier.hasRoom() && !(diskFull && env.nowMillis() < retryDeliveriesMillis);
+    }
+
     private List<RemoteBatch> takeDeliveries() {
         List<RemoteBatch> slice = new ArrayList<>();
-        if (deliveriesHeld || !applier.hasRoom() || (diskFull && env.nowMillis() < retryDeliveriesMillis)) {
+        if (!mayLogDeliveries()) {
             return slice;
         }
         for (long bytes = 0; bytes < MAX_REMOTE_BYTES && !deliveries.isEmpty(); ) {

@@ -57,7 +57,7 @@ public final class HandedOutWrites {
                         && old.accountForNewLog() instanceof LastContact account
                         && account.handedOut().heads().stream()
                                 .allMatch(head -> env.lineage().knows(head.clock()))
-                ? account.handedOut().union(setAside.getFirst().sent().writtenBy(env.name(), env.lineage()))
+                ? account.handedOut().union(env.outbox().shown().writtenBy(env.name(), env.lineage()))
                 : null;
     }
 

@@ -26,13 +26,12 @@ final class HeavyRequests {
         List<ClientRequest> group();
     }
 
-    record Drafted(List<ClientRequest> group, Preconditions preconditions, BlindEdits blind, Draft draft, long clock)
-            implements Result {}
+    record Drafted(List<ClientRequest> group, Preconditions preconditions, Draft draft, long clock) implements Result {}
 
     record Failed(List<ClientRequest> group, RuntimeException cause) implements Result {}
 
     private final Environment env;
-    private final FollowUps followUps;
+
     private final Deque<List<ClientRequest>> waiting = new ArrayDeque<>();
     private final List<ClientRequest> held = new ArrayList<>();
 
@@ -42,9 +41,8 @@ final class HeavyRequests {
     private @Nullable Result result;
     private boolean hasJustReleased;
 
-    HeavyRequests(Environment env, FollowUps followUps) {
+    HeavyRequests(Environment env) {
         this.env = env;
-        this.followUps = followUps;
     }
 
     /**
@@ -86,8 +84,8 @@ final class HeavyRequests {
         if (locked.isEmpty() && !yields && waiting.poll() instanceof List<ClientRequest> group) {
             locked = keysOf(group);
             long clock = env.runningClock().id();
-            BlindEdits blind = followUps.watch(true);
-            env.loop().offload(Lane.DRAFT, () -> draft(group, blind, clock), made -> {
+
+            env.loop().offload(Lane.DRAFT, () -> draft(group, clock), made -> {
                 result = made;
                 env.changed();
             });
@@ -110,12 +108,12 @@ final class HeavyRequests {
         return freed;
     }
 
-    private Result draft(List<ClientRequest> group, BlindEdits blind, long clock) {
+    private Result draft(List<ClientRequest> group, long clock) {
         var preconditions =
                 new Preconditions(group.stream().map(ClientRequest::edits).toList());
         try {
-            Draft draft = env.store().draft(view -> blind.look(preconditions.admit(view), view), env.name(), clock);
-            return new Drafted(group, preconditions, blind, draft, clock);
+            Draft draft = env.store().draft(preconditions::admit, env.name(), clock);
+            return new Drafted(group, preconditions, draft, clock);
         } catch (StoreFailedException notTheRequests) {
             throw notTheRequests;
         } catch (RuntimeException e) {

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tideline.base.Invariant;
 import tideline.base.bytes.MalformedException;
@@ -21,8 +22,10 @@ import tideline.record.Write;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
 import tideline.record.block.FittedWrites;
+import tideline.record.origin.BlindRemovals;
 import tideline.record.origin.SalvagedCopies;
 import tideline.store.api.Draft;
+import tideline.store.api.StoreDamagedException;
 import tideline.store.api.StoreFailedException;
 import tideline.store.api.View;
 import tideline.sync.commit.RemoteBatch.Sender;
@@ -58,9 +61,6 @@ final class LogWriter {
         }
     }
 
-    /** @param isPassOver and then, whether any files of edits are left */
-    record FollowUp(Commit commit, boolean isPassOver, boolean hasFiles) {}
-
     /** One of the requests could not be made into writes. */
     static final class RequestFault extends Exception {
         final RuntimeException reason;
@@ -81,7 +81,7 @@ final class LogWriter {
 
     private final OutboxWriter outbox;
     private final ReceiptFile receipts;
-    private final FollowUps followUps;
+    private final BlindWriter blindWriter;
 
     private volatile CopyNotes copyNotes = CopyNotes.NONE;
     private volatile boolean isInstalling;
@@ -93,12 +93,17 @@ final class LogWriter {
 
     private CausalContext logged;
 
-    LogWriter(Environment env, OutboxWriter outbox, FollowUps followUps) {
+    private final SideClock removalClock;
+    private long lastRemovalStamp;
+
+    LogWriter(Environment env, OutboxWriter outbox, LostWrites lost) {
         this.outbox = outbox;
-        this.followUps = followUps;
+
         this.env = env;
         this.running = env.runningClock();
         this.receipts = new ReceiptFile(env.storage().disk());
+        this.removalClock = new SideClock(env);
+        this.blindWriter = new BlindWriter(env, outbox, lost, receipts);
         this.logged = env.causalContext(env.newest());
     }
 
@@ -115,11 +120,11 @@ final class LogWriter {
      * @throws DiskFullException if nothing was logged
      * @throws RequestFault likewise
      */
-    Commit commit(List<ClientRequest> requests, List<RemoteBatch> deliveries, BlindEdits blind, Moment now)
-            throws RequestFault {
+    Commit commit(List<ClientRequest> requests, List<RemoteBatch> deliveries, Moment now) throws RequestFault {
         reviewClock(now);
+
         if (requests.isEmpty() || !requests.getFirst().isSalvaged()) {
-            return log(requests, deliveries, blind, now);
+            return log(requests, deliveries, now);
         }
         long clock = SalvagedCopies.clockFor(requests.getFirst().edits(), lastTick > 0 ? now.newClock() : running.id());
         if (clock != running.id()) {
@@ -127,7 +132,7 @@ final class LogWriter {
         }
         Commit commit;
         try {
-            commit = log(requests, deliveries, blind, now);
+            commit = log(requests, deliveries, now);
         } catch (DiskFullException | RequestFault nothingLogged) {
             // Any other failure ends the process, and may have left the copies in the log.
             if (copyNotes.withdraw(clock)) {
@@ -143,8 +148,7 @@ final class LogWriter {
         return commit;
     }
 
-    private Commit log(List<ClientRequest> requests, List<RemoteBatch> deliveries, BlindEdits blind, Moment now)
-            throws RequestFault {
+    private Commit log(List<ClientRequest> requests, List<RemoteBatch> deliveries, Moment now) throws RequestFault {
         boolean isSalvaged = !requests.isEmpty() && requests.getFirst().isSalvaged();
         var preconditions =
                 new Preconditions(requests.stream().map(ClientRequest::edits).toList());
@@ -153,7 +157,7 @@ final class LogWriter {
         try {
             fitted = isSalvaged
                     ? copiesOf(requests.getFirst())
-                    : FittedWrites.of(requests.isEmpty() ? List.of() : prepare(preconditions, blind, now.stampTime()));
+                    : FittedWrites.of(requests.isEmpty() ? List.of() : prepare(preconditions, now.stampTime()));
             blocks = new ArrayList<>(Blocks.encode(fitted.writes(), env.lineage()));
         } catch (DiskFullException | StoreFailedException notTheRequests) {
             throw notTheRequests;
@@ -164,8 +168,7 @@ final class LogWriter {
         List<WriteOutcome> answers =
                 isSalvaged ? List.of(new WriteOutcome.Saved(fitted.tags())) : preconditions.outcomes(fitted.tags());
         if (!writes.isEmpty()) {
-            receipts.write(receiptsOf(requests, answers));
-            noteBlindEdits(blind, blocks, now);
+            receipts.write(Receipt.allOf(requests, answers));
         }
         List<Block> local = List.copyOf(blocks);
         List<TickRanges> spans = local.stream().map(Block::ranges).toList();
@@ -230,8 +233,8 @@ final class LogWriter {
             if (env.storage().disk().usableBytes() < Blocks.sizeBytes(finished.blocks()) + ROOM_TO_SHOW_BYTES) {
                 throw new DiskFullException("no room both to log a draft and to show it");
             }
-            receipts.write(receiptsOf(drafted.group(), answers));
-            noteBlindEdits(drafted.blind(), finished.blocks(), now);
+            receipts.write(Receipt.allOf(drafted.group(), answers));
+
             append(finished.blocks(), finished.blocks(), List.of());
             forgetAllBut(List.of());
         }
@@ -263,32 +266,53 @@ final class LogWriter {
         return new Commit(batch.writes(), blocks.stream().map(Block::ranges).toList(), List.of(), List.of());
     }
 
+    /** See {@link BlindWriter}. */
+    List<WriteOutcome> commitBlind(List<ClientRequest> requests, Moment now) throws RequestFault {
+        reviewClock(now);
+        return blindWriter.commit(requests, now.stampTime().millis(), ~now.newClock());
+    }
+
     /**
-     * Takes the next step of a pass, and logs its writes, if it has any.
+     * Logs blind writes, just after their removals. If they fit they share one block, which is shown and sent whole.
      *
      * @throws DiskFullException if nothing was logged
      */
-    FollowUp followUp(FollowUps.Stage stage, Moment now) {
-        FollowUpPass pass = followUps.passFor(stage, ~now.newClock());
-        List<Write> writes = pass.readOn()
-                ? env.store()
-                        .prepareAsGiven(
-                                view -> pass.nextWrites(view, now.stampTime().millis()), env.name())
-                : List.of();
-        List<Block> blocks = List.of();
-        if (!writes.isEmpty()) {
-            open(pass.clock());
-            blocks = Blocks.encode(writes, env.lineage());
-            appendAfterAllThatIsShown(blocks, parcelOf(blocks, Parcel.NO_HASH));
+    RemoteBatch.Outcome admit(RemoteBatch blind, Removals removals, Moment now) {
+        reviewClock(now);
+        try {
+            CausalContext before = logged.copy();
+            List<Block> fresh = fit(blind, List.of());
+            List<Block> own = Blocks.encode(prepare(removals, before, now), env.lineage());
+            List<Block> blocks =
+                    Blocks.join(Stream.concat(own.stream(), fresh.stream()).toList());
+            appendAfterAllThatIsShown(blocks, parcelOf(own, Parcel.NO_HASH));
+            long duplicates = Blocks.writeCount(blind.blocks()) - Blocks.writeCount(fresh);
+            return new RemoteBatch.Logged(blocks, duplicates, env.log().extent().end());
+        } catch (MalformedException e) {
+            return new RemoteBatch.Rejected("bad block: " + e.getMessage());
+        } catch (StoreDamagedException damage) {
+            env.storeHealth().note(damage);
+            return new RemoteBatch.Rejected("a record that it replaces is damaged here");
+        } finally {
             forgetAllBut(List.of());
         }
-        pass.noteLogged(writes);
-        if (pass.isOver() && pass.hasWritten()) {
-            // The next clock follows that of the pass, so that the writer's line does not stay forked.
-            leaveClock(now);
+    }
+
+    private List<Write> prepare(Removals removals, CausalContext held, Moment now) {
+        long clock = removalClock.id(~now.newClock());
+        var first = new Tag(clock, held.tickOf(clock) + 1);
+        Function<View, List<Write>> make = view -> {
+            var made = new BlindRemovals(
+                    view::find, first, lastRemovalStamp, now.stampTime().millis());
+            removals.addTo(made, held);
+            return made.writes();
+        };
+        List<Write> writes = env.store().prepareAsGiven(make, env.name());
+        if (!writes.isEmpty()) {
+            open(clock);
+            lastRemovalStamp = writes.getLast().stamp();
         }
-        var commit = new Commit(writes, blocks.stream().map(Block::ranges).toList(), List.of(), List.of());
-        return new FollowUp(commit, pass.isOver(), !pass.isOver() || followUps.endPass(stage));
+        return writes;
     }
 
     void raise(ClockMap installed) {
@@ -322,7 +346,6 @@ final class LogWriter {
         if (localWrites > 0) {
             runningHash = parcels.getFirst().hashAfter();
             receipts.keep();
-            followUps.keep();
         }
     }
 
@@ -350,11 +373,6 @@ final class LogWriter {
         outbox.append(blocks, parcels, env.steadyWallMillis());
     }
 
-    private void noteBlindEdits(BlindEdits blind, List<Block> local, Moment now) {
-        Block last = local.getLast();
-        followUps.write(blind, last.ranges().lastTags().getLast(), last.highestStamp(), now.newClock());
-    }
-
     /** A clock's stamps must rise in each record, so only a new one is free of a time that was wrong. */
     private void leaveClockIfStampsMustFall(Moment now) {
         boolean hasFallen = now.stampTime().isFarBehind(Stamps.next(0, lastStampMillis));
@@ -362,16 +380,6 @@ final class LogWriter {
         if (lastTick > 0 && (hasFallen || env.store().isSpent(new Tag(running.id(), lastTick + 1)))) {
             leaveClock(now);
         }
-    }
-
-    private static List<Receipt> receiptsOf(List<ClientRequest> requests, List<WriteOutcome> answers) {
-        List<Receipt> made = new ArrayList<>();
-        for (int i = 0; i < requests.size(); i++) {
-            if (requests.get(i).key() instanceof String key && answers.get(i) instanceof WriteOutcome.Saved(var tags)) {
-                made.add(Receipt.of(key, tags));
-            }
-        }
-        return made;
     }
 
     private void leaveClock(Moment now) {
@@ -393,8 +401,8 @@ final class LogWriter {
         }
     }
 
-    private List<Write> prepare(Preconditions preconditions, BlindEdits blind, WallTime now) {
-        return env.store().prepare(view -> blind.look(preconditions.admit(view), view), env.name(), nextTag(), now);
+    private List<Write> prepare(Preconditions preconditions, WallTime now) {
+        return env.store().prepare(preconditions::admit, env.name(), nextTag(), now);
     }
 
     private FittedWrites copiesOf(ClientRequest request) {

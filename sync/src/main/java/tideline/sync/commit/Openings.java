@@ -28,6 +28,13 @@ public final class Openings {
         return own.equals(theirs) ? List.of(block) : Blocks.withOpenings(block, own);
     }
 
+    /** For a start, which has nothing else to check. */
+    public static List<Block> fitAndLearn(Block block, Lineage lineage) {
+        List<Block> fitted = fit(block, lineage);
+        fitted.forEach(part -> learn(part, lineage));
+        return fitted;
+    }
+
     static void learn(Block fitted, Lineage lineage) {
         for (Clock opening : fitted.ranges().openings()) {
             if (opening.parents().isEmpty() && opening.writer().equals(lineage.writerOf(opening.id()))) {

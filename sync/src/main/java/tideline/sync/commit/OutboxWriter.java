@@ -2,9 +2,9 @@ package tideline.sync.commit;
 
 import java.util.ArrayList;
 import java.util.List;
-import tideline.base.bytes.ByteReader;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
+import tideline.clock.TickSet;
 import tideline.log.Checkpoint;
 import tideline.log.Log;
 import tideline.log.LogExtent;
@@ -25,10 +25,8 @@ import tideline.sync.host.Storage;
  * log instead: after a crash between the two, or in a folder that had none. It then makes its parcels from the log.
  */
 public final class OutboxWriter {
-    /** In the root, until the outbox has first caught up with the log: the map of the writes that need no parcel. */
-    public static final String SAFE_WITHOUT_PARCELS = "safe-without-parcels";
-
     private static final int READ_BYTES = 1 << 20;
+    private static final int BATCH_PARCELS = 100;
 
     private final Storage storage;
     private final Log log;
@@ -65,6 +63,12 @@ public final class OutboxWriter {
         });
     }
 
+    /** @throws DiskFullException if there is no room for it */
+    Outbox.Prepared prepareToPark(Parcel own) {
+        catchUp();
+        return outbox.prepare(List.of(own), ClockMap.EMPTY, own.highestStamp());
+    }
+
     /**
      * For a snapshot that the store has installed.
      *
@@ -85,21 +89,47 @@ public final class OutboxWriter {
         if (!mayBeBehind) {
             return;
         }
-        var safe = new CausalContext(storage.lineage(), outbox.shown());
-        if (outbox.root().get(SAFE_WITHOUT_PARCELS) instanceof byte[] bytes) {
-            safe.add(ClockMap.readFrom(new ByteReader(bytes)));
-        }
         LogExtent extent = log.extent();
-        if (!safe.covers(extent.newest())) {
-            makeParcels(safe, extent.end());
+        if (OutboxRebuild.in(outbox) instanceof OutboxRebuild rebuild) {
+            rebuild(rebuild, extent);
+        } else {
+            makeParcels(new CausalContext(storage.lineage(), outbox.shown()), new TickSet(), extent);
         }
         outbox.show(extent.newest(), highestStoredStamp());
-        outbox.root().stage(SAFE_WITHOUT_PARCELS, null);
+        outbox.root().stage(OutboxRebuild.KEY, null);
         mayBeBehind = false;
     }
 
+    private void rebuild(OutboxRebuild rebuild, LogExtent extent) {
+        var safe = new CausalContext(storage.lineage(), rebuild.safe());
+        var kept = new TickSet();
+        outbox.forEach(entry -> entry.parcel().blocks().forEach(block -> kept.add(block.ranges())));
+        makeParcels(safe, kept, extent);
+        var logged = new CausalContext(storage.lineage(), extent.newest());
+        long[] highestStamp = {0};
+        List<Parcel> parcels = new ArrayList<>();
+        storage.salvage().stream()
+                .filter(old -> !old.isAbandoned())
+                .forEach(old -> old.forEachUnplaced(logged, (needs, block) -> {
+                    highestStamp[0] = Math.max(highestStamp[0], block.highestStamp());
+                    if (!safe.covers(block.ranges()) && !kept.covers(block.ranges())) {
+                        kept.add(block.ranges());
+                        parcels.add(Parcel.of(needs, List.of(block)));
+                    }
+                    if (parcels.size() >= BATCH_PARCELS) {
+                        outbox.keep(parcels);
+                        parcels.clear();
+                    }
+                }));
+        outbox.prepare(parcels, rebuild.shown(), highestStamp[0]).save();
+    }
+
     /** A block needs no more than what was logged before it, and that is all that is known of its needs. */
-    private void makeParcels(CausalContext safe, long end) {
+    private void makeParcels(CausalContext safe, TickSet kept, LogExtent extent) {
+        if (safe.covers(extent.newest())) {
+            return;
+        }
+        long end = extent.end();
         var nothing = new CausalContext(storage.lineage(), ClockMap.EMPTY);
         Checkpoint segment = log.checkpointBefore(Math.max(log.extent().start(), log.find(safe)));
         ClockMap before = segment.held();
@@ -117,7 +147,8 @@ public final class OutboxWriter {
                 if (log.checkpointBefore(position).position() == position) {
                     before = log.checkpointBefore(position).held();
                 }
-                if (!safe.covers(block.ranges())) {
+                if (!safe.covers(block.ranges()) && !kept.covers(block.ranges())) {
+                    kept.add(block.ranges());
                     parcels.add(Parcel.of(before, List.of(block)));
                 }
                 before = before.advance(block.ranges());

@@ -6,11 +6,23 @@ import java.util.stream.LongStream;
 import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
 import tideline.clock.Tag;
+import tideline.sync.model.WriteOutcome;
 
 /** The tags that one request was given. Nearly always they are one run of ticks, however many they are. */
 public record Receipt(String key, long clock, List<Run> runs) {
     /** @param last inclusive */
     public record Run(long first, long last) {}
+
+    /** For those of the requests that have a key, and were saved. */
+    static List<Receipt> allOf(List<ClientRequest> requests, List<WriteOutcome> answers) {
+        List<Receipt> made = new ArrayList<>();
+        for (int i = 0; i < requests.size(); i++) {
+            if (requests.get(i).key() instanceof String key && answers.get(i) instanceof WriteOutcome.Saved(var tags)) {
+                made.add(of(key, tags));
+            }
+        }
+        return made;
+    }
 
     /** @param tags of one clock, in order, and at least one */
     public static Receipt of(String key, List<Tag> tags) {

@@ -59,7 +59,7 @@ public final class ParkedParcels {
     private int reviewed;
     private long revision;
     private TickSet unreviewedTicks = new TickSet();
-    private final TickSet ticks = new TickSet();
+    private TickSet ticks = new TickSet();
 
     public ParkedParcels(Environment env) {
         this.env = env;
@@ -112,6 +112,13 @@ public final class ParkedParcels {
         ticks.add(unreviewedTicks);
         ticks.remove(logged);
         unreviewedTicks = new TickSet();
+    }
+
+    /** For when the outbox has discarded parcels, and no other has these ticks. On the commit lane. */
+    public synchronized void forget(TickSet gone) {
+        parcels.removeIf(parcel -> !env.outbox().holds(parcel.position));
+        review();
+        ticks = ticks.minus(gone);
     }
 
     private synchronized void add(Outbox.Entry entry) {

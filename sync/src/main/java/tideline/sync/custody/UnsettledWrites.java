@@ -30,7 +30,7 @@ public final class UnsettledWrites {
     private final BooleanSupplier mayLackParcels;
 
     /** Has no write that {@link #settled} covers. */
-    private final TickSet ticks = new TickSet();
+    private TickSet ticks = new TickSet();
 
     /** Enough of what is settled to release every parcel that may be. */
     private ClockMap settled = ClockMap.EMPTY;
@@ -128,6 +128,12 @@ public final class UnsettledWrites {
             revision++;
             env.changed();
         }
+    }
+
+    /** Their parcels have been discarded. */
+    public synchronized void forget(TickSet gone) {
+        ticks = ticks.minus(gone);
+        revision++;
     }
 
     /** The part of a map that is settled, as far as the outbox has parcels of it. */

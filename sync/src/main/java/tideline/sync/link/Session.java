@@ -325,7 +325,8 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
                 heard.on(named);
                 reconsider();
             }
-            case DiskDoubted doubted -> heard.on(doubted);
+            // Only the previous release makes use of it.
+            case DiskDoubted _ -> {}
             case GapNews _, UploadsAwaited _, UploadsDelivered _ ->
                 MalformedException.unless(state().onUntagged(message), "a message of the previous version");
             case DefinitionNews news -> definitions.on(news);

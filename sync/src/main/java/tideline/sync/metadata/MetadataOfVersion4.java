@@ -47,7 +47,7 @@ final class MetadataOfVersion4 {
     private Doubt doubt = Doubt.NONE;
     private long restoreId;
     private boolean newFleet;
-    private ClockMap lost = ClockMap.EMPTY;
+
     private ClockMap forgiven = ClockMap.EMPTY;
     private long doubtedWallMillis;
 
@@ -83,7 +83,7 @@ final class MetadataOfVersion4 {
         }
         var state = new SavedState(
                 new OwnDisk(entryFor(contacts), List.of(), newFleet, restoreId),
-                new Losses(doubt == Doubt.DAMAGED, lost, forgiven, doubtedWallMillis),
+                new Losses(doubt == Doubt.DAMAGED, forgiven, doubtedWallMillis),
                 roster,
                 List.of(),
                 backlogs,
@@ -130,7 +130,8 @@ final class MetadataOfVersion4 {
             switch (kind) {
                 case BACKLOG, RELAYED -> addBacklog(target);
                 case OWN -> ownWrites.add(target);
-                case LOST -> lost = writes;
+                // The logs that were set aside name those too.
+                case LOST -> {}
                 // The roll call asks that train again.
                 case TRAINS_BACKLOG -> {}
             }

@@ -41,18 +41,17 @@ public record SavedState(
     }
 
     /**
-     * @param isDamaged whether the log has been set aside, and the replica has not caught up since
-     * @param lost writes that the disk once held, and lacks
-     * @param forgiven lost writes that an operator has given up
+     * @param isDamaged whether it lacked some of its shown map. The outbox has the last word on that.
+     * @param forgiven lost writes that an operator gave up under release 0.3.0
      * @param doubtedWallMillis the last start at which it was restoring, or 0. It may have lost what it held before then.
      */
-    public record Losses(boolean isDamaged, ClockMap lost, ClockMap forgiven, long doubtedWallMillis) {
-        public static final Losses NONE = new Losses(false, ClockMap.EMPTY, ClockMap.EMPTY, 0);
+    public record Losses(boolean isDamaged, ClockMap forgiven, long doubtedWallMillis) {
+        public static final Losses NONE = new Losses(false, ClockMap.EMPTY, 0);
     }
 
     /** Whether the replica starts as restoring. */
     public boolean isRestoring() {
-        return mayBeOld() || losses.isDamaged() || !losses.lost().isEmpty();
+        return mayBeOld() || losses.isDamaged();
     }
 
     /** Whether the disk may lack more than damage has taken. */
@@ -76,7 +75,7 @@ public record SavedState(
     SavedState afterDamage() {
         return new SavedState(
                 new OwnDisk(disk.entry(), disk.accusers(), disk.newFleet(), 0),
-                new Losses(true, losses.lost(), losses.forgiven(), losses.doubtedWallMillis()),
+                new Losses(true, losses.forgiven(), losses.doubtedWallMillis()),
                 roster,
                 List.of(),
                 backlogs,
@@ -90,7 +89,6 @@ public record SavedState(
                 .flag(3, disk.newFleet())
                 .number(4, disk.restoreId())
                 .flag(5, losses.isDamaged())
-                .value(6, losses.lost()::writeTo)
                 .value(7, losses.forgiven()::writeTo)
                 .number(8, losses.doubtedWallMillis())
                 .groups(9, roster, Listing::writeTo)
@@ -108,7 +106,7 @@ public record SavedState(
                         in.values(2, any, ByteReader::string),
                         in.flag(3),
                         in.number(4)),
-                new Losses(in.flag(5), in.value(6, ClockMap::readFrom), in.value(7, ClockMap::readFrom), in.number(8)),
+                new Losses(in.flag(5), in.value(7, ClockMap::readFrom), in.number(8)),
                 in.groups(9, any, Listing::readFrom),
                 in.values(10, any, Answer::readFrom),
                 in.groups(11, any, from -> Target.readFrom(from, ClockMap.EMPTY)),

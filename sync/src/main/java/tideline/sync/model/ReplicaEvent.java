@@ -71,8 +71,15 @@ public sealed interface ReplicaEvent {
     /** @param repaired false if the log has to be cut at this position */
     record LogDamaged(long through, boolean repaired) implements ReplicaEvent {}
 
-    /** @param complete false if some writes in a log that was set aside depend on others that nobody has sent */
-    record Salvaged(boolean complete) implements ReplicaEvent {}
+    /** Every write of the logs that were set aside is back, and they are deleted. */
+    record Salvaged() implements ReplicaEvent {}
+
+    /**
+     * What became of the parked writes when an operator accepted a loss.
+     *
+     * @param left those of other writers that stay parked, since earlier writes of their clocks are missing
+     */
+    record ParcelsRescued(long freed, long reissued, long left) implements ReplicaEvent {}
 
     /** One copy of a file lacked something that the other had. A crash in the middle of a commit does that too. */
     record OutboxMended(String file) implements ReplicaEvent {}
@@ -142,10 +149,10 @@ public sealed interface ReplicaEvent {
                                 repaired
                                         ? "is repaired"
                                         : "peers that lack those writes will get a snapshot; check the disk");
-            case Salvaged(var complete) ->
-                complete
-                        ? "every write that could be read from the damaged log is back"
-                        : "the damaged log had writes that no peer has sent back, and any after them wait; see 'tideline salvage'";
+            case Salvaged() -> "every write of the damaged log is back";
+            case ParcelsRescued(var freed, var reissued, var left) ->
+                "of the parked writes, %d go on without what they followed, %d have lost their tags, and %d of other writers still wait"
+                        .formatted(freed, reissued, left);
             case OutboxMended(var file) ->
                 "outbox/%s is mended from its other copy; unless the replica has just crashed, check the disk"
                         .formatted(file);

@@ -45,8 +45,8 @@ public record Wait(Reason reason, @Nullable String peer, String message) {
         return new Wait(Reason.SOUND_REPLICA, null, "it is recording on its disk that it has caught up");
     }
 
-    public static Wait forSalvage() {
-        return new Wait(Reason.LOST_WRITES, null, "it is taking back the writes in salvage/");
+    public static Wait forBlindWrites() {
+        return new Wait(Reason.LOST_WRITES, null, "it is applying the writes that it took while it was being refilled");
     }
 
     public static Wait forAnyDepot() {
@@ -131,14 +131,6 @@ public record Wait(Reason reason, @Nullable String peer, String message) {
     }
 
     /** @param peer or its address, if nothing has answered there in this run */
-    public static Wait forWitness(String peer, boolean isAtDepot) {
-        return new Wait(
-                Reason.LOST_WRITES,
-                peer,
-                "intact writes in salvage/ wait until it has caught up with %s, which may have what came before them. If that is gone for good, %s"
-                        .formatted(peer, isAtDepot ? "retire it" : "take it out of this train's peers and restart"));
-    }
-
     public static Wait behindDamagedStore(String peer) {
         return new Wait(
                 Reason.BACKLOG,

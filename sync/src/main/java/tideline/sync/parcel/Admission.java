@@ -5,10 +5,12 @@ import org.jspecify.annotations.Nullable;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.clock.TickSet;
+import tideline.log.outbox.Parcel;
 import tideline.record.block.Block;
 import tideline.sync.commit.Confirmations;
 import tideline.sync.commit.GroupCommitter;
 import tideline.sync.commit.RemoteBatch;
+import tideline.sync.commit.Removals;
 import tideline.sync.custody.ParkedParcels;
 import tideline.sync.custody.ParkedParcels.Parked;
 import tideline.sync.host.Environment;
@@ -18,7 +20,8 @@ import tideline.sync.parcel.AdmissionPass.Admissible;
 import tideline.sync.wire.ParcelMessage.Unsettled;
 
 /**
- * Logs parked parcels once the log holds their needs, a few megabytes at a time. On the loop.
+ * Logs parked parcels once the log holds their needs, a few megabytes at a time. A blind parcel waits until the store
+ * shows its needs, and is logged with its {@link Removals}. On the loop.
  *
  * <pre>
  * Waiting -> Reading    there are parked parcels, and they or the log have changed
@@ -45,6 +48,7 @@ public final class Admission {
     /** Each is the origin of its own deliveries, so that a refusal stops only those that may need the refused parcel. */
     private static final class Logging implements Phase, RemoteBatch.Origin {
         boolean hasRefusal;
+        int deliveries;
 
         @Override
         public boolean isClosed() {
@@ -63,6 +67,7 @@ public final class Admission {
     private final ParkedParcels parked;
     private Phase phase = new Waiting(null, Long.MIN_VALUE);
     private long judgedRevision;
+    private ClockMap judgedReadable = ClockMap.EMPTY;
     private TickSet blocked = new TickSet();
 
     public Admission(Environment env, GroupCommitter committer, Confirmations confirmations) {
@@ -83,7 +88,9 @@ public final class Admission {
         }
         if (phase instanceof Waiting(ClockMap judged, long untilMillis)
                 && env.nowMillis() >= untilMillis
-                && (judgedRevision != parked.revision() || !env.newest().equals(judged))) {
+                && (judgedRevision != parked.revision()
+                        || !env.newest().equals(judged)
+                        || !env.store().applied().equals(judgedReadable))) {
             pass();
         }
     }
@@ -91,40 +98,62 @@ public final class Admission {
     private void pass() {
         phase = new Reading();
         judgedRevision = parked.revision();
+        // The store first, so that it has nothing beyond the log but a snapshot.
+        judgedReadable = env.store().applied();
         ClockMap judged = env.newest();
+        CausalContext readable = env.causalContext(judgedReadable.headsIn(env.logged()));
         CausalContext held = env.causalContext(judged);
         TickSet writes = parked.writes();
         List<Parked> candidates = parked.dueAt(env.nowMillis());
         var pass = new AdmissionPass(
-                env.outbox(), held, (long) READS_IN_A_PASS * env.tuning().readBytes());
+                env.outbox(),
+                held,
+                readable,
+                (long) READS_IN_A_PASS * env.tuning().readBytes());
         env.loop().offload(Lane.BULK, () -> pass.run(candidates), result -> {
             if (result.isWhole()) {
-                blocked = writes.minus(held);
+                blocked = writes.minus(held).minus(readable);
             }
-            if (result.admissible().isEmpty()) {
+            if (result.admissible().isEmpty() && result.blind().isEmpty()) {
                 phase = new Waiting(judged, env.nowMillis() + REST_MILLIS);
                 env.loop().schedule(REST_MILLIS, env::changed);
             } else {
-                log(result.admissible(), !result.isWhole());
+                log(result.admissible(), result.blind(), !result.isWhole());
             }
         });
     }
 
-    private void log(List<Admissible> admissible, boolean hasMore) {
+    private void log(List<Admissible> admissible, List<Admissible> blind, boolean hasMore) {
         var logging = new Logging();
+        logging.deliveries = admissible.size() + (blind.isEmpty() ? 0 : 1);
         phase = logging;
         for (Admissible next : admissible) {
-            boolean isLast = next.parked().equals(admissible.getLast().parked());
-            committer.deliver(new RemoteBatch(logging, next.parcel().blocks(), Unsettled.NONE, hasMore, outcome -> {
-                conclude(logging, next, outcome);
-                if (isLast) {
-                    phase = new Waiting(null, Long.MIN_VALUE);
-                }
-            }));
+            committer.deliver(new RemoteBatch(
+                    logging,
+                    next.parcel().blocks(),
+                    Unsettled.NONE,
+                    hasMore,
+                    outcome -> conclude(logging, next, outcome)));
+        }
+        if (!blind.isEmpty()) {
+            List<Parcel> parcels = blind.stream().map(Admissible::parcel).toList();
+            List<Block> blocks =
+                    parcels.stream().flatMap(parcel -> parcel.blocks().stream()).toList();
+            committer.deliverBlind(
+                    new RemoteBatch(
+                            logging,
+                            blocks,
+                            Unsettled.NONE,
+                            false,
+                            outcome -> conclude(logging, blind.getFirst(), outcome)),
+                    Removals.of(parcels, env));
         }
     }
 
     private void conclude(Logging logging, Admissible admitted, RemoteBatch.Outcome outcome) {
+        if (--logging.deliveries == 0) {
+            phase = new Waiting(null, Long.MIN_VALUE);
+        }
         switch (outcome) {
             case RemoteBatch.Logged(List<Block> fresh, long duplicates, long _) -> {
                 env.counters().countReceived(fresh, duplicates);

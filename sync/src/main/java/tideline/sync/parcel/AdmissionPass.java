@@ -21,22 +21,33 @@ import tideline.sync.custody.ParkedParcels.Parked;
 final class AdmissionPass {
     private static final int READ_BYTES = 64 << 10;
 
+    /** The record of each is read on the commit lane, while clients wait. */
+    private static final int MOST_BLIND_WRITES = 1_000;
+
     record Admissible(Parked parked, Parcel parcel) {}
 
     /**
      * @param admissible in the order in which they must be logged
+     * @param blind likewise. None of the others needs them, and they need none of the others.
      * @param isWhole false if the pass stopped before it had looked at them all
      */
-    record Result(List<Admissible> admissible, boolean isWhole) {}
+    record Result(List<Admissible> admissible, List<Admissible> blind, boolean isWhole) {}
 
     private final Outbox outbox;
     private final CausalContext held;
     private final List<Admissible> admissible = new ArrayList<>();
+
+    /** What the store shows, and the blind parcels so far. Their removals must be able to read all their needs. */
+    private final CausalContext readable;
+
+    private final List<Admissible> blind = new ArrayList<>();
+    private long blindWrites;
     private final Map<Long, Parcel> lastRead = new HashMap<>();
     private long bytesLeft;
 
-    /** @param held is added to */
-    AdmissionPass(Outbox outbox, CausalContext held, long mostBytes) {
+    /** @param held is added to, as is the next */
+    AdmissionPass(Outbox outbox, CausalContext held, CausalContext readable, long mostBytes) {
+        this.readable = readable;
         this.outbox = outbox;
         this.held = held;
         bytesLeft = mostBytes;
@@ -48,16 +59,16 @@ final class AdmissionPass {
             found = admissible.size();
             List<Parked> blocked = new ArrayList<>();
             for (Parked next : left) {
-                if (bytesLeft <= 0) {
-                    return new Result(admissible, false);
+                if (bytesLeft <= 0 || blindWrites >= MOST_BLIND_WRITES) {
+                    return new Result(admissible, blind, false);
                 }
-                if (!(next.mayBeAdmissible(held) && take(next))) {
+                if (!((next.mayBeAdmissible(held) || next.mayBeAdmissible(readable)) && take(next))) {
                     blocked.add(next);
                 }
             }
             left = blocked;
         }
-        return new Result(admissible, true);
+        return new Result(admissible, blind, true);
     }
 
     private boolean take(Parked parked) {
@@ -67,18 +78,20 @@ final class AdmissionPass {
         if (!(read(parked.position()) instanceof Parcel parcel)) {
             return false;
         }
-        Optional<Tag> lacking = firstLacking(parcel);
+        CausalContext grown = parcel.isBlind() ? readable : held;
+        Optional<Tag> lacking = firstLacking(parcel, grown);
         lacking.ifPresentOrElse(parked::await, () -> {
-            admissible.add(new Admissible(parked, parcel));
+            (parcel.isBlind() ? blind : admissible).add(new Admissible(parked, parcel));
+            blindWrites += parcel.isBlind() ? parcel.writeCount() : 0;
             parcel.blocks().forEach(block -> {
-                held.add(block.ranges());
+                grown.add(block.ranges());
                 bytesLeft -= block.bytes().length;
             });
         });
         return lacking.isEmpty();
     }
 
-    private Optional<Tag> firstLacking(Parcel parcel) {
+    private static Optional<Tag> firstLacking(Parcel parcel, CausalContext held) {
         var missing = new MissingWrites(held.copy());
         parcel.blocks().forEach(block -> missing.pass(block.ranges()));
         ClockMap lacking = missing.upTo(ClockMap.EMPTY).union(parcel.needs().where(need -> !held.covers(need)));

@@ -8,7 +8,6 @@ import tideline.sync.commit.TrackedMap;
 import tideline.sync.host.Environment;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.Role;
-import tideline.sync.wire.Message.DiskDoubted;
 import tideline.sync.wire.Message.Heartbeat;
 import tideline.sync.wire.Message.MapAnnouncement;
 import tideline.sync.wire.Message.MapAtHeartbeat;
@@ -46,7 +45,6 @@ public final class PeerAnnouncements {
     private @Nullable Heartbeat heartbeat;
     private long heartbeatMillis;
     private long skewMillis;
-    private long doubtedWallMillis;
 
     /** When the last heartbeat left, by this replica's clock. */
     private long sentMillis;
@@ -83,15 +81,6 @@ public final class PeerAnnouncements {
 
     public void on(MapAtHeartbeat named) {
         keepIfDue(named.map(), sentMillis + GRACE_MILLIS);
-    }
-
-    public void on(DiskDoubted doubted) {
-        doubtedWallMillis = doubted.wallMillis();
-    }
-
-    /** 0 if it has not said, as an older release does not. */
-    long doubtedWallMillis() {
-        return doubtedWallMillis;
     }
 
     public void on(Heartbeat latest, boolean streaming) {

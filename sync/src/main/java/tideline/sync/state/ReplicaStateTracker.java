@@ -140,7 +140,7 @@ public final class ReplicaStateTracker {
 
     private void update(Surroundings around, boolean isSavedAsRestoring) {
         boolean wasRestoring = isRestoring();
-        memory.review(around, wasRestoring);
+        memory.review(around);
 
         List<Pending> waits = new ArrayList<>();
         memory.damage().list(waits);

@@ -2,10 +2,10 @@ package tideline.sync.state;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
-import tideline.sync.commit.FollowUps;
-import tideline.sync.commit.Salvager;
+import tideline.sync.commit.LostWrites;
 import tideline.sync.commit.TrackedMap;
 import tideline.sync.host.Environment;
 import tideline.sync.metadata.FleetMembership;
@@ -53,8 +53,8 @@ public final class StateMemory {
             Environment env,
             TrackedMap readable,
             FleetMembership fleet,
-            Salvager salvager,
-            FollowUps followUps,
+            LostWrites lost,
+            BooleanSupplier owesRemovals,
             @Nullable ReplicaMetadata metadata) {
         this.env = env;
 
@@ -67,9 +67,7 @@ public final class StateMemory {
         depots = new PeerDepots(roster, env.name(), saved.hasUnnamedDepot() && mayHaveCallers);
         backlogs = new Targets(env, roster, readable, saved.backlogs());
         ownWrites = new Targets(env, roster, readable, saved.ownWrites());
-        ClockMap confirmed = metadata == null ? ClockMap.EMPTY : metadata.confirmed();
-        damage = new Damage(
-                env, roster, depots, readable, salvager, followUps, saved.losses(), confirmed, saved.isRestoring());
+        damage = new Damage(env, lost, owesRemovals, saved);
         boolean isTold = env.settings().newFleet() && !belongsToAFleet(metadata);
         if (env.settings().newFleet() && !isTold) {
             env.report(new ReplicaEvent.NewFleetIgnored());
@@ -139,12 +137,7 @@ public final class StateMemory {
 
     /** Whether a depot can make others current. It may still be waiting for the answers to its roll call. */
     public boolean isLevel() {
-        return own.isLevel() && !damage.isMending();
-    }
-
-    /** Whether it has had all that its links will bring, though it may still lack writes that it knows of. */
-    public boolean hasCaughtUp() {
-        return own.isLevel() && damage.hasCaughtUp();
+        return own.isLevel() && !damage.lacksWrites();
     }
 
     /** Names the present period of restoring, across restarts. It is 0 outside one. From any thread. */
@@ -157,7 +150,7 @@ public final class StateMemory {
         List<Long> parts = List.of(
                 backlogs.revision(),
                 ownWrites.revision(),
-                damage.revision(),
+                damage.lacksWrites() ? 1L : 0L,
                 own.entry().sequence(),
                 restoreId,
                 env.isDepot() ? roster.depotsRevision() : 0,
@@ -191,19 +184,16 @@ public final class StateMemory {
         }
     }
 
-    /** Ends every wait. Returns what was given up, in words. */
+    /** Ends every wait but that for lost writes. Returns what was given up, in words. */
     public List<String> acceptLoss() {
         List<String> givenUp = new ArrayList<>();
-        boolean wasRestoring = needsRestoring();
+        boolean wasRestoring = mayBeOld();
         backlogs.all()
                 .forEach(each -> givenUp.add(count(each.writes()) + " of the writes that " + each.holder() + " held"));
         ownWrites
                 .all()
                 .forEach(each -> givenUp.add(
                         count(each.writes()) + " of this replica's own writes, which " + each.holder() + " held"));
-        if (damage.giveUp() instanceof ClockMap lost && !lost.isEmpty()) {
-            givenUp.add(count(lost) + " of the writes that this disk held before it was damaged");
-        }
         if (!joining.unanswered().isEmpty()) {
             givenUp.add("the answers to its roll call from " + String.join(", ", joining.unanswered()));
         }
@@ -223,7 +213,7 @@ public final class StateMemory {
     }
 
     /** Takes in what the depots have announced, and crosses off what has come. */
-    void review(Surroundings around, boolean wasRestoring) {
+    void review(Surroundings around) {
         List<? extends LinkedPeer> linked = around.depots();
         depots.noteLinks(
                 linked.stream().map(LinkedPeer::name).toList(),
@@ -249,7 +239,7 @@ public final class StateMemory {
         backlogs.review(name -> linked.stream().anyMatch(depot -> depot.name().equals(name)));
         ownWrites.review(around::isLinked);
         joining.review(around);
-        damage.review(around, mayBeOld(), wasRestoring);
+
         if (needsRestoring() == (restoreId == 0)) {
             restoreId = restoreId == 0 ? env.host().random().nextLong() | 1 : 0;
         }
@@ -259,7 +249,7 @@ public final class StateMemory {
         own.review();
         rollCalls.tick(around::isLinked);
         joining.tick();
-        damage.tick(around);
+
         // A depot that forgot a train in a crash would take it for new, if the train then lost its disk.
         rosterAtTick = env.isDepot() ? roster.revision() + rollCalls.revision() : 0;
     }

@@ -76,7 +76,7 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
     private final Dialler dialler;
     private final Dialler neighbourDialler;
     private final DepotSwitch depotSwitch;
-    private final DepotVisits visits;
+
     private final TrainContacts contacts;
     private final StuckDepot stuck;
     private final HandshakeQueue handshakes;
@@ -112,8 +112,6 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
         dialler = Dialler.ofPeers(env, table, address -> dial(address, false));
         neighbourDialler = Dialler.ofNeighbours(env, table, address -> dial(address, true));
         depotSwitch = new DepotSwitch(env, dialler, address -> dial(address, false));
-        visits = new DepotVisits(
-                env, dialler, memory.damage().witnesses(), fleet::nameAt, address -> dial(address, false));
         contacts = new TrainContacts(env, memory, address -> dial(address, false), isHeldByDepots);
         stuck = new StuckDepot(env);
         handshakes = new HandshakeQueue(env);
@@ -166,7 +164,7 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
         table.sessions().forEach(Session::tickReclaiming);
         depotSwitch.tick(table.depots());
         contacts.tick(table);
-        visits.tick(table.withoutNeighbours());
+
         env.mapGrowth().review(env.newest(), memory.depots().names());
         if (env.isDepot()) {
             env.fleetTime().countVotes();
@@ -423,7 +421,7 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
         fleetTracker().ifPresent(tracker -> tracker.onUp(session));
 
         depotSwitch.onUp(session);
-        visits.onUp(session);
+
         memory.onLinkUp(session, maps.common().yours());
         contacts.onUp(session);
         if (!link.isNeighbour() && maps.received().restoring()) {
@@ -454,7 +452,7 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
         table.remove(link);
         diallerOf(link).onClosed(link, reason);
         depotSwitch.onClosed(link);
-        visits.onClosed(link);
+
         if (session != null) {
             env.report(new ReplicaEvent.LinkDown(link.name(), reason));
             scrubber.onLinkClosed(link);

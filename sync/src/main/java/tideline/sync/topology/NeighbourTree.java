@@ -76,7 +76,7 @@ public final class NeighbourTree implements StreamTree {
                 canLog.getAsBoolean(),
                 sessions,
                 answeringDepot(sessions),
-                !stateTracker.memory().hasCaughtUp());
+                !stateTracker.memory().own().isLevel());
         List<ParentCandidate> candidates =
                 candidatesAmong(sessions, fitness.asRoot().reachesDepot());
         phase = switch (phase) {

@@ -32,7 +32,7 @@ class ReplicaMetadataTest {
             "depot-1",
             new SavedState(
                     new OwnDisk(TRAIN, List.of("b2"), false, -77),
-                    new Losses(false, ClockMap.EMPTY, WRITES, 1_800_000_000_000L),
+                    new Losses(false, WRITES, 1_800_000_000_000L),
                     List.of(new Listing("train-1", List.of(TRAIN), 1)),
                     List.of(new Answer(-1, -3, true)),
                     List.of(new Target("depot-1", 4, "c3", WRITES)),

@@ -28,6 +28,7 @@ import tideline.server.api.json.JsonOutput;
 import tideline.server.http.Problem;
 import tideline.server.http.Response;
 import tideline.store.api.StoreDamagedException;
+import tideline.sync.model.BlindConditionException;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.WriteOutcome;
 
@@ -169,6 +170,9 @@ public final class RecordWrites {
                         413,
                         "Nothing was saved, because this replaces many millions of values, and must list"
                                 + " them. Send fewer records or fields at a time, or use merge=latest.");
+            case WriteOutcome.Failed(BlindConditionException _) ->
+                throw Problem.unavailable(
+                        "Nothing was saved, because this replica is being refilled after damage, and cannot check a condition until that is over. Try again, or try another replica.");
             case WriteOutcome.Failed(StoreDamagedException _) ->
                 throw Problem.unavailable("Nothing was saved, because this needs a part of the store that is damaged."
                         + " Try again, or try another replica. A write with merge=latest and no condition reads nothing,"

@@ -134,6 +134,8 @@ public final class RepeatedWrites {
         boolean isRestoring = replica.state() == ReplicaState.RESTORING;
         var held = new CausalContext(
                 replica.storage().lineage(), replica.storage().store().applied());
+        // A blind write is saved once it is parked.
+        held.add(replica.storage().outbox().lastTags());
         boolean isHeld = held.covers(receipt.lastTag());
         if (!isHeld && isRestoring) {
             throw Problem.unavailable("This replica is restoring, and cannot tell yet whether it had saved this.");

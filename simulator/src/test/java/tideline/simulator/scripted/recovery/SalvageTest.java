@@ -8,7 +8,6 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
 import tideline.log.LogLimits;
@@ -17,11 +16,10 @@ import tideline.record.Field;
 import tideline.record.Merge;
 import tideline.record.Op;
 import tideline.simulator.scripted.Script;
-import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Machine;
 import tideline.sync.host.Lane;
+import tideline.sync.model.ReplicaState;
 import tideline.sync.model.SyncTuning;
-import tideline.sync.model.Wait;
 import tideline.testkit.MemoryDisk;
 
 /** A train's log is damaged in a tunnel, inside a write of its depot's that its own unsent writes follow. */
@@ -36,7 +34,7 @@ class SalvageTest extends Script {
 
     @BeforeEach
     void addFleet() {
-        fleet.loseOutboxesWithLogs();
+
         fleet.limitLogs(new LogLimits(Long.MAX_VALUE / 4, 1 << 30, 20_000));
         fleet.tune(new SyncTuning(10, 500, 500, 0, 8, 2, 45_000, 100_000));
         List<Machine> depots = addDepots(3);
@@ -58,7 +56,7 @@ class SalvageTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
-    void soDoThoseOfASegmentThatTheScrubFindsDamaged() {
+    void unsentWritesInASegmentThatTheScrubFindsDamagedCostNoSnapshot() {
         readClosureAndWriteInTunnel();
         haveScrubMeetTheDamage();
 
@@ -146,8 +144,9 @@ class SalvageTest extends Script {
 
     @RepeatedTest(SEEDS)
     void aWriteWaitsForOneThatItsAuthorHadReadThoughADepotBeyondAPartitionHasGivenAllItHas() {
+        // Two depots settle the closure, so that the train keeps no parcel of it.
         fleet.network().separate(near, far);
-        fleet.network().separate(near, fleet.at("depot-2"));
+        fleet.network().separate(fleet.at("depot-2"), far);
         readClosureAndWriteInTunnel();
         train.damageLog(this::spoilClosure);
         train.loseStore();
@@ -163,89 +162,79 @@ class SalvageTest extends Script {
         finish();
     }
 
-    /** The operator has imported them, and a delete of those copies would not reach the originals. */
     @RepeatedTest(SEEDS)
-    void writesThatWerePrintedAndGivenUpStayInSalvageThoughTheirGapIsFilledAfterAll() {
-        giveUpWorkAndHaveTheGapFilled(true);
-        assertNull(read(train, "work"));
+    void damageToTheLogAloneCostsATrainInATunnelNoReads() {
+        readClosureAndWriteInTunnel();
+        train.process().store().flush();
+        save(train, Op.PUT, Merge.KEEP, "more work", Field.of("under", "1"));
+        train.damageLog(log -> log.open(SEGMENT).truncate(closureOffset));
 
-        train.kill();
         train.start();
-        fleet.runFor(ofSeconds(20));
-        assertNull(read(train, "work"));
-        assertTrue(train.status().salvageWaiting());
+
+        assertEquals(ReplicaState.OFFLINE, train.state());
+        assertNotNull(read(train, "more work"));
+        finish();
     }
 
+    /** No other copy of the destroyed write exists, and a later one relies on it. */
     @RepeatedTest(SEEDS)
-    void evenIfTheMemoThatRecordsTheLossRots() {
-        giveUpWorkAndHaveTheGapFilled(true);
-        train.kill();
-        train.disk().delete("memo");
+    void anUnsentWriteThatIsDestroyedInTheLogComesBackFromTheOutbox() {
+        readClosureAndWriteInTunnel();
+        long offset = train.process().log().extent().sizeBytes();
+        save(train, Op.PUT, Merge.KEEP, "closure", Field.of("line", "2"));
+        save(train, Op.DELETE, Merge.KEEP, "closure");
+        train.damageLog(log -> log.open(SEGMENT).write(offset, new byte[32]));
+        train.loseStore();
+
         train.start();
-        fleet.runFor(ofSeconds(20));
-        assertNull(read(train, "work"));
+
+        assertEquals(ReplicaState.OFFLINE, train.state());
+        assertNull(read(train, "closure"));
+        fleet.endFaults();
+        fleet.convergeWithNothingLost();
+        assertNull(read(near, "closure"));
     }
 
     @RepeatedTest(SEEDS)
-    void butThoseThatNobodyHasPrintedComeBack() {
-        giveUpWorkAndHaveTheGapFilled(false);
-        assertNotNull(read(near, "work"));
+    void anOperatorWhoGivesUpTheGapGetsTheWritesBehindItOnceAndUnderTheirOwnTags() {
+        for (boolean isPrinted : List.of(false, true)) {
+            startAfresh();
+            addFleet();
+            readClosureAndWriteInTunnel();
+            damageClosure(isPrinted);
+            fleet.runFor(ofSeconds(5));
+
+            train.acceptLoss();
+            fleet.runUntil(() -> read(train, "work") != null);
+
+            finish();
+            assertEquals(List.of(), read(near, "work").conflicts());
+        }
     }
 
     @RepeatedTest(SEEDS)
-    void asDoThoseThatWereOnlyPrinted() {
+    void writesThatWereOnlyPrintedComeBack() {
         readClosureAndWriteInTunnel();
         damageClosure(true);
+
         finish();
     }
 
     @RepeatedTest(SEEDS)
-    void whereNothingNamesTheGapItWaitsUntilTheTrainHasMetAllItsDepots() {
-        fleet.network().separate(near, far);
-        fleet.network().separate(near, fleet.at("depot-2"));
+    void aGapThatOnlyTheOutboxAccountsForIsPassedAsSoonAsItIsFilled() {
         readClosureAndWriteInTunnel();
-        loseClosureAndSpans();
-        fleet.network().separate(train, near);
-        leaveTunnel.run();
-        fleet.runFor(ofSeconds(90));
-        assertNull(read(train, "work"));
-        assertTrue(train.status().waitingFor().contains(Wait.forWitness("depot-1", false)));
-
-        fleet.endFaults();
-        runUntilCaughtUp(far);
-        finish();
-    }
-
-    @RepeatedTest(SEEDS)
-    void aDepotThatHasLostItsDiskSinceIsNoWitness() {
-        fleet.network().separate(near, far);
-        fleet.network().separate(near, fleet.at("depot-2"));
-        readClosureAndWriteInTunnel();
-        loseClosureAndSpans();
-        near.restore(DiskImage.blank());
-
-        fleet.endFaults();
-        fleet.runFor(ofSeconds(120));
-        assertNull(read(train, "work"));
-        assertTrue(train.status().salvageWaiting());
-    }
-
-    @RepeatedTest(SEEDS)
-    void orUntilAPeerBringsBackAnOwnWriteFromBehindIt() {
-        readClosureAndWriteInTunnel();
-        leaveTunnel.run();
-        runUntilCaughtUp(near);
-        leaveTunnel = fleet.network().isolate(train);
-        save(train, Op.PUT, Merge.KEEP, "more work", Field.of("under", "1"));
         loseClosureAndSpans();
         fleet.network().separate(train, far);
         leaveTunnel.run();
-        runUntilCaughtUp(near);
+
+        fleet.runUntil(() -> train.state() == ReplicaState.CURRENT);
+
+        assertNotNull(read(train, "work"));
         finish();
     }
 
     @RepeatedTest(SEEDS)
-    void orOnADepotUntilItHasMetEveryWriter() {
+    void aCutOffDepotFillsSuchAGapFromItsOwnOutbox() {
         List.of(near, fleet.at("depot-2")).forEach(depot -> fleet.network().separate(depot, far));
         fleet.network().separate(train, near);
         fleet.runFor(ofSeconds(15));
@@ -259,42 +248,57 @@ class SalvageTest extends Script {
             log.delete("open-spans");
         });
         far.loseStore();
-        far.start();
-        fleet.runFor(ofSeconds(40));
-        assertNull(read(far, "work"));
 
-        leaveTunnel.run();
-        runUntilCaughtUp(train);
+        far.start();
+
+        // It had kept the train's write as a parcel too, since no other depot had it.
+        assertNotNull(read(far, "closure"));
+        assertNotNull(read(far, "work"));
         finish();
     }
 
-    /** The view of the fleet does not say that a train has lost its disk, so it cannot stand in for meeting that train. */
     @RepeatedTest(SEEDS)
-    void andAWriterThatIsCurrentAtAnotherDepotProvesNothing() {
-        List<Runnable> mend = Stream.of(near, fleet.at("depot-2"))
-                .map(depot -> fleet.network().separate(depot, far))
-                .toList();
-        Runnable comeNear = fleet.network().separate(train, near);
-        fleet.runFor(ofSeconds(15));
-        closureOffset = far.process().log().extent().sizeBytes();
-        save(train, Op.PUT, Merge.KEEP, "closure", Field.of("line", "1"));
-        runUntilCaughtUp(far);
-        fleet.network().separate(train, far);
-        save(far, Op.PUT, Merge.KEEP, "work", Field.of("under", "1"));
-        far.damageLog(log -> {
-            spoilClosure(log);
-            log.delete("open-spans");
-        });
-        far.loseStore();
-        far.start();
-        train.restore(DiskImage.blank());
-        train.start();
+    void aLostOutboxIsRebuiltFromTheDamagedLog() {
+        fleet.loseOutboxesWithLogs();
+        fleet.network().separate(near, far);
+        fleet.network().separate(near, fleet.at("depot-2"));
+        readClosureAndWriteInTunnel();
+        damageClosure(false);
+        fleet.network().separate(train, near);
+        leaveTunnel.run();
+        fleet.runFor(ofSeconds(40));
 
-        comeNear.run();
-        mend.forEach(Runnable::run);
+        assertEquals(ReplicaState.RESTORING, train.state());
+        assertNull(read(far, "work"));
+        assertEquals(1, far.status().outbox().parkedWrites());
+        fleet.endFaults();
+        fleet.convergeWithNothingLost();
+    }
+
+    @RepeatedTest(SEEDS)
+    void whereNeitherLogNorOutboxNamesTheGapTheWritesBehindItWaitForAnOperator() {
+        fleet.loseOutboxesWithLogs();
+        readClosureAndWriteInTunnel();
+        loseClosureAndSpans();
+        leaveTunnel.run();
         fleet.runFor(ofSeconds(90));
 
-        assertNull(read(far, "work"));
+        assertEquals(ReplicaState.RESTORING, train.state());
+        assertNull(read(train, "work"));
+        assertNull(read(near, "work"));
+        train.acceptLoss();
+        fleet.runUntil(() -> read(far, "work") != null);
+    }
+
+    @RepeatedTest(SEEDS)
+    void aPeerThatBringsBackTheWritesBehindSuchAGapEndsTheWait() {
+        fleet.loseOutboxesWithLogs();
+        readClosureAndWriteInTunnel();
+        leaveTunnel.run();
+        runUntilCaughtUp(near);
+        loseClosureAndSpans();
+
+        finish();
     }
 
     @RepeatedTest(SEEDS)
@@ -354,17 +358,6 @@ class SalvageTest extends Script {
         fleet.runFor(ofSeconds(5));
     }
 
-    private void giveUpWorkAndHaveTheGapFilled(boolean isPrinted) {
-        readClosureAndWriteInTunnel();
-        damageClosure(isPrinted);
-        fleet.runFor(ofSeconds(5));
-        train.acceptLoss();
-        fleet.runFor(ofSeconds(1));
-        leaveTunnel.run();
-        fleet.runFor(ofSeconds(30));
-        assertNotNull(read(train, "closure"));
-    }
-
     private void damageClosure(boolean isPrinted) {
         train.damageLog(log -> {
             spoilClosure(log);
@@ -376,7 +369,6 @@ class SalvageTest extends Script {
         train.start();
     }
 
-    /** As in a folder of an older release. */
     private void loseClosureAndSpans() {
         train.damageLog(log -> {
             spoilClosure(log);

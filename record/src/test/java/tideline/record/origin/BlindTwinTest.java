@@ -3,19 +3,22 @@ package tideline.record.origin;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import tideline.base.bytes.ByteReader;
-import tideline.base.bytes.ByteWriter;
+import tideline.clock.CausalContext;
 import tideline.clock.Clock;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
@@ -25,27 +28,26 @@ import tideline.record.Field;
 import tideline.record.Key;
 import tideline.record.Merge;
 import tideline.record.Op;
-import tideline.record.Replaced;
 import tideline.record.Write;
 import tideline.record.entry.RecordVersion;
 import tideline.record.merge.RecordState;
 
 /**
- * A train loses its store, and its twin does not. Both take the same edits, and the same later writes of their peers. No
- * follow-up may remove a value that the twin still has.
+ * A train loses its store, and its twin does not. Both take the same edits, which the train must make blind, and a peer that
+ * admits them makes their removals. None of those may remove a value that the twin still has.
  */
-class FollowUpTwinTest {
+class BlindTwinTest {
     private static final Key KEY = new Key("notes", "1");
     private static final int HISTORIES = Integer.getInteger("histories", 10_000);
     private static final int PEERS = 3;
 
     @Test
-    void noFollowUpRemovesAValueThatTheTwinKeeps() {
+    void noRemovalRemovesAValueThatTheTwinKeeps() {
         int removed = 0;
         for (int seed = 0; seed < HISTORIES; seed++) {
             removed += new History(seed).play();
         }
-        assertTrue(removed > HISTORIES / 2, "the follow-ups removed only " + removed);
+        assertTrue(removed > HISTORIES / 2, "the removals took only " + removed);
     }
 
     private static final class Replica {
@@ -79,9 +81,10 @@ class FollowUpTwinTest {
         /** What each write's author held. Nobody gets the write without those. */
         private final Map<Write, List<Write>> pasts = new HashMap<>();
 
-        private final OwedRemovals owed = new OwedRemovals();
+        private final Deque<Write> parked = new ArrayDeque<>();
         private final StringBuilder story = new StringBuilder();
-        private List<Write> former = List.of();
+
+        private final Set<Write> removalWrites = new HashSet<>();
         private long millis = 1_000;
         private int removed;
 
@@ -90,7 +93,7 @@ class FollowUpTwinTest {
             this.random = new Random(seed);
         }
 
-        /** Returns how many values the follow-ups removed. */
+        /** Returns how many values the removals took. */
         int play() {
             restart(train);
             for (int i = 0; i < PEERS; i++) {
@@ -101,67 +104,64 @@ class FollowUpTwinTest {
                 writeAt(random.nextInt(5) == 0 ? train : any(peers));
             }
             all.stream().filter(_ -> random.nextInt(8) > 0).forEach(write -> deliver(write, train));
-            former = List.copyOf(train.held);
-            twin.held.addAll(former);
-            train.held.clear();
+            twin.held.addAll(train.held);
             restart(train);
             story.append("damage\n");
             for (int steps = 2 + random.nextInt(14); steps > 0; steps--) {
                 step();
             }
-            former.forEach(this::deliverToTrain);
-            followUp(true);
-            followUp(true);
+            while (!parked.isEmpty()) {
+                admitSome();
+            }
             return removed;
         }
 
         private void step() {
             switch (random.nextInt(12)) {
-                case 0, 1, 2 -> editPlainly();
-                case 3 -> editConditionally();
+                case 0, 1, 2, 3 -> editBlind();
                 case 4, 5 -> writeAt(any(peers));
                 case 6, 7, 8 -> deliverToTrain(any(all));
-                case 9 -> former.forEach(this::deliverToTrain);
-                case 10 -> restart(random.nextBoolean() ? train : any(peers));
-                default -> followUp(random.nextBoolean());
+                case 9 -> restart(random.nextBoolean() ? train : any(peers));
+                default -> admitSome();
             }
         }
 
-        private void editPlainly() {
+        /** What the train "holds" is its shown map, of which it can read nothing. */
+        private void editBlind() {
             Edit edit = randomEdit();
-            RecordState found = train.state();
-            Write made = write(train, edit);
-            twin.held.add(prepare(twin, edit, made.tag()));
-            if (edit.merge() == Merge.KEEP) {
-                var out = new ByteWriter();
-                BlindEdit.of(edit, found, formerWrites()).writeTo(out);
-                owed.add(BlindEdit.readFrom(new ByteReader(out.toBytes())), made.stamp());
-            }
+            var tag = new Tag(train.clock, ++train.tick);
+            millis += 10;
+            var needs = new CausalContext(lineage, mapOf(train.held));
+            Write made = BlindEdit.writesOf(List.of(edit), tag, needs, train.highestStamp(), wallMillisAt(train))
+                    .getFirst();
+            twin.held.add(prepare(twin, edit, tag));
+            pasts.put(made, List.copyOf(train.held));
+            train.held.add(made);
+            parked.add(made);
+            story.append("blind ").append(made).append('\n');
         }
 
-        /** It is not followed up, and does to the twin just what it does to the train. */
-        private void editConditionally() {
-            story.append("conditional: ");
-            twin.held.add(write(train, randomEdit()));
-        }
+        private void admitSome() {
+            List<Write> blind = Stream.generate(parked::poll)
+                    .limit(1 + random.nextInt(3))
+                    .filter(Objects::nonNull)
+                    .toList();
+            Replica admitter = any(peers);
+            blind.forEach(write -> pasts.get(write).stream()
+                    .filter(need -> !blind.contains(need))
+                    .forEach(need -> deliver(need, admitter)));
+            RecordState before = admitter.state();
+            restart(admitter);
+            var removals = new BlindRemovals(_ -> before, new Tag(admitter.clock, 1), 0, millis);
+            blind.forEach(
+                    write -> removals.add(write, new FormerWrites(lineage, "train", mapOf(pasts.get(write))), true));
+            restart(admitter);
 
-        /** The last pass comes early if an operator ends restoring. */
-        private void followUp(boolean isLast) {
-            boolean choosesShown = train.held.containsAll(former);
-            List<Replaced> replaces =
-                    owed.in(train.state(), formerWrites(), isLast, choosesShown).replaces();
-            if (replaces.isEmpty()) {
-                return;
-            }
-            restart(train);
-            var write = new Write(new Tag(train.clock, 1), 1, Op.DELETE, Merge.KEEP, KEY, List.of(), replaces);
-            Set<String> gone = valuesOf(stateOf(all));
-            gone.addAll(valuesOf(train.state()));
-            log(train, write);
-            restart(train);
-            Set<String> left = valuesOf(stateOf(all));
-            left.addAll(valuesOf(train.state()));
-            gone.removeAll(left);
+            Set<String> gone = valuesOf(stateOf(all).merge(stateOf(blind)));
+            removals.writes().forEach(write -> log(admitter, write));
+            removalWrites.addAll(removals.writes());
+            blind.forEach(write -> log(admitter, write));
+            gone.removeAll(valuesOf(stateOf(all)));
             removed += gone.size();
             gone.retainAll(valuesOf(twin.state()));
             assertEquals(Set.of(), gone, () -> "seed " + seed + "\n" + story);
@@ -179,11 +179,14 @@ class FollowUpTwinTest {
             return write;
         }
 
-        /** The train's wall clock is slow in some histories. */
+        /** The train's is slow in some histories. */
+        private long wallMillisAt(Replica replica) {
+            return !peers.contains(replica) && seed % 4 == 0 ? millis - 55 : millis;
+        }
+
         private Write prepare(Replica replica, Edit edit, Tag tag) {
-            long wallMillis = !peers.contains(replica) && seed % 4 == 0 ? millis - 55 : millis;
             return new WritePreparer(lineage, replica.name, _ -> replica.state())
-                    .prepare(List.of(edit), tag, replica.highestStamp(), wallMillis)
+                    .prepare(List.of(edit), tag, replica.highestStamp(), wallMillisAt(replica))
                     .getFirst();
         }
 
@@ -203,7 +206,8 @@ class FollowUpTwinTest {
             story.append("the train gets ").append(write.tag()).append('\n');
             deliver(write, train);
             train.held.stream()
-                    .filter(each -> !formerWrites().isOwn(each.tag()))
+                    .filter(each -> !removalWrites.contains(each)
+                            && !train.name.equals(lineage.writerOf(each.tag().clock())))
                     .forEach(twin.held::add);
         }
 
@@ -225,11 +229,8 @@ class FollowUpTwinTest {
             return new Edit(op, merge, KEY, fields, resolves ? List.of(any(all).tag()) : List.of());
         }
 
-        private FormerWrites formerWrites() {
-            return new FormerWrites(
-                    lineage,
-                    "train",
-                    ClockMap.of(former.stream().map(Write::tag).toList()));
+        private ClockMap mapOf(Collection<Write> writes) {
+            return ClockMap.of(writes.stream().map(Write::tag).toList());
         }
 
         private <T> T any(List<T> some) {

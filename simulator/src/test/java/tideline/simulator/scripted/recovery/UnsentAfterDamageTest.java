@@ -1,7 +1,6 @@
 package tideline.simulator.scripted.recovery;
 
 import static java.time.Duration.ofSeconds;
-import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
@@ -29,10 +28,10 @@ import tideline.sync.host.Lane;
 import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.ReplicaEvent;
 import tideline.sync.model.ReplicaState;
-import tideline.sync.wire.Message;
+import tideline.sync.wire.ParcelMessage;
 
 /** A replica loses its store while it is cut off. It has logged defects before that, and logs a work order afterwards. */
-class SendingFromSalvageTest extends Script {
+class UnsentAfterDamageTest extends Script {
     private Machine depot;
     private Machine train;
     private Machine other;
@@ -41,7 +40,7 @@ class SendingFromSalvageTest extends Script {
 
     @BeforeEach
     void cutTheLogs() {
-        fleet.loseOutboxesWithLogs();
+
         fleet.limitLogs(new LogLimits(4_000, 1 << 30, 2_000));
         fleet.reclaimAfter(10_000);
         depot = fleet.addDepot("depot-1");
@@ -68,7 +67,7 @@ class SendingFromSalvageTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
-    void andSoHaveThatDepotsOtherTrains() {
+    void thatDepotsOtherTrainsHaveTheEarlierWritesFirst() {
         writeAroundTheDamage(train, 40);
         leaveTunnel.run();
 
@@ -78,7 +77,7 @@ class SendingFromSalvageTest extends Script {
 
     /** The depot's map then has only clocks of which the train has never heard. */
     @RepeatedTest(SEEDS)
-    void thoughEveryOtherWriterHasRestartedMeanwhile() {
+    void theEarlierWritesComeFirstThoughEveryOtherWriterHasRestartedMeanwhile() {
         writeAroundTheDamage(train, 5);
         for (Machine writer : List.of(depot, other)) {
             writer.kill();
@@ -93,13 +92,13 @@ class SendingFromSalvageTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
-    void orEitherEndLosesPowerAtAnyPoint() {
+    void theEarlierWritesComeFirstThoughEitherEndLosesPowerAtAnyPoint() {
         for (int steps = 0; steps < 120; steps += 15) {
             startAfresh();
             cutTheLogs();
             writeAroundTheDamage(train, 20);
             leaveTunnel.run();
-            runUntilReceived(depot, 1, Message.SalvageOffer.class::isInstance);
+            runUntilReceived(depot, 1, ParcelMessage.Offer.class::isInstance);
             runSteps(steps);
             Machine victim = steps % 2 == 0 ? train : depot;
             victim.cutPower();
@@ -110,9 +109,8 @@ class SendingFromSalvageTest extends Script {
         }
     }
 
-    /** The second log's memo too says that the write which both logs have never left the disk. */
     @RepeatedTest(SEEDS)
-    void orItsLogHadBeenSetAsideOnceBefore() {
+    void theEarlierWritesComeFirstThoughTheLogHadBeenSetAsideOnceBefore() {
         Runnable leaveFirst = fleet.network().isolate(train);
         fleet.runFor(ofSeconds(15));
         save(train, 3);
@@ -128,7 +126,7 @@ class SendingFromSalvageTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
-    void aDepotDoesTheSameForItsTrains() {
+    void aDamagedDepotsTrainsHaveItsEarlierWritesFirst() {
         writeAroundTheDamage(depot, 2);
         leaveTunnel.run();
 
@@ -174,16 +172,24 @@ class SendingFromSalvageTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
-    void aLogThatWasPrintedIsNotSentSinceItMayHaveBeenImported() {
-        leaveTunnel = fleet.network().isolate(train);
-        save(train, Op.PUT, Merge.KEEP, "defect", Field.of("kind", "1"));
-        train.damageLog(log -> new SalvagedLog(log).markPrinted());
-        train.loseStore();
+    void theEarlierWritesComeFirstThoughTheLogWasPrinted() {
+        writeAroundTheDamage(train, 5);
+        train.salvage().forEach(log -> new SalvagedLog(log).markPrinted());
+        train.cutPower();
         train.start();
         leaveTunnel.run();
 
-        fleet.runUntil(() -> read(depot, "defect") != null);
-        assertEquals(1, snapshotsInstalled());
+        requireOrderAt(depot);
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void theEarlierWritesComeFirstThoughTheOutboxWasLostToo() {
+        fleet.loseOutboxesWithLogs();
+        writeAroundTheDamage(train, 20);
+        leaveTunnel.run();
+
+        requireOrderAt(depot);
         finish();
     }
 
@@ -197,7 +203,7 @@ class SendingFromSalvageTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
-    void soDoesTheDepotThatTheyAreSentTo() {
+    void aRestoringDepotThatTheyAreSentToWaitsForThem() {
         Machine fellow = fleet.addDepot("depot-2", "depot-1");
         fleet.converge();
         writeAndLoseTheStore(train, 400);

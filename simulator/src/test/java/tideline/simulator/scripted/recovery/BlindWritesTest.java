@@ -3,9 +3,11 @@ package tideline.simulator.scripted.recovery;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
@@ -18,12 +20,15 @@ import tideline.record.Merged;
 import tideline.record.Op;
 import tideline.record.Precondition;
 import tideline.simulator.scripted.Script;
+import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Machine;
-import tideline.sync.host.Lane;
+import tideline.sync.model.BlindConditionException;
+import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.ReplicaState;
+import tideline.sync.model.WriteOutcome;
 
 /** A train loses its store in a tunnel, and its clients go on writing to the records that it had shown. */
-class FollowUpTest extends Script {
+class BlindWritesTest extends Script {
     private static final Field NEW = Field.of("limit", "80");
 
     private Machine depot;
@@ -50,12 +55,63 @@ class FollowUpTest extends Script {
     void noOldValueIsBackOnceItHasStoppedRestoring() {
         writeBlind();
         leaveTunnelAndCheck();
-        assertEquals(List.of(), blindFiles());
     }
 
     @RepeatedTest(SEEDS)
-    void norAfterAPowerCutAtAnyPointOfTheRefill() {
-        for (int operations = 0; operations < 48; operations += 4) {
+    void noReplicaEverShowsABlindWriteBesideTheValuesThatItReplaces() {
+        writeBlind();
+        assertNull(read(train, "put"));
+        leaveTunnel.run();
+
+        fleet.runUntil(() -> {
+            for (Machine machine : fleet.machines()) {
+                if (read(machine, "put") instanceof Merged put && put.body().contains(NEW)) {
+                    assertOnlyNewValue(put);
+                    assertNull(read(machine, "deleted"));
+                }
+            }
+            return train.state() == ReplicaState.CURRENT;
+        });
+        check();
+    }
+
+    @RepeatedTest(SEEDS)
+    void aDepotTakesBlindWritesAndReplacesTheOldValuesThoughTheirWriterIsNeverRefilled() {
+        writeBlind();
+        train.leaveRoomFor(0);
+        assertEquals(3, train.status().unsentWrites());
+
+        leaveTunnel.run();
+        fleet.runUntil(() ->
+                read(depot, "patched").body().contains(NEW) && train.status().unsentWrites() == 0);
+
+        assertOnlyNewValuesAt(depot);
+        assertEquals(ReplicaState.RESTORING, train.state());
+    }
+
+    @RepeatedTest(SEEDS)
+    void restoringEndsThoughClientsNeverStopWriting() {
+        writeEvery(ofMillis(5));
+        keepWriting(train);
+        fleet.runFor(ofSeconds(3));
+
+        leaveTunnel.run();
+        fleet.runUntil(() -> train.state() != ReplicaState.RESTORING);
+
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void aDepotOfThePreviousReleaseGetsThemOnceTheirWriterIsRefilled() {
+        depot.restartSpeaking(ProtocolVersions.OLDEST);
+        writeBlind();
+
+        leaveTunnelAndCheck();
+    }
+
+    @RepeatedTest(SEEDS)
+    void noOldValueIsBackAfterAPowerCutAtAnyPointOfTheRefill() {
+        for (int operations = 0; operations < 96; operations += 4) {
             startAfresh();
             loseStoreInTunnel();
             writeBlind();
@@ -65,8 +121,8 @@ class FollowUpTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
-    void norIfAPowerCutSpoilsTheSectorThatHasTheOutlines() {
-        for (int operations = 0; operations < 4; operations++) {
+    void noOldValueIsBackAfterAPowerCutInALaterBlindCommit() {
+        for (int operations = 0; operations < 8; operations++) {
             startAfresh();
             loseStoreInTunnel();
             writeBlind();
@@ -78,7 +134,7 @@ class FollowUpTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
-    void norAfterASecondFault() {
+    void noOldValueIsBackAfterASecondFault() {
         writeBlind();
         train.loseStore();
         train.start();
@@ -86,13 +142,13 @@ class FollowUpTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
-    void norIfTheDiskIsFullWhenTheValuesAreBack() {
+    void noOldValueIsBackThoughTheDiskIsFullWhenTheValuesReturn() {
         writeBlind();
         leaveTunnel.run();
-        fleet.runUntil(() -> read(train, "deleted") != null);
+        fleet.runUntil(() -> read(train, "put") != null);
         train.leaveRoomFor(0);
         fleet.runFor(ofSeconds(10));
-        assertEquals(read(train, "deleted") == null, train.state() != ReplicaState.RESTORING);
+        assertTrue(read(train, "deleted") == null || train.state() == ReplicaState.RESTORING);
         train.freeDisk();
         check();
     }
@@ -115,10 +171,10 @@ class FollowUpTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
-    void aFollowUpKeepsNoRecordAliveThatIsDeletedElsewhereAtTheSameTime() {
+    void aRemovalKeepsNoRecordAliveThatIsDeletedElsewhereAtTheSameTime() {
         writeBlind();
         leaveTunnel.run();
-        fleet.runUntil(() -> read(depot, "put").body().contains(NEW) && read(train, "deleted") != null);
+        fleet.runUntil(() -> read(depot, "put").body().contains(NEW));
         Runnable leaveAgain = fleet.network().isolate(train);
         save(depot, Op.DELETE, Merge.KEEP, "put");
         fleet.runFor(ofSeconds(5));
@@ -130,7 +186,7 @@ class FollowUpTest extends Script {
 
     @RepeatedTest(SEEDS)
     void aWriteThatAFullDiskRefusedRemovesNothing() {
-        for (int roomBytes = 0; roomBytes < 300; roomBytes += 60) {
+        for (int roomBytes = 0; roomBytes < 2_000; roomBytes += 400) {
             startAfresh();
             loseStoreInTunnel();
             writeBlind();
@@ -151,21 +207,25 @@ class FollowUpTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
-    void norDoesAConditionalOneRemoveWhatItsClientWasNotShown() {
+    void aConditionalWriteIsRefusedAndChangesNothing() {
         var create = new Edit(
                 Op.PUT, Merge.KEEP, new Key("notes", "put"), List.of(NEW), List.of(), new Precondition.Absent());
-        fleet.clients().write(train, List.of(create));
-        fleet.runUntil(fleet.clients()::allAnswered);
+        List<WriteOutcome> outcomes = new ArrayList<>();
+        train.loop().run(() -> train.replica().write(List.of(create), outcomes::add));
+        fleet.runUntil(() -> !outcomes.isEmpty());
+
+        assertInstanceOf(
+                BlindConditionException.class,
+                assertInstanceOf(WriteOutcome.Failed.class, outcomes.getFirst()).cause());
         leaveTunnel.run();
         finish();
-
         assertEquals(
-                List.of(Field.of("closed", "true"), NEW), read(depot, "put").body());
-        assertEquals(1, read(depot, "put").conflicts().size());
+                List.of(Field.of("closed", "true"), Field.of("limit", "20")),
+                read(depot, "put").body());
     }
 
     @RepeatedTest(SEEDS)
-    void anEditThatResolvesAnImpossibleTagIsFollowedUpLikeAnyOther() {
+    void anEditThatResolvesAnImpossibleTagReplacesLikeAnyOther() {
         writeBlind();
         var edit =
                 new Edit(Op.DELETE, Merge.KEEP, new Key("notes", "patched"), List.of(), List.of(new Tag(1, 1L << 50)));
@@ -178,21 +238,12 @@ class FollowUpTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
-    void restoringWaitsForOutlinesThatTheDiskRefusesForAWhile() {
+    void oneReadableCopyOfTheOutboxIsEnough() {
         writeBlind();
-        blindFiles().forEach(name -> train.disk().refuseReadsAt(name, 0));
-        leaveTunnel.run();
-        fleet.runFor(ofSeconds(15));
-        assertEquals(ReplicaState.RESTORING, train.state());
+        train.disk().list().stream()
+                .filter(name -> name.startsWith(DiskImage.OUTBOX) && name.endsWith(".a"))
+                .forEach(name -> train.disk().refuseReadsAt(name, 30));
 
-        train.disk().stopRefusingReads();
-        check();
-    }
-
-    @RepeatedTest(SEEDS)
-    void andOneCopyOfThemIsEnough() {
-        writeBlind();
-        train.disk().refuseReadsAt(blindFiles().getFirst(), 0);
         leaveTunnelAndCheck();
     }
 
@@ -235,9 +286,9 @@ class FollowUpTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
-    void aTrainRestoresAgainWhileItFollowsUpWhatADepotThatWasAwayBringsBack() {
+    void aBlindDeleteWaitsForTheDepotThatAloneHasTheValue() {
         startAfresh();
-        fleet.loseOutboxesWithLogs();
+
         List<Machine> depots = addDepots(3);
         Machine away = depots.getFirst();
         train = fleet.addTrain("train-1", "depot-1", "depot-2");
@@ -249,46 +300,20 @@ class FollowUpTest extends Script {
         runUntilCaughtUp(train);
         fleet.runFor(BEYOND_RETENTION);
         fleet.network().isolate(away);
+        fleet.loseOutboxesWithLogs();
         train.loseStore();
         rejoin.run();
         train.start();
         save(train, Op.DELETE, Merge.KEEP, "deleted");
-        fleet.runFor(ofSeconds(10));
-        train.acceptLoss();
-        fleet.runUntil(() -> train.state() != ReplicaState.RESTORING);
-
-        fleet.endFaults();
-        train.slowDown(Lane.COMMIT, 1_000, 1_100);
-        fleet.runUntil(() -> read(train, "deleted") != null);
-        fleet.runFor(ofMillis(500));
-        assertNotNull(read(train, "deleted"));
+        fleet.runFor(ofSeconds(30));
         assertEquals(ReplicaState.RESTORING, train.state());
+
         finish();
         assertNull(read(away, "deleted"));
     }
 
     @RepeatedTest(SEEDS)
-    void aConflictStaysThatOnlyAConditionalWriteHasCovered() {
-        for (boolean isOneBatch : List.of(false, true)) {
-            startAfresh();
-            loseStoreInTunnel();
-            var key = new Key("notes", "put");
-            var create = new Edit(Op.PUT, Merge.KEEP, key, List.of(NEW), List.of(), new Precondition.Absent());
-            var change = new Edit(Op.PATCH, Merge.KEEP, key, List.of(Field.of("limit", "90")), List.of());
-            for (List<Edit> batch :
-                    isOneBatch ? List.of(List.of(create, change)) : List.of(List.of(create), List.of(change))) {
-                fleet.clients().write(train, batch);
-                fleet.runUntil(fleet.clients()::allAnswered);
-            }
-            leaveTunnel.run();
-            finish();
-
-            assertEquals(List.of(Field.of("limit", "20")), conflictsOf(depot, "put"));
-        }
-    }
-
-    @RepeatedTest(SEEDS)
-    void andSoDoesOneWhileTheValueThatHidItIsAwayThoughAnOperatorEndsRestoring() {
+    void aConflictStaysWhileTheValueThatHidItIsAwayThoughAnOperatorEndsRestoring() {
         startAfresh();
         List<Machine> depots = addDepots(3);
         Machine away = depots.getFirst();
@@ -347,18 +372,16 @@ class FollowUpTest extends Script {
 
     private void assertOnlyNewValuesAt(Machine machine) {
         assertNull(read(machine, "deleted"));
-        assertNotNull(read(machine, "put"));
-        assertEquals(List.of(NEW), read(machine, "put").body());
+        assertOnlyNewValue(read(machine, "put"));
         assertEquals(
                 List.of(Field.of("closed", "true"), NEW),
                 read(machine, "patched").body());
-        assertEquals(List.of(), read(machine, "put").conflicts());
+
         assertEquals(List.of(), read(machine, "patched").conflicts());
     }
 
-    private List<String> blindFiles() {
-        return train.disk().list().stream()
-                .filter(name -> name.startsWith("blind-"))
-                .toList();
+    private static void assertOnlyNewValue(Merged record) {
+        assertEquals(List.of(NEW), record.body());
+        assertEquals(List.of(), record.conflicts());
     }
 }

@@ -1,4 +1,4 @@
-package tideline.sync.commit;
+package tideline.sync.refill;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -8,15 +8,19 @@ import tideline.log.LogDamagedException;
 import tideline.log.LogExtent;
 import tideline.log.LogRead;
 import tideline.log.SalvagedLog;
+import tideline.log.outbox.Outbox;
+import tideline.log.outbox.Parcel;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
 import tideline.store.api.Store;
+import tideline.sync.commit.Openings;
 import tideline.sync.host.DiskRoom;
 import tideline.sync.host.Storage;
-import tideline.sync.metadata.Memo;
-import tideline.sync.metadata.ReplicaMetadata;
 
-/** Brings the log and the store into step at a start, before anything reads either. */
+/**
+ * Brings the log and the store into step at a start, before anything reads either. After damage, it gives the log all that
+ * the outbox and the logs in {@code salvage/} can supply by themselves. Peers supply the rest.
+ */
 public final class StoreRecovery {
     private static final int READ_BYTES = 1 << 20;
 
@@ -25,54 +29,60 @@ public final class StoreRecovery {
     /**
      * The lineage must know the store's writes. It may be cut short at any point, and run again.
      *
-     * @param writer this replica's name
+     *
      * @throws LogDamagedException if the log cannot supply what the store lacks
      */
-    public static void run(Storage storage, String writer, long wallMillis) {
+    public static void run(Storage storage, long wallMillis) {
         if (!unlogged(storage).isEmpty() && !storage.salvage().isEmpty()) {
-            DiskRoom.suffices(() -> new LogRefill(storage, writer, wallMillis).run());
+            DiskRoom.suffices(() -> new LogRefill(storage, wallMillis).run());
         }
         // The crash came between a snapshot's install and the raising of the log's maps, or the log is new.
         // The other heads stay above the cutoff: with an unsent write below it, a depot would need a snapshot.
         raise(storage, unlogged(storage));
-        storage.salvage().stream()
-                .filter(salvage -> !salvage.wasGivenUp())
-                .forEach(salvage -> DiskRoom.suffices(() -> takeBack(salvage, storage, writer, wallMillis)));
+        DiskRoom.suffices(() -> takeBack(storage, wallMillis));
         applyLogged(storage);
     }
 
-    /**
-     * Whether salvage should wait. Unsent writes below the cutoff leave only by snapshot, a full disk drops every
-     * snapshot, and the set-aside log frees no room until they have left.
-     */
-    static boolean snapshotNeedsTheRoom(Storage storage, String writer, ClockMap confirmed) {
-        return storage.disk().usableBytes() < 4L * storage.log().limits().segmentBytes()
-                && !new CausalContext(storage.lineage(), confirmed)
-                        .covers(storage.log().extent().oldest().writtenBy(writer, storage.lineage()));
-    }
-
-    /**
-     * Such a log is not placed if it has been printed too, since its writes may then have been imported. The originals
-     * would bring back whatever has since been deleted or replaced in the copies.
-     */
-    static boolean isGivenUp(SalvagedLog log, CausalContext held, ClockMap givenUp) {
-        ClockMap missing = log.known().where(head -> !held.covers(head));
-        return missing.notPlainlyIn(givenUp).size() < missing.size();
-    }
-
-    /** As much as needs nothing from a peer. The rest is the {@link Salvager}'s. */
-    private static void takeBack(SalvagedLog salvage, Storage storage, String writer, long wallMillis) {
-        ReplicaMetadata saved = Memo.load(storage.disk());
-        if (saved != null
-                && salvage.wasPrinted()
-                && isGivenUp(salvage, logged(storage), saved.gaps().forgiven())) {
-            return;
+    /** Each source may fill a gap in the other. */
+    private static void takeBack(Storage storage, long wallMillis) {
+        for (long end = -1; end < storage.log().extent().end(); ) {
+            end = storage.log().extent().end();
+            for (SalvagedLog log : storage.salvage()) {
+                while (!log.isAbandoned()
+                        && log.next(logged(storage)) instanceof List<Block> blocks
+                        && !blocks.isEmpty()) {
+                    storage.log().append(Blocks.without(blocks, logged(storage)), wallMillis);
+                }
+            }
+            if (!logged(storage).covers(storage.outbox().shown())) {
+                takeBackParcels(storage, wallMillis);
+            }
         }
-        ClockMap confirmed = saved == null ? ClockMap.EMPTY : saved.confirmed();
-        while (!snapshotNeedsTheRoom(storage, writer, confirmed)
-                && salvage.next(logged(storage)) instanceof List<Block> blocks
-                && !blocks.isEmpty()) {
-            storage.log().append(Blocks.without(blocks, logged(storage)), wallMillis);
+    }
+
+    /** Those that had been logged. A blind one is left to be admitted, since that takes a removal. */
+    private static void takeBackParcels(Storage storage, long wallMillis) {
+        Outbox outbox = storage.outbox();
+        var shown = new CausalContext(storage.lineage(), outbox.shown());
+        for (long position = 0; position < outbox.end(); ) {
+            Outbox.Read read = outbox.read(position, READ_BYTES);
+            CausalContext held = logged(storage);
+            List<Block> blocks = new ArrayList<>();
+            for (Outbox.Entry entry : read.entries()) {
+                Parcel parcel = entry.parcel();
+                if (!parcel.isBlind() && shown.covers(parcel.lastTags()) && held.covers(parcel.needs())) {
+                    parcel.blocks().stream()
+                            .takeWhile(block -> held.admits(block.ranges()))
+                            .forEach(block -> {
+                                for (Block part : Blocks.without(List.of(block), held)) {
+                                    blocks.addAll(Openings.fitAndLearn(part, storage.lineage()));
+                                }
+                                held.add(block.ranges());
+                            });
+                }
+            }
+            storage.log().append(blocks, wallMillis);
+            position = read.next();
         }
     }
 

@@ -1,0 +1,117 @@
+package tideline.record.origin;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import tideline.clock.Stamps;
+import tideline.clock.Tag;
+import tideline.record.Key;
+import tideline.record.Merge;
+import tideline.record.Op;
+import tideline.record.Replaced;
+import tideline.record.Write;
+import tideline.record.block.FittedWrites;
+import tideline.record.entry.StoredRecord;
+import tideline.record.merge.RecordState;
+
+/**
+ * Makes the writes that remove what blind writes would have replaced, had their writer been able to read its records.
+ * Whoever admits blind writes logs these just before them. Two replicas may each do so, and then remove the same values.
+ *
+ * <p>A feed shows a removal as a delete if the record goes, and otherwise as a patch of no fields. That would claim that
+ * the record exists, and keep it alive through a concurrent delete. So it replaces itself too, along with all the earlier
+ * values of its clock, which is why removals need a clock of their own.
+ */
+public final class BlindRemovals {
+    private final Function<Key, ? extends StoredRecord> stored;
+    private final Tag first;
+    private final long wallMillis;
+    private final List<Write> removals = new ArrayList<>();
+
+    /** What the writes and removals so far will add to each record. */
+    private final Map<Key, RecordState> added = new HashMap<>();
+
+    private long lastStamp;
+
+    /**
+     * @param stored has all the needs of the blind writes, apart from those writes themselves
+     * @param lastStamp of the removals' clock
+     */
+    public BlindRemovals(Function<Key, ? extends StoredRecord> stored, Tag first, long lastStamp, long wallMillis) {
+        this.stored = stored;
+        this.first = first;
+        this.lastStamp = lastStamp;
+        this.wallMillis = wallMillis;
+    }
+
+    /**
+     * For each blind write, in order.
+     *
+     * @param former its needs, to which it is then added
+     * @param choosesShown see {@link OwedRemovals#in}
+     */
+    public void add(Write blind, FormerWrites former, boolean choosesShown) {
+        if (blind.merge() == Merge.KEEP) {
+            var owed = new OwedRemovals();
+            owed.add(BlindEdit.of(blind), blind.stamp());
+            add(blind.key(), owed, former, choosesShown);
+        }
+        pass(blind, former);
+    }
+
+    /** For one that has been logged, and so has had its removal. The store may not have it yet. */
+    public void pass(Write write, FormerWrites former) {
+        note(write);
+        former.add(write.tag());
+    }
+
+    private void note(Write write) {
+        added.merge(
+                write.key(),
+                RecordState.of(write),
+                (before, more) -> before.merge(more).reduced());
+    }
+
+    public void add(Key key, OwedRemovals owed, FormerWrites former, boolean choosesShown) {
+        StoredRecord record = stored.apply(key);
+        if (!(added.get(key) instanceof RecordState more)) {
+            remove(key, owed.in(record, former, choosesShown));
+        } else if (record instanceof RecordState small) {
+            remove(key, owed.in(small.merge(more), former, choosesShown));
+        } else {
+            // A large record cannot be merged on the heap, and neither part alone says which value is shown.
+            OwedRemovals.Removal old = owed.in(record, former, false);
+            OwedRemovals.Removal recent = owed.in(more, former, false);
+            remove(
+                    key,
+                    new OwedRemovals.Removal(
+                            Stream.concat(old.replaces().stream(), recent.replaces().stream())
+                                    .toList(),
+                            old.isGone() && recent.isGone()));
+        }
+    }
+
+    public List<Write> writes() {
+        return removals;
+    }
+
+    private void remove(Key key, OwedRemovals.Removal removal) {
+        if (removal.replaces().isEmpty()) {
+            return;
+        }
+        for (List<Replaced> share : FittedWrites.sharesOf(removal.replaces())) {
+            var tag = new Tag(first.clock(), first.tick() + removals.size());
+            List<Replaced> replaces = new ArrayList<>(share);
+            if (!removal.isGone()) {
+                replaces.add(new Replaced(tag, List.of(), true));
+            }
+            lastStamp = Stamps.next(lastStamp, wallMillis);
+            Op op = removal.isGone() ? Op.DELETE : Op.PATCH;
+            removals.add(new Write(tag, lastStamp, op, Merge.KEEP, key, List.of(), replaces));
+            note(removals.getLast());
+        }
+    }
+}

@@ -1,0 +1,132 @@
+package tideline.sync.commit;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tideline.base.disk.DiskFullException;
+import tideline.clock.Clock;
+import tideline.clock.ClockMap;
+import tideline.clock.Tag;
+import tideline.log.outbox.Outbox;
+import tideline.log.outbox.Parcel;
+import tideline.record.Edit;
+import tideline.record.Precondition;
+import tideline.record.block.Block;
+import tideline.record.block.Blocks;
+import tideline.record.block.FittedWrites;
+import tideline.record.origin.BlindEdit;
+import tideline.store.api.StoreFailedException;
+import tideline.sync.host.Environment;
+import tideline.sync.model.BlindConditionException;
+import tideline.sync.model.WriteOutcome;
+
+/**
+ * Commits clients' writes while the replica has {@link LostWrites}. It reads no record and adds nothing to the log: each
+ * commit becomes a blind parcel, which is parked like a peer's until its needs are held. On the commit lane.
+ */
+final class BlindWriter {
+    private final Environment env;
+    private final OutboxWriter outbox;
+    private final LostWrites lost;
+    private final ReceiptFile receipts;
+
+    private final SideClock clock;
+    private @Nullable Tag last;
+    private long runningHash = Parcel.FIRST_HASH;
+
+    BlindWriter(Environment env, OutboxWriter outbox, LostWrites lost, ReceiptFile receipts) {
+        this.env = env;
+        this.outbox = outbox;
+        this.lost = lost;
+        this.receipts = receipts;
+        clock = new SideClock(env);
+    }
+
+    /**
+     * @param requests none of them salvaged
+     * @throws DiskFullException if nothing was saved
+     * @throws LogWriter.RequestFault likewise
+     */
+    List<WriteOutcome> commit(List<ClientRequest> requests, long wallMillis, long chance)
+            throws LogWriter.RequestFault {
+        if (requests.stream()
+                .flatMap(request -> request.edits().stream())
+                .anyMatch(edit -> !(edit.precondition() instanceof Precondition.None))) {
+            throw new LogWriter.RequestFault(new BlindConditionException());
+        }
+        Tag first = nextTag(chance);
+        ClockMap needs = lost.needs().where(head -> head.clock() != first.clock());
+        FittedWrites fitted;
+        List<Block> blocks;
+        try {
+            fitted = prepare(requests, first, needs, wallMillis);
+            blocks = Blocks.encode(fitted.writes(), env.lineage());
+        } catch (DiskFullException | StoreFailedException notTheRequests) {
+            throw notTheRequests;
+        } catch (RuntimeException e) {
+            throw new LogWriter.RequestFault(e);
+        }
+        List<WriteOutcome> answers = new ArrayList<>();
+        int from = 0;
+        for (ClientRequest request : requests) {
+            answers.add(new WriteOutcome.Saved(
+                    fitted.tags().subList(from, from + request.edits().size())));
+            from += request.edits().size();
+        }
+        if (!blocks.isEmpty()) {
+            receipts.write(Receipt.allOf(requests, answers));
+            park(
+                    Parcel.ofCommit(needs, blocks, runningHash, true),
+                    fitted.writes().getLast().tag());
+            receipts.keep();
+        }
+        return answers;
+    }
+
+    private FittedWrites prepare(List<ClientRequest> requests, Tag first, ClockMap needs, long wallMillis) {
+        List<Edit> edits =
+                requests.stream().flatMap(request -> request.edits().stream()).toList();
+        return FittedWrites.of(env.store()
+                .prepareAsGiven(
+                        view -> BlindEdit.writesOf(
+                                edits,
+                                first,
+                                env.causalContext(needs),
+                                Math.max(view.highestStamp(), env.outbox().highestStamp()),
+                                wallMillis),
+                        env.name()));
+    }
+
+    private void park(Parcel parcel, Tag newLast) {
+        Outbox.Prepared prepared = outbox.prepareToPark(parcel);
+
+        try {
+            prepared.save();
+        } catch (DiskFullException full) {
+            // One copy may have the parcel, so its tags must name nothing else.
+            clock.leave();
+            throw full;
+        }
+        last = newLast;
+        runningHash = parcel.hashAfter();
+        lost.noteParked(newLast);
+    }
+
+    private Tag nextTag(long chance) {
+        if (last != null && env.causalContext(env.newest()).covers(last.clock(), last.tick() + 1)) {
+            // A peer has given back ticks that this process never used, so the machine was reverted.
+            clock.leave();
+        }
+        long id = clock.id(chance);
+        if (last != null && last.clock() == id) {
+            return new Tag(id, last.tick() + 1);
+        }
+        last = null;
+        // The needs name the writer's earlier writes. As parents, any that are gone for good would strand this clock.
+        if (!env.lineage().knows(id)) {
+            env.lineage().add(new Clock(id, env.name(), List.of()));
+        }
+        runningHash = Parcel.FIRST_HASH;
+        return new Tag(id, 1);
+    }
+}

@@ -1,0 +1,40 @@
+package tideline.sync.refill;
+
+import tideline.base.disk.Disk;
+import tideline.log.outbox.Outbox;
+import tideline.sync.commit.OutboxRebuild;
+import tideline.sync.host.DiskRoom;
+import tideline.sync.host.Storage;
+import tideline.sync.metadata.Memo;
+import tideline.sync.metadata.ReplicaMetadata;
+import tideline.sync.model.ReplicaSettings;
+
+/** What a start does about an outbox that is missing, or has lost something in both copies. */
+public final class OutboxLoss {
+    private OutboxLoss() {}
+
+    /**
+     * The outbox is rebuilt from the logs. If damage has left those unable to say what the replica held, its disk counts
+     * as old, and it asks every replica that it dealt with.
+     */
+    public static void review(Storage storage, ReplicaSettings settings) {
+        Outbox outbox = storage.outbox();
+        if (!outbox.isNew() && outbox.losses().isEmpty()) {
+            return;
+        }
+        Disk disk = storage.disk();
+        if (!storage.salvage().stream().allMatch(log -> log.isAbandoned() || log.isAccountedFor())
+                && Memo.load(disk) instanceof ReplicaMetadata saved
+                && !DiskRoom.suffices(() -> saved.forNewLog().save(disk))) {
+            // A replica that has no metadata is taken for old too.
+            disk.delete(ReplicaMetadata.FILE);
+            disk.syncFolder();
+        }
+        if (!outbox.losses().isEmpty()) {
+            outbox.root()
+                    .stage(
+                            OutboxRebuild.KEY,
+                            OutboxRebuild.of(storage, settings.name()).toBytes());
+        }
+    }
+}
