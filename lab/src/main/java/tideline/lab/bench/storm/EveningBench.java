@@ -10,7 +10,7 @@ import picocli.CommandLine.Option;
         description = {
             "One depot's evening: its trains return within ten minutes from one to nine hours out, at 300 Mbit/s, with a"
                     + " second depot beside it.",
-            "No two trains have the same store, so at --scale 1 it needs about 400 GB of disk."
+            "No two trains have the same store, so at --scale 1 it needs hundreds of gigabytes of disk."
         })
 public final class EveningBench extends ReturnBench {
     @Option(

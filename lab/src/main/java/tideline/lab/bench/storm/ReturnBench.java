@@ -8,6 +8,7 @@ import tideline.lab.bench.harness.Benchmark;
 import tideline.lab.bench.harness.Testbed;
 import tideline.lab.bench.harness.TestbedOptions;
 import tideline.lab.measure.BenchReport;
+import tideline.lab.measure.Progress;
 import tideline.lab.measure.WrongResult;
 
 /** A depot's trains return by a timetable, while the fleet keeps writing. */
@@ -48,6 +49,8 @@ abstract class ReturnBench extends Benchmark {
         ReturnReport figures = new ReturnReport(options, Conditions.of(testbed, options, forcesPreparing), outcome);
         figures.reportTo(report);
         summary = figures.summary();
+        // The check can take minutes, and a run that is stopped during it would otherwise leave no figures.
+        Progress.say("the figures, not yet checked:%n%s", String.join(System.lineSeparator(), summary));
         AgreementCheck.check(testbed, report);
         long unfinished =
                 outcome.arrivals().stream().filter(each -> !each.isCurrent()).count();

@@ -15,6 +15,7 @@ import tideline.lab.bench.harness.Train;
 import tideline.lab.fleet.ReplicaProcess;
 import tideline.lab.measure.Parallel;
 import tideline.lab.measure.Progress;
+import tideline.lab.measure.Stopwatch;
 import tideline.lab.measure.WrongResult;
 import tideline.lab.prepare.OutageFolders;
 import tideline.lab.workload.Workload;
@@ -38,6 +39,7 @@ final class ReturnFleet {
     static final int ROUND_TRIP_BETWEEN_DEPOTS_MILLIS = 30;
 
     private static final List<String> DEPOTS = List.of("depot-0", "depot-1", "depot-2");
+    private static final int SECONDS_TO_SETTLE = 60;
     private static final int DEPOT_CORES = 16;
     private static final String PREPARE_EAGERLY = "tideline.prepareEagerly";
 
@@ -159,6 +161,11 @@ final class ReturnFleet {
             Parallel.forEach(depots, other -> AgreementCheck.awaitReadable(other.api(), tag));
         }
         for (ReplicaProcess depot : depots) {
+            Stopwatch watch = new Stopwatch();
+            while (holdsUnsettledWrites(depot.api().status())) {
+                WrongResult.unless(watch.seconds() < SECONDS_TO_SETTLE, "the prepared history did not settle");
+                Thread.sleep(100);
+            }
             JsonNode received = depot.api().status().path("received");
             WrongResult.unless(
                     received.path("writes").asLong() < depots.size()
@@ -166,6 +173,12 @@ final class ReturnFleet {
                     "the depots sent each other history that they all held: %s",
                     received);
         }
+    }
+
+    /** A build without an outbox reports neither count. */
+    private static boolean holdsUnsettledWrites(JsonNode status) {
+        return status.path("unsettled_writes").asLong() > 0
+                || status.path("parked_writes").asLong() > 0;
     }
 
     private void startTrains(List<Trip> trips, List<LinkClass> classes) throws IOException, InterruptedException {

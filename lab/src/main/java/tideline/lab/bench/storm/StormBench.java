@@ -10,7 +10,7 @@ import picocli.CommandLine.Option;
         description = {
             "One depot's share of the storm: its trains return within a minute from ten minutes out, over links of 5 to"
                     + " 300 Mbit/s, with a second depot beside it.",
-            "At --scale 1 it needs 32 cores, 100 GB of memory and 50 GB of disk."
+            "At --scale 1 it fills 32 cores, and takes 50 GB of disk."
         })
 public final class StormBench extends ReturnBench {
     @Option(
