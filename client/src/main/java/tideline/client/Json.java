@@ -70,6 +70,7 @@ public final class Json {
     private static final JsonMapper EXACT = MAPPER.rebuild()
             .enable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
             .enable(DeserializationFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
+            .addModule(new SimpleModule().setDeserializerModifier(new RequiredPrimitives()))
             .build();
 
     private static final int MAX_INDENTED_DEPTH = 64;
@@ -187,7 +188,7 @@ public final class Json {
         if (failure instanceof MismatchedInputException mismatch
                 && mismatch.getTargetType() != null
                 && reason.contains(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES.name())) {
-            reason = "it is missing or null, which a Java " + mismatch.getTargetType() + " cannot be. Use a boxed type";
+            reason = RequiredPrimitives.explain(mismatch.getTargetType());
         }
         return path.isEmpty() ? "unusable JSON: " + reason : "unusable JSON at '" + path + "': " + reason;
     }

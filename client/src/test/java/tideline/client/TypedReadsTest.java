@@ -4,6 +4,10 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +26,23 @@ class TypedReadsTest {
     record Part(Long count, Short size) {}
 
     record Defect(int severity, Integer line, Side side, List<Part> parts) {}
+
+    static class Wagon {
+        public int axles;
+        public double load = 1.5;
+        public String note;
+        public List<Wagon> coupled;
+        private boolean braked;
+
+        public boolean isBraked() {
+            return braked;
+        }
+
+        @JsonAlias("stopped")
+        public void setBraked(boolean braked) {
+            this.braked = braked;
+        }
+    }
 
     private static final String PAGE = "{\"records\":[%s,%s,%s]}"
             .formatted(
@@ -60,6 +81,54 @@ class TypedReadsTest {
                 .getMessage();
 
         assertTrue(message.startsWith("the record defects/D2 is not a Defect: unusable JSON " + reason), message);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            {'braked':true}                                        | axles
+            {'axles':2}                                            | braked
+            {'axles':2,'braked':true,'coupled':[{'braked':true}]}  | coupled.0.axles
+            {'braked':true,'coupled':[{'axles':2,'braked':true}]}  | axles
+            """)
+    void aPrimitiveOfAnOrdinaryClassIsNotReadAsZeroWhenItIsMissing(String body, String field) {
+        replica.answers(200, record("W1", body));
+
+        String message = assertThrows(
+                        MistypedRecordException.class,
+                        () -> replica.client.records("defects", Wagon.class).get("W1"))
+                .getMessage();
+
+        assertTrue(message.contains("at '" + field + "': it is missing"), message);
+    }
+
+    @Test
+    void anOrdinaryClassTakesStoredZerosAndKeepsItsOwnDefaults() {
+        Wagon wagon = Json.parse("{\"axles\":0,\"stopped\":false}").as(Wagon.class);
+
+        assertEquals("0 false 1.5 null", wagon.axles + " " + wagon.isBraked() + " " + wagon.load + " " + wagon.note);
+    }
+
+    @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
+    @JsonSubTypes(@JsonSubTypes.Type(value = Engine.class, name = "engine"))
+    interface Vehicle {}
+
+    static class Engine implements Vehicle {
+        public int power;
+
+        @JsonUnwrapped(prefix = "tender_")
+        public Wagon tender;
+    }
+
+    @Test
+    void primitivesAreFoundPastUnknownMembersInSubclassesAndUnderPrefixes() {
+        String engine =
+                "{'power':0,'type':'engine','x':{'y':[{}]},'tender_axles':0,'tender_braked':false}".replace('\'', '"');
+
+        assertEquals(1.5, ((Engine) Json.parse(engine).as(Vehicle.class)).tender.load);
+        for (String field : List.of("power", "axles")) {
+            Json lacking = Json.parse(engine.replace(field, "other"));
+            assertThrows(IllegalArgumentException.class, () -> lacking.as(Vehicle.class));
+        }
     }
 
     @Test
