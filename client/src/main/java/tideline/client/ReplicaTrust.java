@@ -1,5 +1,9 @@
 package tideline.client;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16;
+
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -74,13 +78,13 @@ final class ReplicaTrust {
         } catch (IOException | GeneralSecurityException e) {
             throw new IllegalArgumentException(
                     "cannot read a CA certificate from " + endpoint.authority()
-                            + ". It must be a PEM file, in ASCII or UTF-8 with no byte-order mark",
+                            + ". Give a PEM file that this user can read",
                     e);
         }
     }
 
     private static KeyStore anchorsIn(Path authority) throws IOException, GeneralSecurityException {
-        try (InputStream pem = Files.newInputStream(authority)) {
+        try (InputStream pem = open(authority)) {
             KeyStore anchors = KeyStore.getInstance(KeyStore.getDefaultType());
             anchors.load(null, null);
             for (Certificate certificate :
@@ -119,8 +123,17 @@ final class ReplicaTrust {
         }
     }
 
+    /** The JDK wants ASCII, and Windows tools save UTF-16 or add a byte-order mark. A file with no mark is unchanged. */
+    private static InputStream open(Path pem) throws IOException {
+        byte[] bytes = Files.readAllBytes(pem);
+        String raw = new String(bytes, ISO_8859_1);
+        boolean isUtf16 = raw.startsWith("\377\376") || raw.startsWith("\376\377");
+        String text = isUtf16 ? new String(bytes, UTF_16) : raw.replaceFirst("^\357\273\277", "");
+        return new ByteArrayInputStream(text.getBytes(ISO_8859_1));
+    }
+
     private static List<CRL> listsIn(Path file) throws CertificateException {
-        try (InputStream pem = Files.newInputStream(file)) {
+        try (InputStream pem = open(file)) {
             return List.copyOf(CertificateFactory.getInstance("X.509").generateCRLs(pem));
         } catch (IOException | GeneralSecurityException e) {
             throw new CertificateException("cannot tell from " + file + " whether its certificate is revoked", e);

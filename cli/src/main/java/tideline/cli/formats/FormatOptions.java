@@ -78,6 +78,8 @@ public final class FormatOptions {
             case "geojson" -> "json";
             case "xls", "xlsx", "ods" ->
                 throw new IllegalArgumentException(file.name() + " is a spreadsheet. Save it as CSV, in UTF-8");
+            case "zip", "tar", "tgz", "7z", "bz2", "xz", "zst" ->
+                throw new IllegalArgumentException(file.name() + " is an archive. Unpack it, and import what it holds");
             default -> null;
         };
     }

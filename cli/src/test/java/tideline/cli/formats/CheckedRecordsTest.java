@@ -103,6 +103,8 @@ class CheckedRecordsTest {
             f.csv  | no,a~1,x                      | --id-field
             f.csv  | id,a~1,x~2,y~1,z              | line 4: an earlier record has the id '1' too
             f.csv  | ``                            | is empty
+            f.zip  | PK                            | is an archive. Unpack it
+            f.tgz  | dump                          | is an archive. Unpack it
             f.xlsx | PK                            | is a spreadsheet
             f.json | [{'id':1},~{'id':2}           | line 2, column 9: bad JSON
             f.json | [{'id':1},~3]                 | record 2 (line 2) is not a JSON object

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.File;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -53,6 +54,21 @@ class CommandLineIT {
         depot = GuardedDepot.start(folder, "https");
         client = Tideline.connect(
                 Endpoint.at(depot.url()).withToken(GuardedDepot.WRITE_TOKEN).trusting(depot.authority()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"UTF-8", "UTF-16LE", "UTF-16BE"})
+    void anAuthorityAndItsRevocationsAreReadAsWindowsSavesThem(String encoding) throws Exception {
+        Path saved = Files.createDirectory(folder.resolve(encoding));
+        for (String name : List.of("ca.pem", "revoked.pem")) {
+            String pem = Files.readString(depot.authority().resolveSibling(name));
+            Files.writeString(saved.resolve(name), "\ufeff" + pem.replace("\n", "\r\n"), Charset.forName(encoding));
+        }
+        Endpoint endpoint = Endpoint.at(depot.url()).withToken(GuardedDepot.WRITE_TOKEN);
+
+        try (Tideline other = Tideline.connect(endpoint.trusting(saved.resolve("ca.pem")))) {
+            assertEquals(client.status().required("name"), other.status().required("name"));
+        }
     }
 
     @Test

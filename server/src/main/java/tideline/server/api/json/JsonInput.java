@@ -19,6 +19,8 @@ import tideline.server.http.Problem;
 public final class JsonInput {
     private static final JsonFactory JSON = new JsonFactory();
     private static final int WORDS = 64;
+    /** The first byte of a byte-order mark in UTF-8, and in each form of UTF-16. */
+    private static final String MARK_STARTS = "\357\376\377";
 
     private record Word(int from, int to, String text) {}
 
@@ -32,6 +34,9 @@ public final class JsonInput {
 
     /** Takes ownership of the array. */
     public JsonInput(byte[] text) {
+        if (text.length > 0 && MARK_STARTS.indexOf(text[0] & 0xff) >= 0) {
+            throw badRequest("The body starts with a byte-order mark. Send it as UTF-8, without one.");
+        }
         this.text = text;
         this.end = text.length;
     }

@@ -66,6 +66,14 @@ class RecordsTest {
     }
 
     @Test
+    void aBodyWithAByteOrderMarkIsRefusedWithThatCause() throws Exception {
+        String line = "\ufeff{\"op\":\"put\",\"collection\":\"marked\",\"id\":\"1\",\"body\":{}}";
+
+        assertTrue(depot.put("/v1/records/marked/1", line).expect(400).text().contains("byte-order mark"));
+        assertTrue(depot.call("POST", "/v1/batch", line).expect(400).text().contains("byte-order mark"));
+    }
+
+    @Test
     void putReplacesPatchEditsAndDeleteRemoves() throws Exception {
         String path = "/v1/records/life/1";
         depot.put(path, "{\"old\":0}").expect(200);
