@@ -24,3 +24,14 @@ each test below whose subject was a link that can no longer come up.
 
 Running `MixedVersionsTest` on version 6 found a bug. A train that was refused under `--min-peer-version` never learnt that its writes were
 safe, because the refusal cut off the comparison that versions 5 and later make first. The depot now waits three seconds before it refuses.
+
+## Roles, signatures and the limits on snapshots
+
+| old test | what it demanded | why it changed | what replaces it |
+|---|---|---|---|
+| `MapGrowthTest`, `ForgeryTest.madeUpClocksStopFarShortOfWhatALinkCarriesAndKeepNoHonestWriterOut` | A caller adds under 20,000 heads, and keeps no honest writer out. | The daily allowance is deleted. Without TLS, or below feature level 1, nothing limits heads now. | `StolenKeyTest.aThiefAddsAtMost64HeadsToTheMapAndKeepsNoHonestWriterOut`, under TLS. |
+| `AbsentFellowTest.whatARevokedTrainHadSentOfASnapshotIsThrownAway` | A revocation discards a train's half-sent snapshot, which might lead to a map that nobody has. | No such snapshot is begun. | `Forgery.SNAPSHOT` in `StolenTrainTest` and the random runs. |
+| `NeighboursTest.aParentTakesAnUnnamedCallersSnapshotOnlyOnceItIsWithItsDepot`, `aParentTakesNoUnnamedCallersSnapshotThatNamesItsUnsentWrite` | A child's snapshot is installed only when it can erase nothing that only the parent has. | A parent that lists a depot takes no child's snapshot, once the fleet is upgraded. Unsent writes go as parcels. | `aParentThatListsADepotTakesNoSnapshotFromItsChild`, and `aChildOfThePreviousReleaseStillHandsOverItsOnlyCopiesBySnapshot`. |
+| `FailedSourceTest.aDamagedTrainDoesNotKeepOutOneThatIsFurtherAway` | A depot refills from the sound train within 55 s, while its peer depot is out of reach. | A train's snapshot now waits until every depot is in reach. | The same test and limit, with the peer depot retired; and `aTrainsSnapshotIsNotTakenWhileADepotIsOutOfReach`. |
+| `SecurityTest.aCertificateIsGoodForItsOwnNameOnly` | A refusal that mentions the certificate. | Roles. | The exact refusal, for a name and for a role. |
+| The random runs | | Two in three fleets now have certificates, and there are two more faults, so each seed tells another story. | |
