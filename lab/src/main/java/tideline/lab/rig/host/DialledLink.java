@@ -70,7 +70,7 @@ final class DialledLink {
                 bottleneck.setRate(step.shape().megabitsPerSecond());
                 proxy.share(bottleneck, step.replica().equals(dialler));
             }
-            case KILL, START, PAUSE, RESUME, WIPE, BACKUP, RESTORE, UPGRADE, DOWNGRADE ->
+            case KILL, START, PAUSE, RESUME, WIPE, BACKUP, RESTORE, UPGRADE ->
                 throw new IllegalArgumentException(step.toString());
         }
         proxy.setCut(Direction.OUT, !outCutBy.isEmpty());

@@ -63,7 +63,6 @@ final class HostedReplica implements AutoCloseable {
             case BACKUP -> process.backUp();
             case RESTORE -> process.restore();
             case UPGRADE -> process.respecify(spec -> spec.withLauncher(releases.tested()));
-            case DOWNGRADE -> process.respecify(spec -> spec.withLauncher(releases.previous()));
             case CUT, DEAFEN, MUTE, FLAP, DEGRADE, HEAL, RESET, SHAPE, SHARE ->
                 throw new IllegalArgumentException(action + " is for links");
         }

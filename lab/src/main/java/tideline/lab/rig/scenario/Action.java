@@ -26,14 +26,12 @@ public enum Action {
     BACKUP,
     RESTORE,
     /** From its next start, the replica runs the release under test. */
-    UPGRADE,
-    /** From its next start, it runs the previous release again. */
-    DOWNGRADE;
+    UPGRADE;
 
     public boolean actsOnLinks() {
         return switch (this) {
             case CUT, DEAFEN, MUTE, FLAP, DEGRADE, HEAL, RESET, SHAPE, SHARE -> true;
-            case KILL, START, PAUSE, RESUME, WIPE, BACKUP, RESTORE, UPGRADE, DOWNGRADE -> false;
+            case KILL, START, PAUSE, RESUME, WIPE, BACKUP, RESTORE, UPGRADE -> false;
         };
     }
 }
