@@ -8,9 +8,18 @@ import org.jspecify.annotations.Nullable;
  * Every replica that any depot has met, as one depot knows them. {@code /openapi.json} describes each field.
  *
  * @param unreportedDepots those that the answering depot gets no news from
+ * @param featureLevelAwaits the members that must be upgraded, or be given a certificate with a role, before the level rises
  */
 public record FleetStatus(
-        String depot, @JsonProperty("unreported_depots") List<String> unreportedDepots, List<Entry> replicas) {
+        String depot,
+        @JsonProperty("unreported_depots") List<String> unreportedDepots,
+        @JsonProperty("feature_level") int featureLevel,
+        @JsonProperty("feature_level_awaits") List<String> featureLevelAwaits,
+        List<Entry> replicas) {
+    /** A depot of release 0.3.0 sends none. */
+    public FleetStatus {
+        featureLevelAwaits = featureLevelAwaits == null ? List.of() : List.copyOf(featureLevelAwaits);
+    }
 
     /** If it is not linked, the other fields are as last heard. */
     public record Entry(

@@ -148,7 +148,16 @@ public final class Server implements AutoCloseable {
         // Once the store has closed, and so has made its last table.
         resources.add((AutoCloseable) tableEnds::review);
         stored = resources.add(StoredReplica.open(
-                config, folder, new Host(loop, new ProcessorUse(), links, guard.revocations(), random, this::onEvent)));
+                config,
+                folder,
+                new Host(
+                        loop,
+                        new ProcessorUse(),
+                        links,
+                        guard.revocations(),
+                        guard::signatures,
+                        random,
+                        this::onEvent)));
         replica = stored.replica();
         lineage = stored.storage().lineage();
         blockingReplica = new BlockingReplica(replica, loop, stored.storage(), disk);

@@ -723,7 +723,8 @@ class DisputedTagsTest {
     @Test
     void aDisputeIsSavedWhileItWaits() throws Exception {
         Tag saved = Lineage.parse(depot.put(note("crack"), "{}").tag());
-        try (var _ = new Forger(depot, ClockMap.of(List.of(new Tag(saved.clock(), 400))))) {
+        try (var peer = new Forger(depot, ClockMap.of(List.of(new Tag(saved.clock(), 400))))) {
+            peer.failToCompare();
             eventually(
                     "it is saved",
                     () -> Memo.load(depot.storage().disk()).lastContact() instanceof LastContact contact

@@ -1,11 +1,15 @@
 package tideline.server;
 
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.Socket;
 import java.net.SocketException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import tideline.base.bytes.ByteWriter;
@@ -28,10 +32,11 @@ import tideline.sync.model.ReplicaState;
 import tideline.sync.model.Role;
 import tideline.sync.wire.Codec;
 import tideline.sync.wire.Message;
+import tideline.sync.wire.TrustMessage;
 
 /** A member that speaks the link protocol by hand, as the thief of a train could. */
 final class Forger implements AutoCloseable {
-    private final Socket socket = new Socket();
+    private final Socket socket;
     private final Codec codec = new Codec();
     private final Lineage lineage = new Lineage();
     private final ClockMap victimsMap;
@@ -48,6 +53,16 @@ final class Forger implements AutoCloseable {
     }
 
     Forger(TestServer victim, ClockMap claimed, Role role, int version) throws IOException {
+        this(new Socket(), victim, claimed, role, version);
+    }
+
+    /** @param tls the stolen train's folder of certificates */
+    Forger(TestServer victim, Path tls) throws IOException {
+        this(secureSocket(tls), victim, ClockMap.EMPTY, Role.TRAIN, ProtocolVersions.NEWEST);
+    }
+
+    private Forger(Socket socket, TestServer victim, ClockMap claimed, Role role, int version) throws IOException {
+        this.socket = socket;
         socket.connect(Address.parse(victim.listenAddress()).resolve());
         socket.setSoTimeout(60_000);
         Message.Hello hello = next(Message.Hello.class);
@@ -185,6 +200,17 @@ final class Forger implements AutoCloseable {
         send(new Message.WritesCompared(0, asked, copies));
     }
 
+    /** Returns once the victim is holding back what was pushed. */
+    void awaitRequestForSignature() throws IOException {
+        next(TrustMessage.SignatureWanted.class);
+    }
+
+    /** Answers both of the victim's questions about its writes with "cannot tell". */
+    void failToCompare() throws IOException {
+        next(Message.ProbeWrites.class);
+        send(new Message.WritesCompared(0, 0, List.of()));
+    }
+
     /** Says nothing more, until the victim ends the link. */
     void awaitEnd() throws IOException {
         try {
@@ -197,6 +223,16 @@ final class Forger implements AutoCloseable {
     @Override
     public void close() throws IOException {
         socket.close();
+    }
+
+    private static Socket secureSocket(Path tls) throws IOException {
+        var context = (JdkSslContext) SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .keyManager(
+                        tls.resolve("cert.pem").toFile(), tls.resolve("key.pem").toFile())
+                .trustManager(tls.resolve("ca.pem").toFile())
+                .build();
+        return context.context().getSocketFactory().createSocket();
     }
 
     private static byte[] chunk(int kind, int number, ByteWriter payload) {

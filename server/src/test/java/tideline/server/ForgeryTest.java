@@ -156,27 +156,6 @@ class ForgeryTest {
     }
 
     @Test
-    void madeUpClocksStopFarShortOfWhatALinkCarriesAndKeepNoHonestWriterOut() throws Exception {
-        int taken = 0;
-        for (int clocks = 25_600; clocks > 0 && taken < 100_000; ) {
-            try (var thief = new Forger(depot, ClockMap.EMPTY)) {
-                List<Write> writes = LongStream.range(taken, taken + clocks)
-                        .mapToObj(clock -> Forger.put(clock, 1, 1, "a" + clock))
-                        .toList();
-                boolean wasTaken = thief.upload(thief.blockOf(writes).bytes());
-                taken += wasTaken ? clocks : 0;
-                clocks = wasTaken ? clocks : clocks / 4;
-            }
-        }
-        assertTrue(taken < 20_000, taken + " clocks");
-
-        try (var train = TestServer.train(dir, "train-1", depot.listenAddress())) {
-            eventually("a new train links", () -> isCurrent(train));
-            train.put(note("b") + "?wait_for=peer", "{}").expect(200);
-        }
-    }
-
-    @Test
     void aBlockIsRefusedIfAClockOpensBeforeItsParentsWrite() throws Exception {
         var lineage = new Lineage();
         lineage.add(new Clock(8, "x", List.of()));

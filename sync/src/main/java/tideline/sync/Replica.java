@@ -80,6 +80,7 @@ import tideline.sync.topology.DepotTree;
 import tideline.sync.topology.LinkManager;
 import tideline.sync.topology.NeighbourTree;
 import tideline.sync.topology.StreamTree;
+import tideline.sync.trust.Trust;
 import tideline.sync.uplink.UplinkScheduler;
 
 /**
@@ -106,6 +107,7 @@ public final class Replica {
     private final CatchUpPermit permit;
 
     private final Confirmations confirmations;
+    private final Trust trust;
     private final Applier applier;
     private final GroupCommitter committer;
     private final OutboxUpkeep outboxUpkeep;
@@ -162,6 +164,7 @@ public final class Replica {
                 saved == null ? null : saved.lastContact(),
                 saved == null ? new SavedGaps(false, ClockMap.EMPTY, ClockMap.EMPTY) : saved.gaps(),
                 saved != null && saved.restoring());
+        trust = new Trust(env, confirmations.unsettled());
         applier = new Applier(env);
 
         committer = new GroupCommitter(env, outboxWriter, applier, confirmations, lost);
@@ -204,8 +207,7 @@ public final class Replica {
                 sessionFactory(methodPolicy),
                 tree,
                 stateTracker,
-                scrubber,
-                installation);
+                scrubber);
         handover = new Handover(env, links::heldElsewhere, confirmations);
     }
 
@@ -391,6 +393,8 @@ public final class Replica {
                 committer.isDiskFull(),
                 env.settings().linkVersion(),
                 env.settings().minPeerVersion(),
+                trust.level(),
+                trust.awaited(),
                 installation.received(),
                 env.counters().sent(),
                 new ReplicaStatus.LogSize(
@@ -439,7 +443,10 @@ public final class Replica {
         if (!isForced && setAside.holdUnprintedWrites()) {
             return Optional.empty();
         }
-        return Optional.of(Stream.concat(lossAcceptance.accept(isForced).stream(), memory.acceptLoss().stream())
+        Stream<String> waived =
+                trust.waiveSignatures().stream().map(train -> "signatures for the writes that " + train + " carries");
+        return Optional.of(Stream.of(lossAcceptance.accept(isForced).stream(), memory.acceptLoss().stream(), waived)
+                .flatMap(each -> each)
                 .toList());
     }
 
@@ -499,6 +506,7 @@ public final class Replica {
                 PreviousVersion.states(env, stateTracker, previousMembers),
                 PreviousVersion.unlessPrevious(session -> new HealthExchange(env, health, session.link())),
                 PreviousVersion.unlessPrevious(session -> new CreditExchange(env, session, unlogged)),
+                PreviousVersion.signatures(trust),
                 PreviousVersion.parcels(
                         ParcelExchange.factory(env, confirmations, admission, unlogged), env, confirmations));
     }
@@ -536,6 +544,7 @@ public final class Replica {
                     .tick(links.fleetTracker().map(FleetTracker::depotsInReach).orElse(List.of()))
                     .forEach(reclaimer::forgetDepot);
             previousMembers.tick();
+            trust.tick(memory.roster(), memory.own());
             reclaimer.tick(installation.hasNothingStaged() && !permit.isTaken(), snapshots.isInUse());
             if (state() == ReplicaState.CURRENT && confirmations.unsentWrites() == 0) {
                 confirmations.disputes().reviewStore(logMaintenance::cutAllSoFar);

@@ -61,6 +61,9 @@ final class FleetReport {
             lines.add("WARNING: there is no news from %s, so any trains there may be missing or shown as last heard."
                     .formatted(String.join(", ", fleet.unreportedDepots())));
         }
+        if (!fleet.featureLevelAwaits().isEmpty()) {
+            lines.add(awaitedByLevel(fleet, mostRows));
+        }
         lines.addAll(warnings(replicas, mostRows));
         lines.add("");
         var rows = new ArrayList<>(List.of(HEADINGS));
@@ -70,6 +73,15 @@ final class FleetReport {
             lines.add("and " + HumanText.count(replicas.size() - mostRows) + " more; --all lists them");
         }
         return String.join("\n", lines);
+    }
+
+    private static String awaitedByLevel(FleetStatus fleet, int mostNames) {
+        List<String> names = fleet.featureLevelAwaits();
+        return "Feature level %d waits for %s%s. Upgrade or retire each, and give each depot a certificate with its role."
+                .formatted(
+                        fleet.featureLevel() + 1,
+                        names.stream().limit(mostNames).collect(joining(", ")),
+                        names.size() > mostNames ? " and " + HumanText.count(names.size() - mostNames) + " more" : "");
     }
 
     /** A line for each kind, since a replica that has one may well be current, and so far down the table. */

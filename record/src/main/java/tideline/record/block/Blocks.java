@@ -93,6 +93,21 @@ public final class Blocks {
         return packed;
     }
 
+    /** Says of a write, by its tag, whether something holds. */
+    public interface TagTest {
+        boolean test(long clock, long tick);
+    }
+
+    /** The writes that come before the first to pass a test. */
+    public static List<Block> before(Block block, TagTest isEnd) {
+        DecodedBlock decoded = block.decoded();
+        int rows = 0;
+        while (rows < decoded.size() && !isEnd.test(decoded.clock(rows), decoded.tick(rows))) {
+            rows++;
+        }
+        return rows == 0 ? List.of() : repack(List.of(block), rows, _ -> 0);
+    }
+
     /** So many of a block's writes, from the first that is not held. It must have that many. */
     public static List<Block> firstMissing(Block block, CausalContext held, long writes) {
         return repack(List.of(block), writes, held::tickOf);

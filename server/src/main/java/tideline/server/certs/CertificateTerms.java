@@ -45,10 +45,8 @@ public record CertificateTerms(@Nullable Role role, List<String> hosts, Duration
                     ? last
                     : new CertificateTerms(
                             name.startsWith("depot") ? Role.DEPOT : Role.TRAIN, List.of(), USUAL_VALIDITY);
-            // A certificate that has no role may be a depot's under any name, so it is never made a train's unasked.
-            Role keptRole = kept.role == null && name.startsWith("depot") ? Role.DEPOT : kept.role;
             return new CertificateTerms(
-                    role != null ? role : keptRole,
+                    role != null ? role : kept.role,
                     Objects.requireNonNullElse(hosts, kept.hosts),
                     Objects.requireNonNullElse(validity, kept.validity));
         }

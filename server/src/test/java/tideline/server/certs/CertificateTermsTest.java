@@ -65,12 +65,12 @@ class CertificateTermsTest {
     }
 
     @Test
-    void aNameWhoseRoleIsUnknownIsNotMadeATrainsByRotatingItsKey() throws Exception {
+    void rotatingAKeyGivesNoRoleToACertificateThatHadNone() throws Exception {
         Files.writeString(dir.resolve("issued.txt"), "1f york\n2f depot-1\n");
 
         assertNull(issue("york", AS_BEFORE).role());
         assertNull(issue("york", AS_BEFORE).role());
-        assertEquals(Role.DEPOT, issue("depot-1", AS_BEFORE).role());
+        assertNull(issue("depot-1", AS_BEFORE).role());
     }
 
     private void issueYork() throws Exception {

@@ -33,6 +33,7 @@ import tideline.sync.wire.Sighting;
 import tideline.sync.wire.StateMessage;
 import tideline.sync.wire.Target;
 import tideline.sync.wire.TransferProgress;
+import tideline.sync.wire.TrustMessage;
 import tideline.sync.wire.Upstream;
 import tideline.sync.wire.UpstreamLag;
 
@@ -134,7 +135,10 @@ final class MessageSpecimens {
             new StateMessage.Listings(List.of(new Listing(
                     "a", List.of(new Member(Role.TRAIN, -1, 2, 3, 4, true, true, true, 1, "1f ca", List.of("b"))), 2))),
             new StateMessage.Unmet(new Target("a", 3, "1f ca", ClockMap.of(List.of(new Tag(2, 301))))),
-            new StateMessage.Answers(List.of(new Answer(-1, 2, true)), ClockMap.of(List.of(new Tag(2, 301)))));
+            new StateMessage.Answers(List.of(new Answer(-1, 2, true)), ClockMap.of(List.of(new Tag(2, 301)))),
+            new TrustMessage.LevelReached(1),
+            new TrustMessage.Signed(new byte[] {1, 2}),
+            new TrustMessage.SignatureWanted(LATE));
 
     private MessageSpecimens() {}
 

@@ -4,6 +4,7 @@ import java.util.Locale;
 
 /** Situations worth reaching. A batch of seeds that never reached one of them has said nothing about it. */
 public enum Milestone {
+    FORGERY,
     VERDICT_CURRENT,
     VERDICT_DELTA,
     VERDICT_UNKNOWN,

@@ -29,6 +29,10 @@ enum Fault {
     RESTORE_DISK,
     CLONE_DISK,
     JUMP_WALL_CLOCK,
+    /** A stolen train tries a forgery, if the fleet has certificates and is upgraded. It is soon revoked. */
+    FORGE_WRITES,
+    /** The certificate of a scrapped train is revoked, which every replica notices. */
+    REVOKE,
     /** Sixteen bytes of the log are zeroed while the replica is down. */
     DAMAGE_LOG,
     /** The store is set aside, and the log with it. The outbox stays. */
@@ -38,6 +42,10 @@ enum Fault {
 
     boolean needsShippedStore() {
         return this == DAMAGE_LOG || this == SPOIL_CACHE;
+    }
+
+    boolean revokes() {
+        return this == FORGE_WRITES || this == REVOKE;
     }
 
     /** Whether it can destroy the only copy of an acknowledged write. */

@@ -6,12 +6,15 @@ import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Fleet;
+import tideline.simulator.world.Forgery;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
 import tideline.simulator.world.SharedLink;
 import tideline.simulator.world.Socket;
+import tideline.simulator.world.StolenTrain;
 import tideline.simulator.world.VirtualNetwork;
 import tideline.sync.host.Lane;
+import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.Role;
 import tideline.sync.wire.Message;
@@ -24,6 +27,7 @@ final class Nemesis {
     private final RandomGenerator random;
     private final List<Fault> faults;
     private int clones;
+    private int thieves;
     private boolean stopped;
 
     Nemesis(Fleet fleet, List<Fault> faults) {
@@ -203,6 +207,8 @@ final class Nemesis {
             case JUMP_WALL_CLOCK -> jumpWallClock(victim);
             case DAMAGE_LOG -> damage(victim, victim::damageLog);
             case LOSE_STORE -> damage(victim, victim::loseStore);
+            case FORGE_WRITES -> forgeWrites(victim);
+            case REVOKE -> () -> fleet.revokeWithNewDigest("scrapped at " + fleet.nowMillis());
             case SPOIL_CACHE -> restartAfter(victim, victim::spoilCache);
         };
         later(millis, () -> {
@@ -310,6 +316,23 @@ final class Nemesis {
         // Nobody dials a clone, so it needs peers of its own to dial.
         boolean clonable = !original.settings().peers().isEmpty() && clones++ < MOST_CLONES;
         return (clonable ? fleet.addClone(original) : original)::start;
+    }
+
+    private Runnable forgeWrites(Machine victim) {
+        if (!StolenTrain.isGuarded(fleet, victim)) {
+            return () -> {};
+        }
+        String name = StolenTrain.NAME_PREFIX + ++thieves;
+        Forgery forgery = pick(List.of(Forgery.values()));
+        int version = pick(List.of(ProtocolVersions.OLDEST, ProtocolVersions.NEWEST, ProtocolVersions.NEWEST));
+        fleet.tell(() -> "%s tries %s, at version %d".formatted(name, forgery, version));
+        var thief = new StolenTrain(fleet, victim, name, forgery, version);
+        // The revocation must come even if the nemesis has stopped, since a roll call would wait for the thief.
+        fleet.timeline().after(anyLengthMillis(), () -> {
+            thief.hangUp();
+            fleet.revokeWithNewDigest(name);
+        });
+        return () -> {};
     }
 
     private Runnable jumpWallClock(Machine victim) {

@@ -93,7 +93,10 @@ final class RandomRun {
             faults.addAll(Collections.nCopies(1 + faults.size() / 5, Fault.DAMAGE_LOG));
             faults.addAll(Collections.nCopies(1 + faults.size() / 5, Fault.LOSE_STORE));
         }
-        Nemesis nemesis = new Nemesis(fleet, faults);
+        boolean reverts = faults.contains(Fault.RESTORE_DISK) || faults.contains(Fault.CLONE_DISK);
+        Nemesis nemesis = new Nemesis(
+                fleet,
+                faults.stream().filter(fault -> !reverts || !fault.revokes()).toList());
         if (revokes) {
             nemesis.keepRevoking(oneOf(5_000, 20_000, 40_000));
             nemesis.keepCrashingAwayFromDepots(fleet.at("train-1"));
@@ -138,6 +141,9 @@ final class RandomRun {
     }
 
     private void buildFleet() {
+        if (random.nextInt(3) > 0) {
+            fleet.issueCertificates();
+        }
         fleet.network().setUsualRoute(new NetworkRoute(oneOf(1, 25, 100), oneOf(20, 10_000), oneOf(256, 65_536)));
         int readBytes = oneOf(100, 1 << 20);
         fleet.tune(new SyncTuning(
@@ -162,7 +168,10 @@ final class RandomRun {
             List<String> peers = new ArrayList<>(peersOf(i, depots, topology));
             peers.remove(depots.get(i));
             chooseNextMachine();
-            describe(fleet.addDepot(depots.get(i), peers.toArray(String[]::new)));
+            Machine depot = fleet.addDepot(depots.get(i), peers.toArray(String[]::new));
+            // Otherwise the fleet could reach its first feature level before the older depots had joined it.
+            depot.stateRole(!isMixed);
+            describe(depot);
         }
         int trains = isCrowded ? 6 : hasNeighbours ? random.nextInt(2, 7) : random.nextInt(1, 5);
         boolean allMeet = random.nextBoolean();

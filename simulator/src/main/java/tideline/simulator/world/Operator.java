@@ -10,6 +10,7 @@ import tideline.sync.metadata.SavedState;
 import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.Role;
+import tideline.sync.model.Wait;
 import tideline.sync.wire.Target;
 
 /**
@@ -40,6 +41,7 @@ public final class Operator {
         if (fleet.nowMillis() < nextLookMillis || !fleet.machines().stream().allMatch(Machine::isUp)) {
             return false;
         }
+        retireThieves();
         WriteSet surviving =
                 WriteSet.union(fleet.machines().stream().map(Machine::held).toList());
         List<Machine> stuck = fleet.machines().stream()
@@ -59,6 +61,18 @@ public final class Operator {
         hasSteppedIn |= !stuck.isEmpty();
         nextLookMillis = fleet.nowMillis() + (stuck.isEmpty() ? 1_000 : PATIENCE_MILLIS);
         return !stuck.isEmpty();
+    }
+
+    /** The runbook says to, since a thief that met only neighbours has no certificate in the roster, and would be waited for. */
+    private void retireThieves() {
+        fleet.machines().stream()
+                .flatMap(machine -> machine.status().waitingFor().stream())
+                .map(Wait::peer)
+                .filter(name -> name != null && name.startsWith(StolenTrain.NAME_PREFIX))
+                .distinct()
+                .toList()
+                .forEach(name ->
+                        fleet.retire(name, fleet.machinesThatAre(Role.DEPOT).getFirst()));
     }
 
     private Optional<Machine> depotToStartAgainFrom() {

@@ -77,6 +77,7 @@ public final class SimulatedProcess {
                 machine,
                 this::dial,
                 fleet.revocations(),
+                machine::signatures,
                 new SplittableRandom(fleet.random().nextLong()),
                 this::note);
         List<SalvagedLog> salvage =
@@ -157,6 +158,10 @@ public final class SimulatedProcess {
 
     public VirtualLoop loop() {
         return loop;
+    }
+
+    Lineage lineage() {
+        return lineage;
     }
 
     public Log log() {

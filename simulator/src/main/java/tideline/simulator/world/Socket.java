@@ -15,6 +15,8 @@ import tideline.simulator.time.Timeline;
 import tideline.simulator.time.VirtualLoop;
 import tideline.sync.host.Connection;
 import tideline.sync.host.RateEstimator;
+import tideline.sync.host.Signatures;
+import tideline.sync.model.Role;
 import tideline.sync.wire.Message;
 
 /**
@@ -42,6 +44,7 @@ public final class Socket implements Connection {
     private final Machine machine;
     private final Machine remote;
     private String remoteCertificate = "";
+    private Signatures.@Nullable Signer proven;
     private final Socket other;
     private final Queue<Packet> outbound = new ArrayDeque<>();
     private final RateEstimator rate = new RateEstimator();
@@ -112,7 +115,12 @@ public final class Socket implements Connection {
 
     @Override
     public @Nullable String provenName() {
-        return null;
+        return proven == null ? null : proven.name();
+    }
+
+    @Override
+    public @Nullable Role provenRole() {
+        return proven == null ? null : proven.role();
     }
 
     @Override
@@ -279,6 +287,8 @@ public final class Socket implements Connection {
         tap = machine.process().tap(remote);
         remoteCertificate = remote.certificate();
         other.remoteCertificate = machine.certificate();
+        proven = remote.signatures() instanceof Signatures theirs ? theirs.self() : null;
+        other.proven = machine.signatures() instanceof Signatures ours ? ours.self() : null;
         machine.sockets().add(this);
         loop.run(() -> listener = machine.replica().accept(this));
     }

@@ -28,9 +28,6 @@ public final class CatchUpPermit {
 
         boolean isTakingDelta();
 
-        /** Whether it is a train's snapshot that must go ahead of any delta. */
-        boolean isUrgent();
-
         /** Whether it brings writes faster than this replica can log them, so that no other source could do better. */
         boolean isBusy();
 
@@ -97,16 +94,14 @@ public final class CatchUpPermit {
     }
 
     /**
-     * A depot may take it from a train, whose link is slower and less certain, unless that has only copies to give. A
+     * A depot may take it from a train, whose link is slower and less certain. A
      * source that has failed gets it only if no other wants it.
      */
     boolean isOpenTo(Holder stream) {
         if (stream.hasFailed()) {
             return holder == null && releasedMillis <= env.nowMillis() - LEFT_TO_OTHERS_MILLIS;
         }
-        return holder == null
-                || (stream.isUrgent() && holder.isTakingDelta())
-                || (stream.peerRole() == Role.DEPOT && holder.peerRole() == Role.TRAIN && !holder.isUrgent());
+        return holder == null || (stream.peerRole() == Role.DEPOT && holder.peerRole() == Role.TRAIN);
     }
 
     boolean take(Holder stream, long askedInRound) {

@@ -12,6 +12,7 @@ import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.clock.Tag;
 import tideline.clock.Verdict;
+import tideline.record.block.Block;
 import tideline.sync.commit.Confirmations;
 import tideline.sync.commit.GroupCommitter;
 import tideline.sync.delta.DeltaReceiver;
@@ -73,8 +74,8 @@ public final class Inbound implements CatchUpPermit.Holder {
         /** False while there is hope of a delta from another peer. This one has offered none since that time. */
         boolean settlesForSnapshot(long offeredMillis);
 
-        /** Whether the peer's snapshot may have only copies, which can wait no longer for a depot's delta to end. */
-        boolean isSnapshotOverdue();
+        /** Whether the peer may add to a snapshot that would then claim these writes. */
+        boolean mayClaim(ClockMap claimed);
 
         /** Whether a message is arriving that takes the link a long time. */
         boolean isInLongFrame();
@@ -121,7 +122,6 @@ public final class Inbound implements CatchUpPermit.Holder {
     private @Nullable CatchUpMethod method;
     private @Nullable Queued queued;
     private long belowCutoffSinceMillis;
-    private boolean isUrgent;
     private boolean hasHadVerdict;
 
     /** Whether the last verdict was followed by anything but a delta. */
@@ -162,6 +162,9 @@ public final class Inbound implements CatchUpPermit.Holder {
 
     /** Starts or stops the stream, as the link is wanted or not. */
     public void pump(boolean wanted) {
+        if (logging() instanceof DeltaReceiver delta) {
+            delta.pump();
+        }
         if (phase instanceof Receiving(var receiver)) {
             review(receiver);
         }
@@ -216,12 +219,17 @@ public final class Inbound implements CatchUpPermit.Holder {
             }
             case PlanChosen chosen -> on(chosen);
             case SalvageOffer offer -> on(offer);
-            case Writes writes when phase instanceof Receiving(TailReceiver tail) -> tail.on(writes);
+            case Writes writes
+            when phase instanceof Receiving(TailReceiver tail) ->
+                stageIfAllowed(claimedWith(writes), () -> tail.on(writes));
             case Writes writes -> take(writes, marked);
             case Estimate estimate -> considerCompacting(estimate);
             case Queued news -> queued = news.place() == 0 ? null : news;
             case KeyReached reached -> receiver(SnapshotReceiver.class).on(reached);
-            case Offer offer -> receiver(SnapshotReceiver.class).on(offer);
+            case Offer offer ->
+                stageIfAllowed(
+                        offer.firstChunk() == 0 ? offer.map() : staged.map(),
+                        () -> receiver(SnapshotReceiver.class).on(offer));
             case Chunk chunk -> receiver(SnapshotReceiver.class).on(chunk);
             case SnapshotSent _ -> receiver(SnapshotReceiver.class).onLastChunk();
             case End _ -> onEnd();
@@ -273,11 +281,6 @@ public final class Inbound implements CatchUpPermit.Holder {
 
     public StagedTransfer staged() {
         return staged;
-    }
-
-    @Override
-    public boolean isUrgent() {
-        return isUrgent;
     }
 
     @Override
@@ -394,6 +397,25 @@ public final class Inbound implements CatchUpPermit.Holder {
                 && Arrays.compareUnsigned(key, staged.progress().nextKey()) > 0;
     }
 
+    private void stageIfAllowed(ClockMap claimed, Runnable stage) {
+        if (link.mayClaim(claimed)) {
+            stage.run();
+        } else {
+            nextAskMillis = env.nowMillis() + SNAPSHOT_RETRY_MILLIS;
+            cancel();
+        }
+    }
+
+    /** Only a train's tail is looked into, since a depot's is trusted and may be long. */
+    private ClockMap claimedWith(Writes tail) {
+        return peer.role() == Role.DEPOT
+                ? staged.map()
+                : staged.map()
+                        .union(ClockMap.of(tail.blocks().stream()
+                                .flatMap(block -> Block.parseFromPeer(block).ranges().lastTags().stream())
+                                .toList()));
+    }
+
     private void onEnd() {
         if (phase instanceof Receiving(SnapshotReceiver _)) {
             progress.onSnapshotGivenUp();
@@ -460,7 +482,10 @@ public final class Inbound implements CatchUpPermit.Holder {
         stream++;
         progress.onAsked();
         nextAskMillis = env.nowMillis() + MIN_ASK_INTERVAL_MILLIS;
-        boolean mayResume = !peer.isNeighbour() || env.settings().peers().isEmpty() || isBelowCutoff(reply);
+        // A train that can send a delta is not asked to add to a staged transfer, which it may not be allowed to.
+        boolean mayResume = peer.role() == Role.DEPOT
+                || isBelowCutoff(reply)
+                || (env.isDepot() ? reply == null : env.settings().peers().isEmpty());
         Resume resume = mayResume ? methodSwitch.resumeFor(stream) : null;
         phase = new Asked(new SentRequest(permit, staged, resume), false, null);
         if (resume != null) {
@@ -532,7 +557,6 @@ public final class Inbound implements CatchUpPermit.Holder {
         boolean stages = plan != TransferPlan.DELTA;
         long obtainableElsewhere = peer.role() == Role.DEPOT ? given.verdict().missingWrites() : given.relayedWrites();
         boolean needsPermit = stages || obtainableElsewhere > 0;
-        isUrgent = belowCutoff && link.isSnapshotOverdue();
         if (!needsPermit) {
             claim.settle();
         }
@@ -558,14 +582,11 @@ public final class Inbound implements CatchUpPermit.Holder {
         return !installation.isUnderWay()
                 && installation.hasRoom()
                 && !mayParcelsCloseGap.test(askedWith)
-                && (!belowCutoff || link.settlesForSnapshot(belowCutoffSinceMillis));
+                && ((!belowCutoff && peer.role() == Role.DEPOT) || link.settlesForSnapshot(belowCutoffSinceMillis));
     }
 
     /** @param continues whether the source has taken account of what is staged */
     private void follow(TransferPlan plan, VerdictReply given, boolean continues) {
-        if (plan != TransferPlan.DELTA) {
-            installation.noteSource(peer);
-        }
         if (continues && plan != TransferPlan.DELTA && !staged.isEmpty()) {
             env.report(new ReplicaEvent.TransferResumed(peer.name(), plan));
         }

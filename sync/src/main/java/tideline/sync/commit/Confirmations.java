@@ -328,10 +328,6 @@ public final class Confirmations {
         return TickSpan.between(settled(), own, env);
     }
 
-    public boolean hasUnconfirmedIn(ClockMap map) {
-        return !env.causalContext(confirmed).covers(written.meet(env.causalContext(map)));
-    }
-
     /** The peer has shown that it holds the very same writes up to this one. The next link need not ask again. */
     public void noteSame(Peer peer, Tag last) {
         if (disputes.isEmpty()) {

@@ -3,8 +3,6 @@ package tideline.sync.commit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
-import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tideline.base.Invariant;
@@ -28,10 +26,8 @@ import tideline.store.api.Draft;
 import tideline.store.api.StoreDamagedException;
 import tideline.store.api.StoreFailedException;
 import tideline.store.api.View;
-import tideline.sync.commit.RemoteBatch.Sender;
 import tideline.sync.custody.OutboxRoom;
 import tideline.sync.host.Environment;
-import tideline.sync.host.MapGrowth;
 import tideline.sync.model.RunningClock;
 import tideline.sync.model.WriteOutcome;
 import tideline.sync.wire.Message;
@@ -387,7 +383,7 @@ final class LogWriter {
     }
 
     private void leaveClock(long next) {
-        running.replace(next);
+        running.replace(Clock.idFor(env.name(), next));
         runningHash = Parcel.FIRST_HASH;
         lastTick = 0;
     }
@@ -446,8 +442,8 @@ final class LogWriter {
             long held = logged.overlap(ranges);
             for (Block unheld : held == 0 ? List.of(block) : Blocks.without(List.of(block), logged)) {
                 for (Block part : Openings.fit(unheld, env.lineage())) {
-                    if (batch.origin().sender() instanceof Sender sender) {
-                        requireBearable(part, sender, newest::get);
+                    if (batch.origin().sender() != null) {
+                        part.requireReachableStamps(() -> env.countWrites(newest.get()));
                     }
                     Openings.learn(part, env.lineage());
                     fresh.add(part);
@@ -463,19 +459,6 @@ final class LogWriter {
             logged.add(ranges);
         }
         return fresh;
-    }
-
-    /** What a sound block can still do, to every replica that it reaches. */
-    private void requireBearable(Block block, Sender sender, Supplier<ClockMap> newest) {
-        block.requireReachableStamps(() -> env.countWrites(newest.get()));
-        TickRanges ranges = block.ranges();
-        ClockMap heads = env.newest();
-        if (sender.isCaller()
-                && IntStream.range(0, ranges.size()).anyMatch(i -> heads.headTick(ranges.clock(i)) == 0)) {
-            ClockMap before = newest.get();
-            MalformedException.unless(
-                    env.mapGrowth().allows(sender.name(), before, before.advance(ranges)), MapGrowth.REFUSAL);
-        }
     }
 
     private void forgetAllBut(List<Block> appending) {

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.OptionalDouble;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
 import tideline.clock.Stamps;
@@ -51,6 +52,13 @@ public final class DeltaReceiver implements StreamReceiver, RemoteBatch.Origin {
         /** As of the peer's last heartbeat. */
         long announcedEnd();
 
+        /**
+         * False while the blocks must wait, in which case this is asked again.
+         *
+         * @param logPart may be given some of their first writes, which need not wait
+         */
+        boolean mayLog(List<Block> blocks, Consumer<List<Block>> logPart);
+
         /** The peer has sent these writes. */
         void onSent(TickRanges ranges);
 
@@ -68,6 +76,11 @@ public final class DeltaReceiver implements StreamReceiver, RemoteBatch.Origin {
         @Override
         public long announcedEnd() {
             return 0;
+        }
+
+        @Override
+        public boolean mayLog(List<Block> blocks, Consumer<List<Block>> logPart) {
+            return link.mayLog(blocks, logPart);
         }
 
         @Override
@@ -138,6 +151,9 @@ public final class DeltaReceiver implements StreamReceiver, RemoteBatch.Origin {
     private long recentFresh;
 
     private long recentDuplicates;
+
+    /** Whether the next message waits for a signature, which is no fault of this disk. */
+    private boolean isHeldBack;
 
     private boolean begun;
     private boolean closed;
@@ -210,7 +226,7 @@ public final class DeltaReceiver implements StreamReceiver, RemoteBatch.Origin {
 
     /** For how long messages have been here without one of them reaching the log. */
     public long stalledMillis() {
-        return unloggedSinceMillis.isEmpty() ? 0 : env.nowMillis() - movedMillis;
+        return unloggedSinceMillis.isEmpty() || isHeldBack ? 0 : env.nowMillis() - movedMillis;
     }
 
     public boolean hasLoggedWithin(long millis) {
@@ -218,7 +234,9 @@ public final class DeltaReceiver implements StreamReceiver, RemoteBatch.Origin {
     }
 
     public boolean isBusy() {
-        return unloggedSinceMillis.peek() instanceof Long since && env.nowMillis() - since >= BUSY_MILLIS;
+        return !isHeldBack
+                && unloggedSinceMillis.peek() instanceof Long since
+                && env.nowMillis() - since >= BUSY_MILLIS;
     }
 
     public OptionalDouble coresWritesPerSecond() {
@@ -284,8 +302,19 @@ public final class DeltaReceiver implements StreamReceiver, RemoteBatch.Origin {
 
     private void onChecked(Arrival arrival, Checked checked) {
         arrival.checked = checked;
-        while (!arrivals.isEmpty() && arrivals.element().checked instanceof Checked next) {
-            Arrival first = arrivals.remove();
+        pump();
+    }
+
+    /** Logs whatever has been verified, and may be logged. */
+    public void pump() {
+        while (arrivals.peek() instanceof Arrival first && first.checked instanceof Checked next) {
+            boolean wasHeldBack = isHeldBack;
+            isHeldBack = next instanceof Sound(var blocks) && !link.mayLog(blocks, part -> logPart(first, part));
+            if (isHeldBack) {
+                return;
+            }
+            movedMillis = wasHeldBack ? env.nowMillis() : movedMillis;
+            arrivals.remove();
             switch (next) {
                 case Sound(var blocks) -> {
                     blocks.forEach(block -> link.onSent(block.ranges()));
@@ -295,6 +324,19 @@ public final class DeltaReceiver implements StreamReceiver, RemoteBatch.Origin {
                 }
                 case Unsound(var problem) -> peer.drop(problem);
             }
+        }
+    }
+
+    /** The whole message follows later, and only that is confirmed. */
+    private void logPart(Arrival arrival, List<Block> part) {
+        if (!closed) {
+            part.forEach(block -> link.onSent(block.ranges()));
+            committer.deliver(new RemoteBatch(this, part, arrival.unsettled, false, outcome -> {
+                switch (outcome) {
+                    case RemoteBatch.Rejected(var reason) -> peer.drop(reason);
+                    case RemoteBatch.Logged logged -> count(logged.fresh(), 0);
+                }
+            }));
         }
     }
 

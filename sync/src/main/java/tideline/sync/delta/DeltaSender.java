@@ -379,6 +379,7 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
 
     private void send(List<Block> blocks, ClockMap ownWrites, Unsettled unsettled) {
         Invariant.require(position <= env.log().extent().end(), "a stream at %d has passed the durable log", position);
+        peer.willSendWrites(Math.max(position, partlySentThrough));
         long writes = Blocks.writeCount(blocks);
         List<byte[]> bytes = blocks.stream().map(Block::bytes).toList();
         boolean backlog = env.log().extent().end() - position > env.tuning().liveWrites();

@@ -5,8 +5,10 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import tideline.base.disk.DiskFullException;
 import tideline.clock.CausalContext;
+import tideline.clock.Clock;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.log.Log;
@@ -32,7 +34,6 @@ public record Environment(
         Storage storage,
         LinkCounters counters,
         RunningClock runningClock,
-        MapGrowth mapGrowth,
         FleetTime fleetTime,
         LastContext lastContext,
         StoreHealth storeHealth,
@@ -45,13 +46,9 @@ public record Environment(
                 storage,
                 new LinkCounters(),
                 new RunningClock(
-                        host.random().nextLong(),
+                        Clock.idFor(settings.name(), host.random().nextLong()),
                         wallLeadMillis(host),
                         host.revocations().digest()),
-                new MapGrowth(
-                        host.loop()::nowMillis,
-                        host.revocations()::digest,
-                        storage.log().extent().newest()),
                 new FleetTime(host.loop()),
                 new LastContext(),
                 new StoreHealth(host.loop()),
@@ -88,6 +85,11 @@ public record Environment(
     /** From any thread. */
     public void reviewRunningClock() {
         runningClock.review(wallLeadMillis(host), host.revocations().digest());
+    }
+
+    /** Null without TLS, when nothing is signed. */
+    public @Nullable Signatures signatures() {
+        return host.signatures().get();
     }
 
     public Lineage lineage() {

@@ -83,6 +83,9 @@ public final class Link implements Connection.Listener, Peer {
         /** Whatever it sends now goes ahead of so many bytes of writes. */
         void beforeWrites(long sizeBytes);
 
+        /** See {@link Peer#willSendWrites}. */
+        void willSendWrites(long logPosition);
+
         /** Whether the peer is sending a backlog, and so wants to know how fast its bytes arrive. */
         boolean isTakingBacklog();
 
@@ -179,6 +182,11 @@ public final class Link implements Connection.Listener, Peer {
     /** See {@link Connection#certificate}. */
     public String certificate() {
         return connection.certificate();
+    }
+
+    /** Whether the peer is what it says, as far as this fleet's certificates can show. */
+    public boolean hasProvenRole() {
+        return connection.provenName() == null || connection.provenRole() != null;
     }
 
     /** The version of the peer's release, if it has said. It tells only depots. */
@@ -287,6 +295,11 @@ public final class Link implements Connection.Listener, Peer {
             }
             connection.send(frame);
         }
+    }
+
+    @Override
+    public void willSendWrites(long logPosition) {
+        Objects.requireNonNull(handler).willSendWrites(logPosition);
     }
 
     @Override

@@ -2,12 +2,14 @@ package tideline.sync.link;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.MalformedException;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.clock.TickRanges;
+import tideline.record.block.Block;
 import tideline.sync.catchup.Inbound;
 import tideline.sync.catchup.Outbound;
 import tideline.sync.commit.Applier;
@@ -72,9 +74,6 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
 
         /** See {@link Inbound.Listener#settlesForSnapshot}. */
         boolean settlesForSnapshotFrom(Session offering, long offeredMillis);
-
-        /** See {@link Inbound.Listener#isSnapshotOverdue}. */
-        boolean isSnapshotOverdueFrom(Session offering);
     }
 
     private final Environment env;
@@ -96,6 +95,7 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
     private final PeerStoreCheck storeCheck;
     private final WriteTally tally = new WriteTally();
     private final List<LinkFeature> features = new ArrayList<>();
+    private final ClockMap firstMapSent;
     private final long upMillis;
     private final @Nullable OutdatedPeer outdatedPeer;
 
@@ -129,6 +129,7 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
         this.confirmations = confirmations;
         this.applier = applier;
         upMillis = env.nowMillis();
+        firstMapSent = sent.newest();
         time = new TimeExchange(env, link);
         inbound = inboundFor.apply(this);
         revocations = new RevocationExchange(env, link);
@@ -167,6 +168,11 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
             }
         }
         throw new IllegalStateException("no link has " + type);
+    }
+
+    /** In the handshake. */
+    public ClockMap firstMapSent() {
+        return firstMapSent;
     }
 
     public Link link() {
@@ -356,6 +362,21 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
     }
 
     @Override
+    public void willSendWrites(long logPosition) {
+        features.forEach(feature -> feature.willSendWrites(logPosition));
+    }
+
+    @Override
+    public boolean mayLog(List<Block> blocks, Consumer<List<Block>> logPart) {
+        return features.stream().allMatch(feature -> feature.mayLog(blocks, logPart));
+    }
+
+    @Override
+    public boolean mayClaim(ClockMap claimed) {
+        return features.stream().allMatch(feature -> feature.mayClaim(claimed));
+    }
+
+    @Override
     public boolean isTakingBacklog() {
         return inbound.holdsPermit() || inbound.missingWrites() > env.tuning().liveWrites();
     }
@@ -501,11 +522,6 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
     @Override
     public boolean settlesForSnapshot(long offeredMillis) {
         return owner.settlesForSnapshotFrom(this, offeredMillis);
-    }
-
-    @Override
-    public boolean isSnapshotOverdue() {
-        return owner.isSnapshotOverdueFrom(this);
     }
 
     @Override

@@ -12,6 +12,11 @@ public sealed interface ReplicaEvent {
     /** The two replicas met, and one would not have the other. */
     record Refused(String peer, String reason) implements ReplicaEvent {}
 
+    record FeatureLevelReached(int level) implements ReplicaEvent {}
+
+    /** A train has for some time been offering writes of others for which nobody has signed. */
+    record WritesUnsigned(String peer) implements ReplicaEvent {}
+
     /** So many bytes of a message had crossed before a cut, and were not sent again. */
     record PayloadResumed(String peer, int keptBytes) implements ReplicaEvent {}
 
@@ -110,6 +115,10 @@ public sealed interface ReplicaEvent {
                 "link to %s %s is up, at version %d".formatted(role, peer, version);
             case LinkDown(var peer, var reason) -> "link to %s is down: %s".formatted(peer, reason);
             case Refused(var peer, var reason) -> "no link with %s: %s".formatted(peer, reason);
+            case FeatureLevelReached(var level) -> "the fleet is at feature level " + level;
+            case WritesUnsigned(var peer) ->
+                peer
+                        + " offers writes that nobody has signed for, which are not taken. If it is stolen, revoke it. If it has the only copies, run `tideline accept-loss` here";
             case PayloadResumed(var peer, var bytes) ->
                 "resumed a message from %s after %d bytes".formatted(peer, bytes);
             case VerdictGiven(var peer, var verdict) -> "verdict for %s: %s".formatted(peer, explain(verdict));

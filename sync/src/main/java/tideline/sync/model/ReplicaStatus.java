@@ -23,6 +23,8 @@ import tideline.record.Key;
  * @param stampsAheadMillis how far the highest stamp received is ahead of this wall clock: somebody's clock is wrong
  * @param linkVersion the newest version of the protocol that it speaks
  * @param minPeerVersion the oldest that it serves
+ * @param featureLevel the highest that the fleet is known to have reached
+ * @param featureLevelAwaits on a depot, the members that must be upgraded, or given a certificate with a role, before that rises
  * @param uplink null on a train
  * @param absent on a depot, the replicas of its {@link FleetView} that no depot has a link to
  */
@@ -43,6 +45,8 @@ public record ReplicaStatus(
         boolean diskFull,
         int linkVersion,
         int minPeerVersion,
+        int featureLevel,
+        List<String> featureLevelAwaits,
         Received received,
         Sent sent,
         LogSize log,

@@ -2,6 +2,7 @@ package tideline.sync.parcel;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.ByteWriter;
@@ -56,6 +57,7 @@ final class ParcelPacker {
     }
 
     private final TickSet wanted;
+    private final UnaryOperator<Parcel> sign;
     private final List<byte[]> encoded = new ArrayList<>();
     private final TickSet packed = new TickSet();
     private @Nullable Run run;
@@ -63,7 +65,9 @@ final class ParcelPacker {
     private long bytesLeft;
     private long heads;
 
-    ParcelPacker(TickSet wanted, ClockMap base, long mostBytes) {
+    /** @param sign is given each parcel as it will go */
+    ParcelPacker(TickSet wanted, ClockMap base, long mostBytes, UnaryOperator<Parcel> sign) {
+        this.sign = sign;
         this.wanted = wanted;
         this.base = base;
         bytesLeft = mostBytes;
@@ -168,7 +172,7 @@ final class ParcelPacker {
 
     private void encode(Parcel parcel) {
         var out = new ByteWriter();
-        parcel.writeTo(out, base);
+        sign.apply(parcel).writeTo(out, base);
         encoded.add(out.toBytes());
         base = parcel.needs();
         heads += base.size();

@@ -3,6 +3,8 @@ package tideline.sync.parcel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.MalformedException;
@@ -18,6 +20,8 @@ import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
 import tideline.sync.link.Session;
 import tideline.sync.stream.UnloggedBytes;
+import tideline.sync.trust.ParcelSeal;
+import tideline.sync.trust.SignatureExchange;
 import tideline.sync.wire.ParcelMessage.Offer;
 import tideline.sync.wire.ParcelMessage.Receipt;
 import tideline.sync.wire.Peer;
@@ -44,11 +48,16 @@ final class ParcelReceiver {
 
     private record Closed() implements Phase {}
 
-    private record Decoded(List<Parcel> parcels, @Nullable String problem) {}
+    /** @param signers for each parcel, whose good signature it has */
+    private record Decoded(
+            List<Parcel> parcels,
+            List<Optional<String>> signers,
+            @Nullable String problem) {}
 
     private final Environment env;
     private final Session session;
     private final Peer peer;
+    private final boolean isFromDepot;
     private final Confirmations confirmations;
     private final Parking parking;
     private final Admission admission;
@@ -76,6 +85,7 @@ final class ParcelReceiver {
         this.admission = admission;
         this.unlogged = unlogged;
         peer = session.link();
+        isFromDepot = session.isDepot();
         route = new ParcelRoute(env, session, confirmations);
         checks = new BlockChecks(env);
     }
@@ -117,7 +127,7 @@ final class ParcelReceiver {
         phase = new Closed();
     }
 
-    private static Decoded decode(Offer offer, ClockMap first) {
+    private Decoded decode(Offer offer, ClockMap first) {
         try {
             List<Parcel> parcels = new ArrayList<>();
             long heads = 0;
@@ -129,10 +139,15 @@ final class ParcelReceiver {
                 in.expectEnd();
                 heads += parcels.getLast().needs().size();
             }
-            return new Decoded(parcels, null);
+            return new Decoded(parcels, parcels.stream().map(this::signerOf).toList(), null);
         } catch (MalformedException e) {
-            return new Decoded(List.of(), "bad parcel: " + e.getMessage());
+            return new Decoded(List.of(), List.of(), "bad parcel: " + e.getMessage());
         }
+    }
+
+    /** A depot has checked whatever it passes on. */
+    private Optional<String> signerOf(Parcel parcel) {
+        return Optional.ofNullable(isFromDepot ? null : ParcelSeal.signerOf(parcel, env));
     }
 
     private void verify(Taking taking, Decoded decoded) {
@@ -149,13 +164,19 @@ final class ParcelReceiver {
                 .toList();
         checks.check(blocks, taking.heldBytes(), true, checked -> {
             switch (checked) {
-                case BlockChecks.Sound _ -> park(taking, decoded.parcels());
+                case BlockChecks.Sound _ -> park(taking, decoded);
                 case BlockChecks.Unsound(String problem) -> peer.drop(problem);
             }
         });
     }
 
-    private void park(Taking taking, List<Parcel> parcels) {
+    private void park(Taking taking, Decoded decoded) {
+        SignatureExchange signatures = session.feature(SignatureExchange.class);
+        List<Parcel> parcels = IntStream.range(0, decoded.parcels().size())
+                .filter(i -> signatures.allows(
+                        decoded.parcels().get(i), decoded.signers().get(i).orElse(null)))
+                .mapToObj(decoded.parcels()::get)
+                .toList();
         var brought = new TickSet();
         parcels.forEach(parcel -> parcel.blocks().forEach(block -> brought.add(block.ranges())));
         // Otherwise the stream the other way would send them back once they are admitted.
@@ -171,7 +192,7 @@ final class ParcelReceiver {
             unlogged.release(taking.heldBytes());
             phase = new Ready();
             if (isSaved) {
-                base = parcels.getLast().needs();
+                base = decoded.parcels().getLast().needs();
                 session.outbound().peerCustody().noteKept(brought);
             }
             answer(!isSaved);

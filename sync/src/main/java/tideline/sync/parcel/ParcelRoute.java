@@ -5,6 +5,7 @@ import tideline.sync.commit.Confirmations;
 import tideline.sync.custody.UnsettledWrites;
 import tideline.sync.host.Environment;
 import tideline.sync.link.Session;
+import tideline.sync.trust.SignatureExchange;
 import tideline.sync.wire.ParcelMessage.Receipt;
 
 /**
@@ -48,7 +49,8 @@ record ParcelRoute(Environment env, Session session, Confirmations confirmations
         if (!session.isStreaming()) {
             return session.link().isNeighbour();
         }
-        if (session.inbound().isHeldUp()) {
+        if (session.inbound().isHeldUp()
+                || session.feature(SignatureExchange.class).needsParcels()) {
             return true;
         }
         // A depot that is being refilled from a train's log would get that train's newest writes last.

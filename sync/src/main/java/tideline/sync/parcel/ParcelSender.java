@@ -11,6 +11,7 @@ import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
 import tideline.sync.link.Session;
 import tideline.sync.parcel.ParcelPacker.Packed;
+import tideline.sync.trust.ParcelSeal;
 import tideline.sync.wire.ParcelMessage.Offer;
 import tideline.sync.wire.ParcelMessage.Receipt;
 import tideline.sync.wire.Peer;
@@ -69,6 +70,11 @@ final class ParcelSender {
 
     /** Where to go on reading the outbox. It starts again from the front if it reaches the end with writes still wanted. */
     private long position;
+
+    /** The writes of the last parcels, and whether the peer has left out any, for want of a signature, in this pass. */
+    private TickSet lastSent = new TickSet();
+
+    private boolean isAnyPassedOver;
 
     private long seenRevision = -1;
     private long offerMillis = Long.MIN_VALUE;
@@ -133,6 +139,11 @@ final class ParcelSender {
         offerBytes = Math.clamp(offerBytes, leastBytes, Math.max(leastBytes, receipt.creditBytes()));
         TickSet kept = receipt.kept().within(last.writes());
         custody.noteKept(kept);
+        isAnyPassedOver |= last.hasParcels() && !lastSent.minus(kept).isEmpty();
+        if (isAnyPassedOver && position >= env.outbox().end()) {
+            isAnyPassedOver = false;
+            restUntilMillis = env.nowMillis() + INTERVAL_MILLIS;
+        }
         confirmations.noteKept(peer, custody.kept());
         route.noteSettled(receipt);
         env.changed();
@@ -155,7 +166,9 @@ final class ParcelSender {
         phase = new Packing();
         long first = sendsAll() ? 0 : confirmations.parked().firstPosition();
         long from = position >= env.outbox().end() ? first : Math.max(position, first);
-        var packer = new ParcelPacker(wanted, base, offerBytes);
+        boolean isSigned = peer.isNeighbour();
+        var packer =
+                new ParcelPacker(wanted, base, offerBytes, parcel -> isSigned ? ParcelSeal.sign(parcel, env) : parcel);
         env.loop()
                 .offload(
                         Lane.LIVE,
@@ -176,7 +189,9 @@ final class ParcelSender {
             env.counters().writesSent += packed.writes().writeCount();
             TickSet writes = route.writesToOffer();
             writes.add(packed.writes());
+            peer.willSendWrites(env.log().extent().end());
             offer(writes, packed.parcels(), packed.base());
+            lastSent = packed.writes();
             return;
         }
         if (readFromFront && position >= env.outbox().end()) {

@@ -2,11 +2,14 @@ package tideline.sync.previous;
 
 import tideline.sync.commit.Confirmations;
 import tideline.sync.host.Environment;
+import tideline.sync.host.FeatureLevel;
 import tideline.sync.link.LinkFeature;
 import tideline.sync.link.LinkFeatureFactory;
 import tideline.sync.link.StateExchange;
 import tideline.sync.model.ProtocolVersions;
 import tideline.sync.state.ReplicaStateTracker;
+import tideline.sync.trust.SignatureExchange;
+import tideline.sync.trust.Trust;
 import tideline.sync.wire.Peer;
 
 /**
@@ -38,6 +41,15 @@ public final class PreviousVersion {
         return either(
                 session -> new StateExchange(env, session, tracker),
                 session -> new PreviousStates(env, session, tracker, members));
+    }
+
+    /** Such a peer can show no signature. Once the fleet demands them, only a train's own writes are taken from it. */
+    public static LinkFeatureFactory signatures(Trust trust) {
+        return either(session -> new SignatureExchange(trust, session, session.link()::send), session -> {
+            var silent = new SignatureExchange(trust, session, _ -> {});
+            silent.onLevel(FeatureLevel.MIXED);
+            return silent;
+        });
     }
 
     static boolean isSpokenBy(Peer peer) {

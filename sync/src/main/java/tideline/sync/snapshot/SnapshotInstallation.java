@@ -9,13 +9,11 @@ import tideline.sync.commit.GroupCommitter;
 import tideline.sync.commit.Openings;
 import tideline.sync.commit.VisibleMap;
 import tideline.sync.host.Environment;
-import tideline.sync.host.MapGrowth;
 import tideline.sync.model.ClockMaps;
 import tideline.sync.model.ReplicaEvent;
 import tideline.sync.model.ReplicaStatus;
 import tideline.sync.snapshot.staging.SpoolEntry;
 import tideline.sync.snapshot.staging.StagedTransfer;
-import tideline.sync.wire.Peer;
 
 /**
  * Installs the staged transfer once it is complete, while local reads and writes go on:
@@ -36,8 +34,6 @@ public final class SnapshotInstallation {
     /** But not within so long, since a train among neighbours may leave its depot and come back every few seconds. */
     private static final long FRUITLESS_MILLIS = 60_000;
 
-    private static final long CONFIRMATION_MILLIS = 30_000;
-
     private enum Phase {
         IDLE,
         DRAINING,
@@ -49,8 +45,6 @@ public final class SnapshotInstallation {
 
     /** The links, which must know when the log stops telling the whole story, and when it does again. */
     public interface Barrier {
-        /** Whether nothing but its own word speaks for this source, which has called on a train. */
-        boolean isStranger(String caller);
 
         void beforeInstall();
 
@@ -74,14 +68,12 @@ public final class SnapshotInstallation {
     private final Confirmations confirmations;
     private final VisibleMap visible;
     private final StagedTransfer staged;
-    private final TransferCaller caller;
     private final Listener listener;
     private Phase phase = Phase.IDLE;
     private byte[] startedAtKey = {};
     private int fruitlessStarts;
     private long reachedKeyMillis;
     private boolean takesSmallSteps;
-    private long unsafeSinceMillis = Long.MAX_VALUE;
 
     /**
      * An install raises the cutoff, and a depot below that cannot take this replica's own writes by delta. So a compacted
@@ -103,7 +95,6 @@ public final class SnapshotInstallation {
         this.confirmations = confirmations;
         this.visible = visible;
         staged = new StagedTransfer(env);
-        caller = new TransferCaller(env);
         this.listener = listener;
         uploadFirst = toUpload();
     }
@@ -141,11 +132,7 @@ public final class SnapshotInstallation {
             visible.withhold();
         }
         phase = switch (phase) {
-            case IDLE -> {
-                boolean isUnsafe = isUnsafe(barrier);
-                unsafeSinceMillis = isUnsafe ? Math.min(unsafeSinceMillis, env.nowMillis()) : Long.MAX_VALUE;
-                yield isUnsafe ? waitOrDiscard() : isDue() ? drain() : phase;
-            }
+            case IDLE -> isDue() ? drain() : phase;
             case DRAINING ->
                 !committer.isLoggingDeliveries() && applier.hasApplied(Long.MAX_VALUE) ? merge(barrier) : phase;
             case MERGING -> staged.isEmpty() ? finish(barrier, false) : phase;
@@ -158,18 +145,10 @@ public final class SnapshotInstallation {
     /** Frees the space of a transfer that will never be finished, or that clients' writes need. */
     public void tick(boolean isFetching) {
         staged.saveIdleTime();
-        caller.saveIfDue();
         if (!isUnderWay()) {
             Openings.settleDoubts(env);
         }
-        if (committer.isDiskFull()) {
-            unparkUntil(0);
-        }
         if (isUnderWay() || staged.isEmpty()) {
-            return;
-        }
-        if (caller.isAnyRevokedSince()) {
-            staged.discard();
             return;
         }
         if (committer.isDiskFull()) {
@@ -180,26 +159,7 @@ public final class SnapshotInstallation {
     }
 
     public boolean hasNothingStaged() {
-        return staged.isEmpty() && staged.isSettled() && staged.parked() == 0;
-    }
-
-    /** Sets the transfer aside for a more urgent one. False if it is too late for that, or too early. */
-    public boolean park() {
-        boolean mayPark = !isUnderWay() && staged.isSettled() && !staged.hasReachedCeiling() && hasRoom();
-        if (mayPark) {
-            staged.park();
-            caller.park();
-        }
-        return mayPark;
-    }
-
-    /** Takes them up again, the latest first, until only so many are parked. False while another is being installed. */
-    public boolean unparkUntil(int parked) {
-        while (staged.parked() > parked && !isUnderWay()) {
-            staged.unpark();
-            caller.unpark();
-        }
-        return staged.parked() <= parked;
+        return staged.isEmpty() && staged.isSettled();
     }
 
     public boolean wantsRoom() {
@@ -245,10 +205,6 @@ public final class SnapshotInstallation {
         }
     }
 
-    public void noteSource(Peer peer) {
-        caller.note(peer, staged.isEmpty());
-    }
-
     /** No log at hand covers the gap any more, so the transfer is no longer only a convenience. */
     public void stopWaitingForUpload() {
         uploadFirst = ClockMap.EMPTY;
@@ -266,26 +222,13 @@ public final class SnapshotInstallation {
         return env.settings().hasNeighbours() ? env.newest() : confirmations.written();
     }
 
-    /** A whole snapshot erases what it does not have, and any takes the tags that it names. A thief's need have no writes. */
-    private boolean isUnsafe(Barrier barrier) {
-        return staged.isComplete()
-                && caller.name() instanceof String name
-                && barrier.isStranger(name)
-                && (staged.isJoined() || confirmations.hasUnconfirmedIn(staged.map()));
-    }
-
-    /** An honest child hears of this train's writes before a depot has confirmed them. */
-    private Phase waitOrDiscard() {
-        return staged.isJoined() || env.nowMillis() - unsafeSinceMillis >= CONFIRMATION_MILLIS ? discard() : phase;
-    }
-
     private Phase discard() {
         staged.discard();
         return Phase.IDLE;
     }
 
     private boolean isDue() {
-        if (!staged.isComplete() || caller.isAnyRevokedSince()) {
+        if (!staged.isComplete()) {
             return false;
         }
         // No upload is confirmed during a dispute, which may itself be waiting for this transfer.
@@ -295,11 +238,6 @@ public final class SnapshotInstallation {
 
     private Phase drain() {
         if (staged.isOvertaken()) {
-            return discard();
-        }
-        if (caller.name() instanceof String name
-                && !env.mapGrowth().allows(name, env.newest(), env.newest().join(staged.map(), env.lineage()))) {
-            env.report(new ReplicaEvent.Refused(name, MapGrowth.REFUSAL));
             return discard();
         }
         committer.holdDeliveries(true);

@@ -4,7 +4,6 @@ import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.MalformedException;
 import tideline.clock.Verdict;
 import tideline.sync.host.Environment;
-import tideline.sync.host.MapGrowth;
 import tideline.sync.snapshot.staging.SpoolEntry;
 import tideline.sync.snapshot.staging.StagedTransfer;
 import tideline.sync.stream.EtaEstimator;
@@ -30,7 +29,6 @@ public final class SnapshotReceiver implements StreamReceiver {
     private final StagedTransfer staged;
     private final VerdictReply reply;
     private final boolean continues;
-    private final Peer peer;
     private final ReceiveWindow window;
     private Phase phase = Phase.AWAITING_OFFER;
     private long generation;
@@ -45,7 +43,6 @@ public final class SnapshotReceiver implements StreamReceiver {
         this.staged = installation.staged();
         this.reply = reply;
         this.continues = continues;
-        this.peer = peer;
         generation = staged.generation();
         window = new ReceiveWindow(peer, reply.stream());
         eta = new EtaEstimator(env.nowMillis(), 0);
@@ -56,15 +53,6 @@ public final class SnapshotReceiver implements StreamReceiver {
             return;
         }
         if (offer.firstChunk() == 0) {
-            MalformedException.unless(
-                    !peer.isCaller()
-                            || env.mapGrowth()
-                                    .allowsSnapshot(
-                                            peer.name(),
-                                            env.newest(),
-                                            offer.map(),
-                                            env.lineage().writerCount()),
-                    MapGrowth.REFUSAL);
 
             boolean compacted = reply.verdict().kind() != Verdict.Kind.BELOW_CUTOFF;
             installation.stage(

@@ -109,9 +109,11 @@ public final class SnapshotSender extends StreamSender<Integer> implements Snaps
         env.report(new ReplicaEvent.SnapshotOffered(peer.name(), nextChunk));
         if (nextChunk > 0) {
             env.counters().snapshotsResumed++;
+            peer.willSendWrites(env.log().extent().end());
             peer.send(new Offer(stream(), chosen.id(), ClockMap.EMPTY, ClockMap.EMPTY, nextChunk));
         } else {
             env.counters().snapshotsSent++;
+            peer.willSendWrites(env.log().extent().end());
             peer.send(new Offer(
                     stream(), chosen.id(), chosen.scope().base(), chosen.scope().map(), 0));
         }

@@ -134,18 +134,6 @@ final class Dialler {
                 .toList();
     }
 
-    /** Whether there is an address at which nobody has answered, in this run or in these earlier meetings. */
-    boolean hasUnmetPeer(List<Contact> met) {
-        return routes.stream()
-                .anyMatch(route -> route.name == null
-                        && met.stream().noneMatch(contact -> contact.address().equals(route.address)));
-    }
-
-    /** Whether it has answered at one of these. */
-    boolean hasReachedAt(String name, List<String> addresses) {
-        return routes.stream().anyMatch(route -> name.equals(route.name) && addresses.contains(route.address));
-    }
-
     boolean hasReached(String name) {
         return routes.stream().anyMatch(route -> name.equals(route.name));
     }

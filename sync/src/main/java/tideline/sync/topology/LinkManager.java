@@ -98,8 +98,7 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
             SessionFactory sessionFactory,
             StreamTree tree,
             ReplicaStateTracker stateTracker,
-            Scrubber scrubber,
-            SnapshotInstallation installation) {
+            Scrubber scrubber) {
         this.env = env;
         this.local = local;
         this.fleet = fleet;
@@ -122,8 +121,7 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
 
         heartbeats = new HeartbeatSender(env);
 
-        snapshotAcceptance = new SnapshotAcceptance(
-                env, dialler, neighbourDialler, fleet, memory.depots(), new TrainsTurn(env, installation));
+        snapshotAcceptance = new SnapshotAcceptance(env, dialler, memory.depots());
         neighboursFound(List.of());
     }
 
@@ -165,12 +163,11 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
         depotSwitch.tick(table.depots());
         contacts.tick(table);
 
-        env.mapGrowth().review(env.newest(), memory.depots().names());
         if (env.isDepot()) {
             env.fleetTime().countVotes();
         }
         stuck.tick(table.sessions(), local.isDiskFull(), local.isInstalling());
-        snapshotAcceptance.tick(table.sessions(), isRestoring());
+        snapshotAcceptance.tick(table.sessions());
         prefixes.trim(env.nowMillis());
         if (fleetTracker != null) {
             fleetTracker.tick(table.sessions(), stateTracker.state(), local.unsentWrites());
@@ -187,6 +184,9 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
         }
         boolean isAwaited = !memory.roster().disksOf(name).isEmpty()
                 || memory.depots().names().contains(name)
+                || memory.roster().members().stream()
+                        .flatMap(member -> member.current().stream())
+                        .anyMatch(disk -> disk.contacts().contains(name))
                 || around.unansweredPeers().contains(name)
                 || stateTracker.waitingFor().stream().anyMatch(wait -> name.equals(wait.peer()));
         FleetView.Retirement outcome = fleetTracker.retire(name, isAwaited);
@@ -332,20 +332,12 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
     }
 
     @Override
-    public boolean isStranger(String caller) {
-        return snapshotAcceptance.isStranger(caller);
-    }
-
-    @Override
     public void beforeInstall() {
         table.sessions().forEach(session -> session.outbound().suspend(true));
     }
 
     @Override
     public void afterInstall(boolean installed) {
-        if (installed) {
-            snapshotAcceptance.onInstalled();
-        }
         for (Session session : table.sessions()) {
             session.outbound().suspend(false);
             if (installed) {
@@ -354,11 +346,6 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
                 session.told().sendMap(!session.isDepot() || !env.isDepot() || stateTracker.relaysWrites());
             }
         }
-    }
-
-    /** A depot that is only waiting for the answers to its roll call serves its peers as usual. */
-    private boolean isRestoring() {
-        return stateTracker.withholdsWord();
     }
 
     @Override
@@ -492,12 +479,7 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
 
     @Override
     public boolean settlesForSnapshotFrom(Session offering, long offeredMillis) {
-        return snapshotAcceptance.accepts(offering, offeredMillis, table.sessions(), isRestoring());
-    }
-
-    @Override
-    public boolean isSnapshotOverdueFrom(Session offering) {
-        return snapshotAcceptance.isOverdue(offering, table.sessions(), isRestoring());
+        return snapshotAcceptance.accepts(offering, offeredMillis, table.sessions());
     }
 
     /** A train that lists no depot has its snapshots from its parent. */

@@ -17,6 +17,7 @@ import tideline.sync.wire.Message.Tagged;
 public record Family(char letter, Class<? extends Tagged> type, Reader reader) {
     public static final List<Family> ALL = List.of(
             // One line for each family.
+            new Family('T', TrustMessage.class, TrustMessage::read),
             new Family('C', CreditMessage.class, CreditMessage::read),
             new Family('H', HealthMessage.class, HealthMessage::read),
             new Family('P', ParcelMessage.class, ParcelMessage::read),

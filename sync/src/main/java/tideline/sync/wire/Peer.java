@@ -28,6 +28,9 @@ public interface Peer {
 
     void send(Message message);
 
+    /** Called just before the peer is sent writes from before this position of the log, in any form. */
+    void willSendWrites(long logPosition);
+
     boolean isWritable();
 
     /** The peer's last word on how this link's bytes are reaching it. */

@@ -8,7 +8,7 @@ import tideline.base.bytes.MalformedException;
 import tideline.clock.ClockMap;
 
 /** Reads the kinds of field that several messages share, trusting none of them. */
-final class WireFields {
+public final class WireFields {
     /**
      * As many as fit in a message, whatever their ticks. Maps that were each taken at some depot come together into one, and
      * if that were refused, nothing would link again.
@@ -33,7 +33,7 @@ final class WireFields {
         return bounded(ClockMap.readChanges(base, in));
     }
 
-    static ClockMap bounded(ClockMap map) {
+    public static ClockMap bounded(ClockMap map) {
         MalformedException.unless(map.size() <= MAX_MAP_ENTRIES, "map is too large");
         return map;
     }

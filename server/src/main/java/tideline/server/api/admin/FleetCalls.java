@@ -16,7 +16,12 @@ import tideline.sync.model.ReplicaStatus;
 
 /** The calls in which a depot tells of the whole fleet. */
 public record FleetCalls(BlockingReplica replica) {
-    public record Listing(String depot, List<String> unreportedDepots, List<Row> replicas) {}
+    public record Listing(
+            String depot,
+            List<String> unreportedDepots,
+            int featureLevel,
+            List<String> featureLevelAwaits,
+            List<Row> replicas) {}
 
     public record Row(
             @ReplicaStatus.Inlined FleetView.Member member,
@@ -30,7 +35,9 @@ public record FleetCalls(BlockingReplica replica) {
                 .map(member ->
                         new Row(member, health.get(member.name()), HealthWarning.about(health.get(member.name()))))
                 .toList();
-        var listing = new Listing(view.depot(), view.unreportedDepots(), rows);
+        ReplicaStatus status = replica.status();
+        var listing = new Listing(
+                view.depot(), view.unreportedDepots(), status.featureLevel(), status.featureLevelAwaits(), rows);
         return JsonOutput.object(200, json -> JsonOutput.writeMembers(json, listing));
     }
 

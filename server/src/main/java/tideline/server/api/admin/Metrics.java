@@ -226,6 +226,10 @@ public final class Metrics {
                 each -> each);
         out.gauge("link_version", "The newest version of the protocol that it speaks.", status.linkVersion());
         out.gauge("min_peer_version", "The oldest that it serves.", status.minPeerVersion());
+        out.gauge(
+                "feature_level",
+                "The level that the fleet has reached. Below 1, a stolen train can forge any write.",
+                status.featureLevel());
         Map<String, Integer> versions = new TreeMap<>();
         status.absent().forEach(peer -> versions.put(peer.peer(), peer.version()));
         for (ReplicaStatus.Link link : status.links()) {

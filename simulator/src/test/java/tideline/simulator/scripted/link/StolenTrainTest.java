@@ -1,73 +1,118 @@
 package tideline.simulator.scripted.link;
 
-import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.RepeatedTest;
-import tideline.clock.ClockMap;
+import tideline.simulator.model.Violation;
 import tideline.simulator.scripted.Script;
+import tideline.simulator.world.DiskImage;
+import tideline.simulator.world.Forgery;
 import tideline.simulator.world.Machine;
-import tideline.sync.model.FleetView;
+import tideline.simulator.world.StolenTrain;
+import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.ReplicaState;
-import tideline.sync.model.Role;
-import tideline.sync.wire.Message;
-import tideline.sync.wire.ReportChanges;
-import tideline.sync.wire.Sighting;
 
-/** A certificate proves only a name. Whoever holds one can claim any role, and to be a new process on every link. */
+/** A thief with a train's certificate tries every forgery. The ledger fails the run if any replica takes one. */
 class StolenTrainTest extends Script {
-    @RepeatedTest(1)
-    void madeUpNamesAreNotListedWithoutEndAndPushOutNoRealOne() {
-        List<Machine> depots = addDepots(2);
-        fleet.addTrain("train-1", "depot-2");
-        fleet.converge();
-        fleet.runFor(ofSeconds(2));
+    private List<Machine> depots;
+    private Machine train;
+    private Machine neighbour;
 
-        var thief = new Thief(depots.getFirst(), Role.DEPOT, 1);
-        for (int instance = 1; instance <= 15; instance++) {
-            thief.say(new Message.Report(madeUpReport(instance)));
+    @RepeatedTest(SEEDS)
+    void noForgeryIsTakenByADepot() {
+        build(2);
+
+        tryEveryForgeryAt(depots.getFirst());
+    }
+
+    @RepeatedTest(SEEDS)
+    void noForgeryIsTakenByADepotThatIsCutOffWhileTheWritersGoOn() {
+        build(2);
+        fleet.network().isolate(depots.getLast());
+        keepWriting(train, depots.getFirst());
+
+        tryEveryForgeryAt(depots.getLast());
+    }
+
+    @RepeatedTest(SEEDS)
+    void noForgeryIsTakenByANeighbourInATunnel() {
+        build(1);
+        fleet.cutOffFromDepots(List.of(train, neighbour));
+        keepWriting(train, neighbour);
+
+        tryEveryForgeryAt(neighbour);
+    }
+
+    @RepeatedTest(SEEDS)
+    void aDepotThatHasForgottenTheFeatureLevelTakesNoForgedWrite() {
+        build(1);
+        Machine depot = depots.getFirst();
+        fleet.cutOffFromDepots(List.of(train, neighbour));
+        depot.restore(DiskImage.blank());
+        depot.start();
+        fleet.runFor(ofSeconds(1));
+        save(depot, 1);
+        depot.restartWith(depot.settings());
+        assertEquals(ReplicaState.RESTORING, depot.state());
+
+        for (Forgery forgery : List.of(Forgery.NEXT_TICK, Forgery.NEW_CLOCK, Forgery.PARCEL, Forgery.SNAPSHOT)) {
+            tryAt(depot, forgery, ProtocolVersions.NEWEST);
         }
-        fleet.runFor(ofSeconds(3));
+        finish();
+    }
 
-        for (Machine depot : depots) {
-            List<String> listed = depot.replica().fleetView().orElseThrow().replicas().stream()
-                    .map(FleetView.Member::name)
-                    .toList();
-            assertEquals(ReportChanges.MOST_SIGHTINGS, listed.size());
-            assertTrue(listed.containsAll(List.of("depot-1", "depot-2", "train-1")));
+    /** The control, which shows that the forgeries are well formed and that the ledger sees them. */
+    @RepeatedTest(1)
+    void withoutCertificatesEachForgeryOfAWriteSucceeds() {
+        for (Forgery forgery : List.of(
+                Forgery.NEXT_TICK,
+                Forgery.PARCEL,
+                Forgery.NEW_CLOCK,
+                Forgery.TAKEN_CLOCK_ID,
+                Forgery.SELF_SIGNED_MAP)) {
+            startAfresh();
+            Machine depot = fleet.addDepot("depot-1");
+            Machine writer = fleet.addTrain("train-1", "depot-1");
+            fleet.converge();
+            save(writer, 3);
+            fleet.converge();
+
+            var violation =
+                    assertThrows(Violation.class, () -> tryAt(depot, forgery, ProtocolVersions.NEWEST), forgery.name());
+            assertTrue(violation.getMessage().contains("nobody made"), forgery + ": " + violation.getMessage());
         }
     }
 
-    @RepeatedTest(1)
-    void aPeerThatKeepsDiallingAsANewProcessHoldsFewLeasesAndOnlyForAMinuteAfterwards() {
-        Machine depot = addDepotWithWitness();
+    private void build(int depotCount) {
+        fleet.issueCertificates();
+        depots = addDepots(depotCount);
+        fleet.neighbours(List.of("train-1", "train-2"));
+        train = fleet.addTrain("train-1", "depot-1");
+        neighbour = fleet.addTrain("train-2", "depot-1");
         fleet.converge();
-        save(depot, 50);
+        fleet.machines().forEach(machine -> save(machine, 3));
         fleet.converge();
-
-        for (int instance = 1; instance <= 200; instance++) {
-            var thief = new Thief(depot, Role.TRAIN, instance);
-            thief.say(new Message.Request(1, ClockMap.EMPTY, ClockMap.EMPTY, 0, 0));
-            fleet.runFor(ofMillis(50));
-            thief.hangUp();
-        }
-        assertEquals(4, depot.status().log().leases());
-
-        fleet.runFor(ofSeconds(61));
-        assertEquals(0, depot.status().log().leases());
     }
 
-    private static ReportChanges madeUpReport(int instance) {
-        var build = new Sighting.Build(Role.TRAIN, 0, 3, null);
-        var progress = new Sighting.Progress(ReplicaState.CURRENT, 0, 0, null);
-        List<Sighting> sightings = IntStream.range(0, ReportChanges.MOST_SIGHTINGS - 100)
-                .mapToObj(i -> "a".repeat(50) + i + "-" + instance)
-                .map(name -> new Sighting(name, Sighting.Presence.GONE, 0, build, progress))
-                .toList();
-        return new ReportChanges("stolen", new ReportChanges.Edition(instance, 1), 0, 0, List.of(), sightings);
+    private void tryEveryForgeryAt(Machine victim) {
+        assertTrue(StolenTrain.isGuarded(fleet, victim));
+        for (Forgery forgery : Forgery.values()) {
+            tryAt(victim, forgery, ProtocolVersions.OLDEST);
+            tryAt(victim, forgery, ProtocolVersions.NEWEST);
+        }
+        finish();
+    }
+
+    private void tryAt(Machine victim, Forgery forgery, int version) {
+        String name = "stolen-" + fleet.nowMillis();
+        var thief = new StolenTrain(fleet, victim, name, forgery, version);
+        fleet.runUntil(thief::hasForged);
+        fleet.runFor(ofSeconds(8));
+        thief.hangUp();
+        fleet.revokeWithNewDigest(name);
     }
 }

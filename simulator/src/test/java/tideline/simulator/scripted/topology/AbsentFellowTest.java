@@ -250,21 +250,6 @@ class AbsentFellowTest extends Script {
         finish();
     }
 
-    /** A thief's may lead to a map that nobody has, so no honest source could ever finish it. */
-    @RepeatedTest(SEEDS)
-    void whatARevokedTrainHadSentOfASnapshotIsThrownAway() {
-        Machine train = sendSomeOfASnapshot();
-        Machine depot = fleet.at("depot-2");
-        fleet.network().isolate(train);
-        fleet.runFor(ofSeconds(15));
-        assertTrue(depot.disk().list().contains(STAGED));
-
-        fleet.revokeWithNewDigest(train.certificate());
-        fleet.runFor(ofSeconds(5));
-
-        assertFalse(depot.disk().list().contains(STAGED));
-    }
-
     /** A thief may have sent the pieces before, with other definitions. */
     @RepeatedTest(SEEDS)
     void aDepotHasEachPieceOfASnapshotDefineItsOwnClocks() {

@@ -25,6 +25,7 @@ class FailedSourceTest extends Script {
     private Machine depot;
     private Machine train;
     private Machine farTrain;
+    private Machine settling;
     private Runnable fellowLinks;
     private Runnable trainArrives;
     private Runnable farTrainArrives;
@@ -37,7 +38,7 @@ class FailedSourceTest extends Script {
         depot = fleet.addDepot("depot-2", "depot-1");
         train = fleet.addTrain("train-1", "depot-1", "depot-2");
         farTrain = fleet.addTrain("train-2", "depot-1", "depot-2");
-        Machine settling = addSettlingDepot("depot-1");
+        settling = addSettlingDepot("depot-1");
         fleet.converge();
         fellowLinks = fleet.network().separate(fellow, depot);
         trainArrives = fleet.network().separate(train, depot);
@@ -127,6 +128,9 @@ class FailedSourceTest extends Script {
 
     @RepeatedTest(SEEDS)
     void aDamagedTrainDoesNotKeepOutOneThatIsFurtherAway() {
+        fleet.scrap(fellow);
+        fleet.retire("depot-1", depot);
+        fleet.retire(settling.toString(), depot);
         damage(train);
         fleet.network().setRoute(depot, farTrain, new NetworkRoute(200, 1_000, 1 << 20));
         trainArrives.run();
@@ -135,6 +139,15 @@ class FailedSourceTest extends Script {
         farTrainArrives.run();
 
         assertDepotCatchesUpWithin(ofSeconds(55));
+    }
+
+    @RepeatedTest(SEEDS)
+    void aTrainsSnapshotIsNotTakenWhileADepotIsOutOfReach() {
+        trainArrives.run();
+        fleet.runFor(ofSeconds(120));
+
+        assertEquals(0, scans());
+        finish();
     }
 
     @RepeatedTest(SEEDS)

@@ -23,6 +23,7 @@ import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
 import tideline.store.api.StoreDamagedException;
+import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.ReplicaEvent;
 import tideline.sync.model.ReplicaSettings;
 import tideline.sync.model.ReplicaState;
@@ -326,41 +327,26 @@ class NeighboursTest extends Yard {
 
     /** Such a caller may be a thief, whose snapshot could erase what only the parent has. */
     @RepeatedTest(SEEDS)
-    void aParentTakesAnUnnamedCallersSnapshotOnlyOnceItIsWithItsDepot() {
+    void aParentThatListsADepotTakesNoSnapshotFromItsChild() {
         fleet.loseOutboxesWithLogs();
-        Runnable couple = loseUnsentWriteOfUnnamedCoach();
-        Runnable exit = fleet.network().separate(fleet.at("engine"), depot);
-        couple.run();
-        fleet.runFor(ofSeconds(60));
+        loseUnsentWriteOfUnnamedCoach().run();
+
+        fleet.runFor(ofSeconds(120));
+
         assertNull(read(fleet.at("engine"), "crack"));
-
-        exit.run();
-        fleet.runFor(ofSeconds(60));
-
-        assertNotNull(read(depot, "crack"));
+        assertEquals(0, fleet.at("engine").status().received().snapshots());
     }
 
-    /** The coach has had that write, but a thief's map would look the same. */
     @RepeatedTest(SEEDS)
-    void aParentTakesNoUnnamedCallersSnapshotThatNamesItsUnsentWrite() {
+    void aChildOfThePreviousReleaseStillHandsOverItsOnlyCopiesBySnapshot() {
         fleet.loseOutboxesWithLogs();
+        fleet.speak(ProtocolVersions.OLDEST);
         Runnable couple = loseUnsentWriteOfUnnamedCoach();
-        Machine engine = fleet.at("engine");
+        fleet.at("engine").restartSpeaking(ProtocolVersions.NEWEST);
         couple.run();
-        fleet.runFor(ofSeconds(5));
-        fleet.network().setRoute(engine, depot, new NetworkRoute(4_000, 10_000, 65_536));
-        List<Long> unsentAtInstalls = new ArrayList<>();
-        fleet.listen((machine, event) -> {
-            if (machine == engine && event instanceof ReplicaEvent.InstallBegun) {
-                unsentAtInstalls.add(engine.status().unsentWrites());
-            }
-        });
-        fleet.runFor(ofSeconds(3));
-        save(engine, 1);
 
-        fleet.runFor(ofSeconds(90));
+        fleet.runFor(ofSeconds(60));
 
-        assertEquals(List.of(0L), unsentAtInstalls);
         assertNotNull(read(depot, "crack"));
     }
 

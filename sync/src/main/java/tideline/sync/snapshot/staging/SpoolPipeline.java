@@ -38,9 +38,6 @@ final class SpoolPipeline {
     private final Consumer<DiscardReason> onFailure;
     private final List<Unwritten> unwritten = new ArrayList<>();
 
-    /** What the next rewind first does with the file, in order. They are kept if a later rewind takes its place. */
-    private final List<Consumer<TransferSpool>> swaps = new ArrayList<>();
-
     private SpoolLoader loader;
     private long written;
     private Loaded loaded = Loaded.NOTHING;
@@ -72,12 +69,6 @@ final class SpoolPipeline {
         loaded = Loaded.NOTHING;
         rewind = new Rewind(keptEntries, then);
         pump();
-    }
-
-    /** As {@link #rewind}, with another file. */
-    void swap(Consumer<TransferSpool> how, long keptEntries, Consumer<TransferPosition> then) {
-        swaps.add(how);
-        rewind(keptEntries, then);
     }
 
     long generation() {
@@ -157,27 +148,21 @@ final class SpoolPipeline {
         SpoolLoader old = loader;
         loader = new SpoolLoader(env, spool);
         writing = true;
-        List<Consumer<TransferSpool>> first = List.copyOf(swaps);
-        swaps.clear();
-        offload(Lane.BULK, () -> cut(old, first, wanted.keptEntries()), () -> writing = false, position -> {
+        offload(Lane.BULK, () -> cut(old, wanted.keptEntries()), () -> writing = false, position -> {
             rewind = null;
             written = position.entries();
             wanted.then().accept(position);
         });
     }
 
-    private TransferPosition cut(SpoolLoader old, List<Consumer<TransferSpool>> first, long keptEntries) {
+    private TransferPosition cut(SpoolLoader old, long keptEntries) {
         TransferPosition position = new TransferPosition(env.lineage());
         try {
-            if (!first.isEmpty()) {
-                old.discard();
-                first.forEach(swap -> swap.accept(spool));
-            }
             if (keptEntries > 0) {
                 spool.keepFirst(keptEntries, position::advance);
             }
             if (position.entries() == 0) {
-                discard(first.isEmpty() ? old : new SpoolLoader(env, spool));
+                discard(old);
             }
             return position;
         } finally {

@@ -26,7 +26,6 @@ public final class StagedTransfer {
     private final IdleTime idleTime;
     private TransferPosition position;
     private boolean rewinding;
-    private int parked;
     private int timesStale;
     private long begunMillis = Long.MIN_VALUE;
 
@@ -43,10 +42,8 @@ public final class StagedTransfer {
         position = new TransferPosition(env.lineage());
         idleTime = new IdleTime(env);
         List<String> files = env.storage().disk().list();
-        if (files.stream().anyMatch(file -> file.startsWith(TransferSpool.PARKED))) {
-            parked = 1;
-            unpark();
-        } else if (files.contains(TransferSpool.FILE)) {
+        files.stream().filter(TransferSpool::isLeftover).forEach(env.storage().disk()::delete);
+        if (files.contains(TransferSpool.FILE)) {
             keepFirst(Long.MAX_VALUE);
         } else {
             // The store may still have files of a spool that is gone.
@@ -218,24 +215,6 @@ public final class StagedTransfer {
     /** Frees its space for clients' writes. No other is begun until there is more room, or a while has passed. */
     public void giveWay() {
         fail(DiscardReason.DISK_FULL);
-    }
-
-    /** Keeps it on the disk, and makes way for another. */
-    public void park() {
-        int place = parked++;
-        position = new TransferPosition(env.lineage());
-        rewinding = false;
-        pipeline.swap(spool -> spool.park(place), 0, _ -> {});
-    }
-
-    /** Throws away whatever has been staged since, and takes up the last that was parked as a restart would. */
-    public void unpark() {
-        int place = --parked;
-        pipeline.swap(spool -> spool.unpark(place), Long.MAX_VALUE, beginRewind());
-    }
-
-    public int parked() {
-        return parked;
     }
 
     /** Another may be begun at once. */

@@ -9,7 +9,6 @@ import tideline.base.bytes.ByteWriter;
 import tideline.base.bytes.MalformedException;
 import tideline.base.disk.Disk;
 import tideline.base.disk.FramedFile;
-import tideline.sync.host.DiskRoom;
 import tideline.sync.wire.Message;
 
 /**
@@ -20,7 +19,6 @@ import tideline.sync.wire.Message;
  */
 final class TransferSpool {
     static final String FILE = "incoming-snapshot";
-    static final String PARKED = "incoming-parked";
 
     /** @param next the offset of the entry after it */
     record Found(SpoolEntry entry, long next) {}
@@ -30,6 +28,11 @@ final class TransferSpool {
 
     TransferSpool(Disk disk) {
         this.disk = disk;
+    }
+
+    /** Release 0.3.0 set transfers aside under these names, and noted who had sent them. */
+    static boolean isLeftover(String name) {
+        return name.startsWith("incoming-parked") || name.equals("incoming-caller");
     }
 
     void append(List<SpoolEntry> entries) {
@@ -62,32 +65,6 @@ final class TransferSpool {
     void delete() {
         close();
         disk.delete(FILE);
-    }
-
-    /** Sets it aside, and leaves none. */
-    void park(int place) {
-        move(FILE, parkedAt(place));
-    }
-
-    /** Puts that one back, if there is any. The first is a fellow's, and no train's outlasts it. */
-    void unpark(int place) {
-        delete();
-        if (place == 0) {
-            disk.list().stream().filter(name -> name.startsWith(PARKED + "-")).forEach(disk::delete);
-        }
-        move(parkedAt(place), FILE);
-    }
-
-    private static String parkedAt(int place) {
-        return place == 0 ? PARKED : PARKED + "-" + place;
-    }
-
-    /** With no room even for that, it is given up. */
-    private void move(String from, String to) {
-        close();
-        if (disk.list().contains(from) && !DiskRoom.suffices(() -> disk.rename(from, to))) {
-            disk.delete(from);
-        }
     }
 
     private void close() {

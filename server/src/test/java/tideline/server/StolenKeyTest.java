@@ -1,0 +1,164 @@
+package tideline.server;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static tideline.server.TestServer.eventually;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tideline.clock.Clock;
+import tideline.clock.Lineage;
+import tideline.clock.Tag;
+import tideline.server.Config.Security;
+import tideline.server.certs.CertificateAuthority;
+import tideline.server.certs.CertificateTerms;
+import tideline.sync.model.Role;
+
+/** The guards against a stolen train, with real certificates and signatures. The simulator tries many more forgeries. */
+class StolenKeyTest {
+    private static final String CONFIRMED = "?wait_for=peer&timeout=60s";
+
+    @TempDir
+    Path dir;
+
+    private CertificateAuthority authority;
+
+    @BeforeEach
+    void makeAuthority() throws Exception {
+        authority = CertificateAuthority.create(dir.resolve("certs"), "fleet");
+    }
+
+    @Test
+    void aThiefsOwnWriteIsTakenAndOneUnderAnotherTrainsNextTagIsNot() throws Exception {
+        try (var depot = start("depot-1", Role.DEPOT);
+                var train = start("train-1", Role.TRAIN, depot.listenAddress())) {
+            Tag last = Lineage.parse(train.put(note("before") + CONFIRMED, "{}").tag());
+            awaitLevel(depot, 1);
+            try (var thief = new Forger(depot, issue("stolen"))) {
+                assertTrue(thief.upload(Forger.opening(clockOfThief(1), "own")));
+            }
+            try (var thief = new Forger(depot, issue("stolen"))) {
+                thief.push(List.of(thief.blockOf(List.of(Forger.put(last.clock(), last.tick() + 1, 1, "forged")))
+                        .bytes()));
+                thief.awaitRequestForSignature();
+
+                train.put(note("after") + CONFIRMED, "{}").expect(200);
+            }
+
+            eventually("the real write is shown", () -> depot.get(note("after")).status() == 200);
+            depot.get(note("own")).expect(200);
+            assertNotEquals(200, depot.get(note("forged")).status());
+        }
+    }
+
+    @Test
+    void aThiefAddsAtMost64HeadsToTheMapAndKeepsNoHonestWriterOut() throws Exception {
+        try (var depot = start("depot-1", Role.DEPOT)) {
+            awaitLevel(depot, 1);
+            try (var thief = new Forger(depot, issue("stolen"))) {
+                for (int number = 1; number <= 64; number++) {
+                    assertTrue(thief.upload(Forger.opening(clockOfThief(number), "n" + number)));
+                }
+            }
+            for (Clock more : List.of(clockOfThief(65), new Clock(Clock.idFor("x", 1), "x", List.of()))) {
+                try (var thief = new Forger(depot, issue("stolen"))) {
+                    thief.push(List.of(Forger.opening(more, "more")));
+                    thief.awaitRequestForSignature();
+                }
+            }
+
+            try (var train = start("train-1", Role.TRAIN, depot.listenAddress())) {
+                train.put(note("honest") + CONFIRMED, "{}").expect(200);
+                eventually("it is shown", () -> depot.get(note("honest")).status() == 200);
+            }
+            assertEquals(
+                    65, depot.get("/v1/status").json().get("clock_map_entries").asInt());
+        }
+    }
+
+    @Test
+    void aTrainRefillsTheOnlyDepotWithWritesThatItsRevokedKeySignedFor() throws Exception {
+        try (var depot = start("depot-1", Role.DEPOT);
+                var train = start("train-1", Role.TRAIN, depot.listenAddress())) {
+            awaitLevel(train, 1);
+            depot.put(note("last") + CONFIRMED, "{}").expect(200);
+        }
+        Files.move(dir.resolve("depot-1"), dir.resolve("lost disk"));
+        authority.revoke(List.of("depot-1"));
+        Config usual = config("depot-1", Role.DEPOT, issue("depot-1"));
+
+        try (var depot = new TestServer(withoutNewFleet(usual));
+                var _ = start("train-1", Role.TRAIN, depot.listenAddress())) {
+            eventually("the write is back", () -> depot.get(note("last")).status() == 200);
+        }
+    }
+
+    @Test
+    void theFeatureLevelWaitsForEveryDepotsRoleAndThenRisesWithNoRestart() throws Exception {
+        // As an authority of the previous release, which gave no roles, would have it.
+        Files.writeString(dir.resolve("certs/issued.txt"), "1f york\n", StandardOpenOption.APPEND);
+        try (var york = start("york", Role.DEPOT);
+                var depot = start("depot-1", Role.DEPOT, york.listenAddress());
+                var train = start("train-1", Role.TRAIN, depot.listenAddress())) {
+            eventually(
+                    "it says whom it waits for",
+                    () -> depot.get("/v1/fleet")
+                            .json()
+                            .get("feature_level_awaits")
+                            .toString()
+                            .equals("[\"york\"]"));
+            awaitLevel(train, 0);
+
+            authority.issue("york", new CertificateTerms.Request(Role.DEPOT, null, null));
+
+            awaitLevel(train, 1);
+            york.put(note("after"), "{}").expect(200);
+            eventually("the depots still link", () -> train.get(note("after")).status() == 200);
+        }
+    }
+
+    private static Clock clockOfThief(long number) {
+        return new Clock(Clock.idFor("stolen", number * 0x9E3779B97F4A7C15L), "stolen", List.of());
+    }
+
+    private static void awaitLevel(TestServer replica, int level) throws Exception {
+        eventually(
+                "it is at level " + level,
+                () -> replica.get("/v1/status").json().get("feature_level").asInt() == level);
+    }
+
+    private Path issue(String name) throws Exception {
+        return authority.issue(name, List.of(), Duration.ofDays(1));
+    }
+
+    private TestServer start(String name, Role role, String... peers) throws Exception {
+        Config config = config(name, role, issue(name), peers);
+        return new TestServer(peers.length == 0 ? config : withoutNewFleet(config));
+    }
+
+    private Config config(String name, Role role, Path tls, String... peers) {
+        return TestServer.config(dir, name, role, new Security(tls, false, null, false), peers);
+    }
+
+    private static Config withoutNewFleet(Config usual) {
+        return new Config(
+                usual.replica().withNewFleet(false),
+                usual.data(),
+                usual.http(),
+                usual.listen(),
+                Duration.ofHours(6),
+                1L << 30,
+                usual.security());
+    }
+
+    private static String note(String id) {
+        return "/v1/records/notes/" + id;
+    }
+}

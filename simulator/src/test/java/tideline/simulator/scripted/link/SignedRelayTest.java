@@ -1,0 +1,172 @@
+package tideline.simulator.scripted.link;
+
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import org.junit.jupiter.api.RepeatedTest;
+import tideline.simulator.scripted.Script;
+import tideline.simulator.world.DiskImage;
+import tideline.simulator.world.Machine;
+import tideline.sync.model.ReplicaEvent;
+import tideline.sync.model.ReplicaState;
+
+/** Honest trains still carry everybody's writes, in a fleet that demands signatures. */
+class SignedRelayTest extends Script {
+    private static final String SIGNED_MAPS = "signed-maps";
+
+    private Machine near;
+    private Machine far;
+    private Machine train;
+
+    @RepeatedTest(SEEDS)
+    void aTrainCarriesSettledWritesToADepotThatIsCutOffThoughItLosesPowerAsTheLastArrives() {
+        cutOffAThirdDepot();
+        writeUnderSeveralClocks(near);
+        runUntilCaughtUp(train);
+        train.cutPower();
+
+        goToTheFarDepot();
+
+        fleet.runUntil(() -> far.shown().containsAll(train.held()));
+        assertTrue(far.shown().containsAll(near.held()));
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void aTrainCarriesABacklogWhoseWriterRestartedWhileItWasAway() {
+        cutOffAThirdDepot();
+        Runnable back = fleet.network().isolate(train);
+        writeUnderSeveralClocks(near);
+        back.run();
+        runUntilCaughtUp(train);
+
+        goToTheFarDepot();
+
+        fleet.runUntil(() -> far.shown().containsAll(near.held()));
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void aTrainThatHasLostItsSignedMapsHasThemSignedAgain() {
+        cutOffAThirdDepot();
+        writeUnderSeveralClocks(near);
+        runUntilCaughtUp(train);
+        loseSignedMaps();
+        fleet.runFor(ofSeconds(15));
+
+        goToTheFarDepot();
+
+        fleet.runUntil(() -> far.shown().containsAll(near.held()));
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void writesThatNobodySignsForWaitForAnOperatorWhileTheTrainsOwnAreKept() {
+        cutOffAThirdDepot();
+        save(near, 5);
+        runUntilCaughtUp(train);
+        fleet.network().isolate(near);
+        loseSignedMaps();
+        goToTheFarDepot();
+        fleet.runFor(ofSeconds(45));
+
+        assertFalse(far.held().containsAll(near.held()));
+        assertEquals(0, train.status().unsentWrites());
+        assertTrue(wasReported(ReplicaEvent.WritesUnsigned.class));
+        far.acceptLoss();
+        fleet.runUntil(() -> far.shown().containsAll(train.held()));
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void aTrainDeliversTheInterleavedWritesOfANeighbourThatIsThenScrapped() {
+        fleet.issueCertificates();
+        near = addDepots(2).getFirst();
+        fleet.neighbours(List.of("train-1", "train-2"));
+        train = fleet.addTrain("train-1", "depot-1");
+        Machine neighbour = fleet.addTrain("train-2", "depot-1");
+        fleet.converge();
+        Runnable back = fleet.cutOffFromDepots(List.of(train, neighbour));
+        for (int turn = 0; turn < 4; turn++) {
+            save(train, 2);
+            runUntilCaughtUp(neighbour);
+            save(neighbour, 2);
+            runUntilCaughtUp(train);
+        }
+        fleet.scrap(neighbour);
+
+        back.run();
+
+        fleet.runUntil(() -> near.shown().containsAll(neighbour.held()));
+    }
+
+    @RepeatedTest(SEEDS)
+    void aTrainRefillsTheOnlyDepotFromItsLog() {
+        refillTheOnlyDepot(false);
+    }
+
+    @RepeatedTest(SEEDS)
+    void aTrainRefillsTheOnlyDepotFromItsSnapshot() {
+        refillTheOnlyDepot(true);
+    }
+
+    private void refillTheOnlyDepot(boolean isLogCut) {
+        fleet.issueCertificates();
+        near = fleet.addDepot("depot-1");
+        train = fleet.addTrain("train-1", "depot-1");
+        fleet.converge();
+        writeUnderSeveralClocks(near);
+        save(train, 3);
+        fleet.converge();
+        fleet.runFor(isLogCut ? BEYOND_RETENTION : ofSeconds(1));
+
+        near.restore(DiskImage.blank());
+        near.start();
+
+        fleet.runUntil(() -> near.state() == ReplicaState.CURRENT);
+        assertEquals(train.held(), near.held());
+        assertEquals(isLogCut, snapshotsInstalled() > 0);
+    }
+
+    private void cutOffAThirdDepot() {
+        fleet.issueCertificates();
+        List<Machine> depots = addDepots(3);
+        near = depots.getFirst();
+        far = depots.getLast();
+        train = fleet.addTrain("train-1", "depot-1", "depot-3");
+        fleet.converge();
+        fleet.network().separate(far, near);
+        fleet.network().separate(far, depots.get(1));
+        fleet.network().separate(far, train);
+    }
+
+    private void writeUnderSeveralClocks(Machine writer) {
+        for (int run = 0; run < 3; run++) {
+            writer.restartWith(writer.settings());
+            save(writer, 3);
+        }
+    }
+
+    private void loseSignedMaps() {
+        train.kill();
+        assertTrue(train.disk().list().contains(SIGNED_MAPS));
+        train.disk().delete(SIGNED_MAPS);
+        train.start();
+    }
+
+    private void goToTheFarDepot() {
+        train.kill();
+        fleet.network().heal();
+        fleet.machines().stream()
+                .filter(other -> other != far && other != train)
+                .forEach(other -> {
+                    fleet.network().separate(far, other);
+                    fleet.network().separate(train, other);
+                });
+        train.start();
+        save(train, 2);
+    }
+}

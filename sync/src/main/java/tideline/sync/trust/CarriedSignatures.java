@@ -1,0 +1,91 @@
+package tideline.sync.trust;
+
+import java.util.List;
+import tideline.clock.CausalContext;
+import tideline.clock.Clock;
+import tideline.clock.ClockMap;
+import tideline.sync.host.Environment;
+import tideline.sync.host.Lane;
+import tideline.sync.host.Signatures;
+
+/**
+ * The signed maps that a train keeps, by which it can hand others' writes to a neighbour, or to a depot that is cut off.
+ * A depot sends one ahead of all writes. This class sheds those that are no longer needed, and says what to ask a depot for
+ * when some are missing. On the loop.
+ */
+final class CarriedSignatures {
+    /** More than a fleet opens while a log lasts. */
+    private static final int MOST_ANCESTORS = 20_000;
+
+    /** The last map of a depot's heads, one of their ancestors, and a few to spare. */
+    private static final int FEW_MAPS = 4;
+
+    private final Environment env;
+    private final SignedMaps maps = new SignedMaps();
+    private final SignedMapFile file;
+
+    CarriedSignatures(Environment env) {
+        this.env = env;
+        file = new SignedMapFile(env.storage().disk());
+        file.load().forEach(maps::replaceWith);
+    }
+
+    SignedMaps maps() {
+        return maps;
+    }
+
+    /** The commit lane works in order, so the map is on the disk before the writes that follow it. */
+    void keep(SignedMap signed, boolean isFromDepot) {
+        if (isFromDepot) {
+            maps.replaceWith(signed);
+        } else if (!maps.add(signed)) {
+            return;
+        }
+        List<SignedMap> all = maps.all();
+        env.runRetryable(Lane.COMMIT, "saving a signed map", () -> file.save(all), _ -> {});
+        env.changed();
+    }
+
+    /** As the fleet begins to demand signatures. Until then neighbours took this train's writes without any. */
+    void signOwnWrites(Signatures signatures) {
+        ClockMap own = ClockMap.of(inLog().heads().stream()
+                .filter(tag -> Clock.isBound(tag.clock(), env.name()))
+                .limit(SignedMap.MOST_OWN_CLOCKS)
+                .toList());
+        if (!own.isEmpty() && env.settings().hasNeighbours()) {
+            keep(SignedMap.sign(own, signatures), false);
+        }
+    }
+
+    /** Sheds what it can. Returns the writes that a depot should sign in one map, which are usually none. */
+    ClockMap review() {
+        ClockMap needed = inLog();
+        maps.retainFor(tag -> needed.headTick(tag.clock()) > 0 || !env.logged().covers(tag));
+        List<SignedMap> all = maps.all();
+        boolean lacksAny = needed.notPlainlyIn(maps.byDepots()).heads().stream()
+                .anyMatch(tag -> !Clock.isBound(tag.clock(), env.name()));
+        if (!lacksAny && all.size() <= FEW_MAPS) {
+            return ClockMap.EMPTY;
+        }
+        ClockMap heads = all.reversed().stream()
+                .filter(signed -> signed.isByDepot()
+                        && 2 * signed.writes().size() >= env.newest().size())
+                .map(SignedMap::writes)
+                .findFirst()
+                .orElse(ClockMap.EMPTY);
+        return needed.notPlainlyIn(heads);
+    }
+
+    /** The heads, and the earlier clocks that the log has writes of. */
+    private ClockMap inLog() {
+        return env.newest()
+                .union(ancestorsBeyond(env.causalContext(env.log().extent().oldest()), env.newest()));
+    }
+
+    /** The last ticks of the earlier clocks that lie between what is held and a map's heads. */
+    static ClockMap ancestorsBeyond(CausalContext held, ClockMap newest) {
+        return ClockMap.of(held.someClocksMissing(newest.heads(), MOST_ANCESTORS).stream()
+                .flatMap(clock -> clock.parents().stream())
+                .toList());
+    }
+}

@@ -1,0 +1,69 @@
+package tideline.sync.trust;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import tideline.sync.host.Environment;
+import tideline.sync.link.Session;
+
+/**
+ * The signed maps that one train has shown on its link, and when each begins to count.
+ *
+ * <p>A signed map says that writes exist, and not what they are, so a thief could send others under their tags. It
+ * therefore counts only once this replica's usual sources have had their chance to bring those writes. That leaves a train's
+ * word for when there is nothing better: at a depot that is cut off, and from the neighbour that a train follows. On the loop.
+ */
+final class ShownMaps {
+    /** Long enough for a write to cross the links between depots. */
+    private static final long SOURCES_LEAD_MILLIS = 3_000;
+
+    private static final int MOST_PENDING = 256;
+    private static final int FEW_MAPS = 16;
+
+    private record Pending(long arrivedMillis, SignedMap signed) {}
+
+    private final Environment env;
+    private final Session train;
+    private final List<Session> links;
+    private final Deque<Pending> pending = new ArrayDeque<>();
+    private final SignedMaps counted = new SignedMaps();
+
+    /** @param links kept up to date by the caller */
+    ShownMaps(Environment env, Session train, List<Session> links) {
+        this.env = env;
+        this.train = train;
+        this.links = links;
+    }
+
+    SignedMaps counted() {
+        return counted;
+    }
+
+    void add(SignedMap signed) {
+        if (pending.size() == MOST_PENDING) {
+            // The latest is most like the one before it, which then has nothing of its own to say.
+            pending.removeLast();
+        }
+        pending.add(new Pending(env.nowMillis(), signed));
+        review();
+    }
+
+    void review() {
+        while (pending.peek() instanceof Pending next
+                && links.stream().filter(this::isBetterSource).allMatch(source -> hasHadItsChance(source, next))) {
+            if (counted.add(pending.remove().signed()) && counted.all().size() > FEW_MAPS) {
+                counted.retainFor(tag -> !env.logged().covers(tag));
+            }
+        }
+    }
+
+    private boolean isBetterSource(Session other) {
+        return env.isDepot() || (other.isWanted() && !train.isWanted());
+    }
+
+    private boolean hasHadItsChance(Session source, Pending map) {
+        return env.nowMillis() - map.arrivedMillis() >= SOURCES_LEAD_MILLIS
+                && (source.inbound().hasFailed()
+                        || source.inbound().missingWrites() <= env.tuning().liveWrites());
+    }
+}

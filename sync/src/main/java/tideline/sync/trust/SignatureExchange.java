@@ -1,0 +1,218 @@
+package tideline.sync.trust;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tideline.clock.ClockMap;
+import tideline.log.outbox.Parcel;
+import tideline.record.block.Block;
+import tideline.sync.host.Environment;
+import tideline.sync.host.FeatureLevel;
+import tideline.sync.host.Signatures;
+import tideline.sync.link.LinkFeature;
+import tideline.sync.link.Session;
+import tideline.sync.model.ReplicaEvent;
+import tideline.sync.wire.Message;
+import tideline.sync.wire.TrustMessage;
+import tideline.sync.wire.TrustMessage.LevelReached;
+import tideline.sync.wire.TrustMessage.SignatureWanted;
+import tideline.sync.wire.TrustMessage.Signed;
+
+/** One link's part in {@link Trust}: it passes the feature level and signed maps on, and checks what a train sends. */
+public final class SignatureExchange implements LinkFeature {
+    private static final long ASK_INTERVAL_MILLIS = 500;
+    private static final long REVIEW_INTERVAL_MILLIS = 10_000;
+    private static final long REPORT_AFTER_MILLIS = 15_000;
+
+    /** A peer offers a parcel or a snapshot again within this time, if it still has it. */
+    private static final long DECLINED_MILLIS = 5_000;
+
+    private final Environment env;
+    private final Trust trust;
+    private final Session session;
+    private final Consumer<Message> send;
+    private final SignedMapSender sender;
+    private final SignedMapCoder coder;
+    private final ShownMaps shown;
+    private final WriteCheck check;
+    private final StreamGuard stream;
+    private int toldLevel = -1;
+    private long nextAskMillis = Long.MIN_VALUE;
+    private long waitingSinceMillis;
+    private boolean hasReportedWait;
+
+    // The unsigned writes of the last parcel or snapshot that was declined, and until when they count as waiting.
+    private ClockMap declined = ClockMap.EMPTY;
+    private long declinedUntilMillis = Long.MIN_VALUE;
+
+    /** Whether an operator has said to take this link's writes without signatures. */
+    private boolean isWaived;
+
+    /** @param send takes every message for the peer */
+    public SignatureExchange(Trust trust, Session session, Consumer<Message> send) {
+        env = trust.env();
+        this.trust = trust;
+        this.session = session;
+        this.send = send;
+        sender = new SignedMapSender(env, trust, session, send);
+        coder = new SignedMapCoder(session.heard().announcement().newest());
+        shown = new ShownMaps(env, session, trust.sources());
+        check = new WriteCheck(env, session.link().name(), shown.counted(), trust.concurrentClocks());
+        stream = new StreamGuard(env, check, shown.counted(), directAuthor());
+        waitingSinceMillis = env.nowMillis();
+        trust.add(this);
+    }
+
+    @Override
+    public boolean on(Message.Tagged message) {
+        if (!(message instanceof TrustMessage known)) {
+            return false;
+        }
+        Signatures signatures = env.signatures();
+        switch (known) {
+            case LevelReached(int level) -> onLevel(level);
+            case Signed(var coded) when signatures != null -> onSigned(coded, signatures);
+            case SignatureWanted(var writes) when signatures != null -> sender.onWanted(writes, signatures);
+            case Signed _, SignatureWanted _ -> {}
+        }
+        return true;
+    }
+
+    @Override
+    public void pump() {
+        if (trust.isLevelKnown() && toldLevel < trust.level()) {
+            toldLevel = trust.level();
+            send.accept(new LevelReached(toldLevel));
+        }
+        if (env.signatures() == null) {
+            return;
+        }
+        if (session.isDepot()) {
+            pumpForDepot();
+            return;
+        }
+        if (session.link().isNeighbour()) {
+            sender.relay();
+        }
+        shown.review();
+        ClockMap unsigned = unsigned();
+        ask(unsigned);
+        waitingSinceMillis =
+                unsigned.isEmpty() || stream.hasMovedSince(waitingSinceMillis) ? env.nowMillis() : waitingSinceMillis;
+        if (!hasReportedWait && env.nowMillis() - waitingSinceMillis >= REPORT_AFTER_MILLIS) {
+            hasReportedWait = true;
+            env.report(new ReplicaEvent.WritesUnsigned(session.link().name()));
+        }
+    }
+
+    @Override
+    public void willSendWrites(long logPosition) {
+        if (env.signatures() instanceof Signatures signatures) {
+            sender.beforeWrites(logPosition, signatures);
+        }
+    }
+
+    @Override
+    public boolean mayLog(List<Block> blocks, Consumer<List<Block>> logPart) {
+        return !isChecked() || stream.allows(blocks, logPart);
+    }
+
+    @Override
+    public boolean mayClaim(ClockMap claimed) {
+        return !isChecked() || passes(check.unsignedInSnapshot(claimed, directAuthor()));
+    }
+
+    /** @param signer whose good signature the parcel has, if anybody's */
+    public boolean allows(Parcel parcel, @Nullable String signer) {
+        String author = signer != null ? signer : directAuthor();
+        return !isChecked()
+                || parcel.blocks().stream().allMatch(block -> passes(check.unsignedAmong(block.ranges(), author)));
+    }
+
+    /** Whether the peer's unsettled writes must come as parcels, because its stream cannot prove them. */
+    public boolean needsParcels() {
+        return isChecked() && (!env.isDepot() || !stream.unsigned().isEmpty());
+    }
+
+    @Override
+    public void close() {
+        trust.remove(this);
+    }
+
+    /** A thief must not talk a new disk into trusting it, so a train can only say that the level has risen. */
+    public void onLevel(int level) {
+        if (level > FeatureLevel.MIXED
+                || session.isDepot()
+                || (!env.isDepot() && env.settings().peers().isEmpty())) {
+            trust.raise(level);
+        }
+    }
+
+    Session session() {
+        return session;
+    }
+
+    /** Returns whether the peer's writes were waiting for a signature, as they no longer will on this link. */
+    boolean waiveIfWaiting() {
+        boolean wasWaiting = isChecked() && !unsigned().isEmpty();
+        isWaived |= wasWaiting;
+        return wasWaiting;
+    }
+
+    private boolean passes(ClockMap unsigned) {
+        if (!unsigned.isEmpty()) {
+            declined = unsigned;
+            declinedUntilMillis = env.nowMillis() + DECLINED_MILLIS;
+        }
+        return unsigned.isEmpty();
+    }
+
+    /** Some of the writes that are waiting for a signature, if any are. */
+    private ClockMap unsigned() {
+        return env.nowMillis() < declinedUntilMillis ? stream.unsigned().union(declined) : stream.unsigned();
+    }
+
+    private boolean isChecked() {
+        return !session.isDepot() && !isWaived && trust.requiresSignatures();
+    }
+
+    /** A neighbour's word will not do even for its own writes, since this train could not then prove them to a depot. */
+    private @Nullable String directAuthor() {
+        return env.isDepot() ? session.link().name() : null;
+    }
+
+    private void pumpForDepot() {
+        if (!session.link().hasProvenRole() && trust.level() >= FeatureLevel.SIGNED) {
+            session.link().drop("its certificate states no role");
+        } else if (!env.isDepot() && env.nowMillis() >= nextAskMillis) {
+            boolean isFirst = nextAskMillis == Long.MIN_VALUE;
+            nextAskMillis = env.nowMillis() + REVIEW_INTERVAL_MILLIS;
+            // The first maps come unasked.
+            ClockMap wanted = isFirst ? ClockMap.EMPTY : trust.carried().review();
+            if (!wanted.isEmpty()) {
+                send.accept(new SignatureWanted(wanted));
+            }
+        }
+    }
+
+    private void ask(ClockMap unsigned) {
+        if (!unsigned.isEmpty() && env.nowMillis() >= nextAskMillis) {
+            nextAskMillis = env.nowMillis() + ASK_INTERVAL_MILLIS;
+            send.accept(new SignatureWanted(unsigned));
+        }
+    }
+
+    /** One that does not verify is ignored, since an honest train may keep one from an authority that has been replaced. */
+    private void onSigned(byte[] coded, Signatures signatures) {
+        SignedMapCoder.Unverified read = coder.read(coded);
+        SignedMap map = session.isDepot()
+                ? new SignedMap(read.writes(), read.signature(), true)
+                : SignedMap.verify(read.writes(), read.signature(), signatures);
+        if (map != null && !env.isDepot()) {
+            trust.carried().keep(map, session.isDepot());
+        }
+        if (map != null && !session.isDepot()) {
+            shown.add(map);
+        }
+    }
+}

@@ -1,0 +1,81 @@
+package tideline.sync.trust;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import tideline.base.bytes.ByteReader;
+import tideline.base.bytes.ByteWriter;
+import tideline.base.bytes.MalformedException;
+import tideline.base.disk.ChecksummedFile;
+import tideline.base.disk.Disk;
+import tideline.clock.ClockMap;
+
+/**
+ * A train's signed maps, in the file {@code signed-maps}. Each is appended as a frame, and the file is written afresh when
+ * it has grown. Damage costs the frames from there on, which any depot signs again. For one thread at a time.
+ *
+ * <pre>length  CRC-32C:4  whether a depot signed it:1  the map, as {@link SignedMapCoder} writes it</pre>
+ */
+final class SignedMapFile {
+    private static final String NAME = "signed-maps";
+    private static final long MOST_APPENDED_BYTES = 256 << 10;
+
+    private final Disk disk;
+    private final SignedMapCoder.Changes changes = new SignedMapCoder.Changes();
+    private SignedMapCoder coder = new SignedMapCoder(ClockMap.EMPTY);
+
+    /** How much may be appended. None at the start or after a failure, when the end of the file may be torn. */
+    private long roomBytes;
+
+    SignedMapFile(Disk disk) {
+        this.disk = disk;
+    }
+
+    List<SignedMap> load() {
+        List<SignedMap> found = new ArrayList<>();
+        var reader = new SignedMapCoder(ClockMap.EMPTY);
+        var in = new ByteReader(Objects.requireNonNullElse(disk.readIfAble(NAME), new byte[0]));
+        try {
+            while (in.remaining() > 0) {
+                found.add(ChecksummedFile.parse(in.sized(), frame -> read(frame, reader))
+                        .orElseThrow(() -> new MalformedException("a damaged frame")));
+            }
+        } catch (MalformedException _) {
+            // Later frames are coded against this one.
+        }
+        return found;
+    }
+
+    /** @param all the maps to keep, the newest last. All but that one have been given before. */
+    void save(List<SignedMap> all) {
+        long room = roomBytes;
+        roomBytes = 0;
+        if (room > 0) {
+            byte[] frame = framesOf(List.of(all.getLast()));
+            try (Disk.File file = disk.open(NAME)) {
+                file.write(file.size(), frame);
+                file.sync();
+            }
+            roomBytes = room - frame.length;
+        } else {
+            coder = new SignedMapCoder(ClockMap.EMPTY);
+            disk.replace(NAME, framesOf(all));
+            roomBytes = MOST_APPENDED_BYTES;
+        }
+    }
+
+    private byte[] framesOf(List<SignedMap> maps) {
+        var out = new ByteWriter();
+        for (SignedMap signed : maps) {
+            out.sized(ChecksummedFile.toBytes(
+                    new ByteWriter().bool(signed.isByDepot()).sized(coder.write(signed, changes))));
+        }
+        return out.toBytes();
+    }
+
+    private static SignedMap read(ByteReader frame, SignedMapCoder reader) {
+        boolean isByDepot = frame.bool();
+        SignedMapCoder.Unverified read = reader.read(frame.sized());
+        return new SignedMap(read.writes(), read.signature(), isByDepot);
+    }
+}

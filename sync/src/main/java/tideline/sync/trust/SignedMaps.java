@@ -1,0 +1,91 @@
+package tideline.sync.trust;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import tideline.clock.ClockMap;
+import tideline.clock.Tag;
+
+/** Verified signed maps, and the writes that they cover between them. On the loop. */
+final class SignedMaps {
+    /** Beyond this the oldest go, and those that trains signed go first, since a thief can sign any number. */
+    private static final int MOST_MAPS = 128;
+
+    /** @param number rises with each that is added */
+    record Kept(long number, SignedMap signed) {}
+
+    /** Oldest first. */
+    private final List<Kept> kept = new ArrayList<>();
+
+    private long lastNumber;
+
+    // The highest tick of each clock in the maps that are kept. The second is within the first.
+    private ClockMap byAnybody = ClockMap.EMPTY;
+    private ClockMap byDepots = ClockMap.EMPTY;
+
+    /** False if it says nothing new, and is not kept. */
+    boolean add(SignedMap signed) {
+        if (isWithin(signed.writes(), signed.isByDepot() ? byDepots : byAnybody)) {
+            return false;
+        }
+        replaceWith(signed);
+        return true;
+    }
+
+    /** Keeps it even if it says nothing new, since it may say in one map what took many. */
+    void replaceWith(SignedMap signed) {
+        kept.removeIf(old -> (signed.isByDepot() || !old.signed().isByDepot())
+                && isWithin(old.signed().writes(), signed.writes()));
+        kept.add(new Kept(++lastNumber, signed));
+        cover(signed);
+        if (kept.size() > MOST_MAPS) {
+            kept.remove(kept.stream()
+                    .filter(old -> !old.signed().isByDepot())
+                    .findFirst()
+                    .orElse(kept.getFirst()));
+            retainFor(_ -> true);
+        }
+    }
+
+    /** Drops each map that later ones make needless, as far as the tags go that still matter. */
+    void retainFor(Predicate<Tag> matters) {
+        byAnybody = ClockMap.EMPTY;
+        byDepots = ClockMap.EMPTY;
+        for (Kept each : List.copyOf(kept).reversed()) {
+            SignedMap signed = each.signed();
+            ClockMap news = signed.writes().notPlainlyIn(signed.isByDepot() ? byDepots : byAnybody);
+            if (news.heads().stream().anyMatch(matters)) {
+                cover(signed);
+            } else {
+                kept.remove(each);
+            }
+        }
+    }
+
+    ClockMap byAnybody() {
+        return byAnybody;
+    }
+
+    ClockMap byDepots() {
+        return byDepots;
+    }
+
+    List<Kept> after(long number) {
+        return number == lastNumber
+                ? List.of()
+                : kept.stream().filter(each -> each.number() > number).toList();
+    }
+
+    List<SignedMap> all() {
+        return kept.stream().map(Kept::signed).toList();
+    }
+
+    private void cover(SignedMap signed) {
+        byAnybody = byAnybody.union(signed.writes());
+        byDepots = signed.isByDepot() ? byDepots.union(signed.writes()) : byDepots;
+    }
+
+    private static boolean isWithin(ClockMap writes, ClockMap others) {
+        return writes.notPlainlyIn(others).isEmpty();
+    }
+}

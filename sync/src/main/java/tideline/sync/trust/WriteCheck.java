@@ -1,0 +1,79 @@
+package tideline.sync.trust;
+
+import static java.util.stream.Collectors.toMap;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tideline.clock.Clock;
+import tideline.clock.ClockMap;
+import tideline.clock.Tag;
+import tideline.clock.TickRanges;
+import tideline.sync.host.Environment;
+
+/** Finds, among the writes that one train sends, those for which this replica has nobody's word. On the loop. */
+final class WriteCheck {
+    private final Environment env;
+    private final String train;
+    private final SignedMaps signed;
+    private final ConcurrentClocks concurrent;
+    private final OwnClocks ownClocks;
+
+    WriteCheck(Environment env, String train, SignedMaps signed, ConcurrentClocks concurrent) {
+        this.env = env;
+        this.train = train;
+        this.signed = signed;
+        this.concurrent = concurrent;
+        ownClocks = new OwnClocks(env.lineage());
+    }
+
+    /**
+     * The last tag of each clock that has any such write. A write that is held already does no harm.
+     *
+     * @param author the writer whose word there is for the contents of these writes, if any
+     */
+    ClockMap unsignedAmong(TickRanges ranges, @Nullable String author) {
+        Map<Long, Clock> openings = ranges.openings().stream().collect(toMap(Clock::id, each -> each));
+        List<Tag> unsigned = new ArrayList<>();
+        List<Tag> onTrainsWord = new ArrayList<>();
+        for (Tag last : ranges.lastTags()) {
+            long clock = last.clock();
+            if (last.tick() <= signed.byDepots().headTick(clock) || env.logged().covers(last)) {
+                continue;
+            }
+            Clock opening = openings.get(clock);
+            boolean isAuthors = author != null && ownClocks.isOwn(author, clock, opening);
+            boolean isSignedByWriter = last.tick() <= signed.byAnybody().headTick(clock)
+                    && (opening == null || Clock.isBound(clock, opening.writer()));
+            if (!isAuthors && !isSignedByWriter) {
+                unsigned.add(last);
+            } else if ((isAuthors && train.equals(author)) || Clock.isBound(clock, train)) {
+                onTrainsWord.add(last);
+            }
+        }
+        boolean isTooMany = unsigned.isEmpty()
+                && !onTrainsWord.isEmpty()
+                && !concurrent.allow(train, ranges, ClockMap.of(onTrainsWord));
+        return ClockMap.of(isTooMany ? onTrainsWord : unsigned);
+    }
+
+    /**
+     * The same for the map of a snapshot, whose unsettled writes have come ahead of it as parcels. A snapshot can erase any
+     * record. So it is all unsigned unless it brings a write that a depot has signed for.
+     */
+    ClockMap unsignedInSnapshot(ClockMap claimed, @Nullable String author) {
+        ClockMap lacking = claimed.where(head -> !env.logged().covers(head));
+        ClockMap byDepots = signed.byDepots();
+        if (lacking.heads().stream()
+                .noneMatch(
+                        head -> byDepots.headTick(head.clock()) > env.logged().tickOf(head.clock()))) {
+            return claimed;
+        }
+        ClockMap unsigned = lacking.notPlainlyIn(signed.byAnybody())
+                .notPlainlyIn(env.outbox().lastTags());
+        return author == null || unsigned.size() > ConcurrentClocks.MOST_FROM_A_TRAIN
+                ? unsigned
+                : unsigned.where(head -> !ownClocks.isOwn(author, head.clock(), null));
+    }
+}
