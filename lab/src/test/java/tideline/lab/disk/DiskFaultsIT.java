@@ -127,6 +127,7 @@ class DiskFaultsIT {
             notes.write(depot.api(), 20, 100);
             assertEquals(0, depot.stop());
             FileTrees.delete(dir.resolve("data/log"));
+            FileTrees.delete(dir.resolve("data/outbox"));
             Files.delete(dir.resolve("data/store/CURRENT"));
             depot.start();
             assertEquals(0, depot.stop());

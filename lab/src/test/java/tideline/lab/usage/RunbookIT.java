@@ -68,11 +68,27 @@ class RunbookIT extends BusyFleet {
     }
 
     @Test
+    void anUnsentWriteThatIsDestroyedInTheLogNeedsNoOperator() throws Exception {
+        startUnderLoad(depot, other, train);
+        untilSynced(train);
+        linksOf(train).forEach(LinkProxy::cut);
+        destroyAnUnsentWrite();
+        linksOf(train).forEach(LinkProxy::heal);
+
+        train.start();
+
+        untilSynced(train);
+        assertEquals(200, train.api().get("/v1/records/photos/P1").status());
+        assertNothingLostAt(other);
+    }
+
+    @Test
     void givingUpADestroyedWriteKeepsThoseThatFollowedIt() throws Exception {
         startUnderLoad(depot, other, train);
         untilSynced(train);
         linksOf(train).forEach(LinkProxy::cut);
         destroyAnUnsentWrite();
+        FileTrees.delete(train.spec().data().resolve("outbox"));
         linksOf(train).forEach(LinkProxy::heal);
         train.start();
         awaitWritesAt(train);

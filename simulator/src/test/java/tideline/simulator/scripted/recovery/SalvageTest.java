@@ -163,6 +163,26 @@ class SalvageTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
+    void aDepotThatLacksWhatADamagedTrainHadReadShowsNoneOfItsLaterWritesOutOfOrder() {
+        fleet.network().separate(near, far);
+        fleet.network().separate(fleet.at("depot-2"), far);
+        readClosureAndWriteInTunnel();
+        damageClosure(false);
+        save(train, Op.PUT, Merge.KEEP, "order", Field.of("for", "1"));
+        fleet.network().separate(train, near);
+        leaveTunnel.run();
+
+        fleet.runUntil(() -> far.status().outbox().parkedWrites() == 2);
+        fleet.runFor(ofSeconds(10));
+        assertNull(read(far, "order"));
+        fleet.endFaults();
+        fleet.runUntil(() -> read(far, "order") != null);
+
+        assertNotNull(read(far, "work"));
+        fleet.convergeWithNothingLost();
+    }
+
+    @RepeatedTest(SEEDS)
     void damageToTheLogAloneCostsATrainInATunnelNoReads() {
         readClosureAndWriteInTunnel();
         train.process().store().flush();
