@@ -70,3 +70,7 @@ And where the log had been lost, nothing said whose the stranded clocks were, so
 
 A batch line may have `salvaged`, which earlier releases refuse with 400, so import on a replica of this one. Peers of any release take the copies. Such a batch needs an admin token, and adds two clocks to the lineage at most.
 `salvage` holds the logs' stranded writes in memory, and reads the logs once for each eighth of the heap that those take. Its lines are no longer in the order of the log, and a `keep` put is printed as a patch with a list of what it replaces.
+
+## Since the outbox
+
+A bad sector in the log no longer destroys a write. The script now deletes the outbox too.

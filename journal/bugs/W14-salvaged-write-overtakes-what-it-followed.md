@@ -2,7 +2,7 @@
 
 Status: partly mended
 
-Scripts: `older-log-strands-intact-writes`
+Scripts: none. `SalvageTest.whereNeitherLogNorOutboxNamesTheGap…` shows the wait that is left.
 
 Found by: the owner's list of bugs.
 
@@ -46,3 +46,7 @@ The disk and every message that can arrive are the same in both, so any rule doe
 If all are linked to *other* depots, the view of the fleet might seem to prove it. That was tried, and not kept: a writer counted as met if the view had it linked, `current` and with nothing unsent.
 But a train on a new disk looks just the same there, and the view does not say when a disk was last in doubt. On all three seeds of `SalvageTest.andAWriterThatIsCurrentAtAnotherDepotProvesNothing`, a write was then shown without one that it followed.
 A new message could carry that time, but would help only a fleet in which no writer is parked. Nor can a depot wait for just the trains that its own view says have visited it, since that file is saved seconds late, and not at all if there is no room.
+
+## Since the outbox
+
+The outbox has each unsettled write with its needs, so it names every gap, and the witnesses and visits above are [gone](../refill.md). `older-log-strands-intact-writes` passed and was deleted. Writes now wait for an operator only if the log, its spans and both copies of the outbox are all damaged.

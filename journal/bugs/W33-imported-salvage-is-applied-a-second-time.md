@@ -68,3 +68,7 @@ Against the note that is kept after a failed fsync, a tester tried nine kinds of
 ## Cost
 
 An operator who prints writes and gives them up must import them: the replica no longer takes them back if their gap is filled later. They stay in `salvage/`, and can be printed again once `given-up` is deleted. Earlier releases ignore that file, and the folder `owed/`. That keeps the id and the field names of each imported line until its original arrives, which is usually never. Other writes wait for the two or four fsyncs of a batch's note, and the batch gets 507 or 503 if that cannot be saved.
+
+## Since the outbox
+
+A bad sector in the log no longer strands a write, so the script now deletes the outbox too. `accept-loss` reissues intact writes that it does not know to be printed, so importing a print from a copy saves those values twice.

@@ -4,7 +4,7 @@ Status: partly mended
 
 Found by: the tester who records histories. The `latest` writes by the tester of the core.
 
-Scripts: `depot-shows-a-deleted-record-until-the-refill-ends`, `slow-clocks-write-loses-to-a-destroyed-one`, `replaced-value-stays-as-a-conflict`
+Scripts: `replaced-value-stays-as-a-conflict`
 
 ## How it showed
 
@@ -88,3 +88,7 @@ Nor can the write be made again once the old one is back. A peer that has both m
 **Nothing names the former writes** of a disk that was wiped, copied or rolled back, nor those of others in a gap at the end of a log whose `open-spans` is lost too. Plain writes there replace only what has arrived, as the owner's rule has it, so no mend was tried.
 
 A `keep` write to a row that is itself damaged still gets 503 while the store is kept. It could be followed up too, but a store may be kept for days beside linked peers, which would show the old values for all that time, and a refused read may pass at any moment. So that was not tried.
+
+## Since the outbox
+
+[Blind parcels](../refill.md#blind-writes) replaced the follow-ups. No replica shows old values beside the write, and the highest stamp survives damage, so the first two scripts passed and were deleted. The conflict of the third stays, by the argument above. One case is new: a value that `accept-loss` gave up stays if it returns.

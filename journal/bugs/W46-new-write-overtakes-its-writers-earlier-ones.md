@@ -4,7 +4,7 @@ Status: partly mended
 
 Found by: the tester of the core.
 
-Scripts: `new-write-overtakes-at-a-depot-that-lacks-their-past`, `restart-after-sending-keeps-salvage-in-the-way`, `acked-salvage-comes-back-after-a-forged-snapshot`, `sent-salvage-gives-way-to-a-forged-snapshot`
+Scripts: `sent-salvage-gives-way-to-a-forged-snapshot`
 
 ## How it showed
 
@@ -92,3 +92,7 @@ A thief's snapshot then claims the train's clock, and the thief is revoked. A cl
 
 The attempt, run together with the first, still counted the acknowledged writes as having left. The deleted record stayed deleted, but **the three that nobody had touched were lost**, since the forgery had erased them at the depot. Without the attempt they are kept.
 No rule at the train can do both. The deleted record and the erased ones look alike: acknowledged, absent, and under tags that the depot calls reclaimed. The forgery has overwritten the only map that could have differed, and the tombstone is gone.
+
+## Since the outbox
+
+Nothing is sent from `salvage/` any more. Unsent writes leave as parcels, and a new write is [blind](../refill.md#blind-writes), so it cannot overtake them. Two scripts passed, a third could no longer get its new write shown first, and all three were deleted.
