@@ -72,6 +72,25 @@ class RevocationTest {
         }
     }
 
+    /** Which end speaks first is a race, so it is run several times. */
+    @Test
+    void aTrainCarriesANewerListToADepotThatHasAnOlderOne() throws Exception {
+        issue("stolen-1", DAY);
+        authority.revoke(List.of("stolen-1"));
+        try (var depot = start("depot-1", Role.DEPOT, issue("depot-1", DAY))) {
+            for (int i = 2; i <= 8; i++) {
+                int revoked = i;
+                issue("stolen-" + i, DAY);
+                authority.revoke(List.of("stolen-" + i));
+                try (var _ = start("train-" + i, Role.TRAIN, issue("train-" + i, DAY), depot.listenAddress())) {
+                    eventually(
+                            "it learns of revocation " + i,
+                            () -> status(depot).get("revoked_certificates").asInt() == revoked);
+                }
+            }
+        }
+    }
+
     @Test
     void aLinkEndsWhenItsCertificateExpires() throws Exception {
         try (var depot = start("depot-1", Role.DEPOT, issue("depot-1", DAY));

@@ -21,6 +21,7 @@ final class RevocationExchange {
     private final Peer peer;
     private long announcedDigest;
     private long peerDigest;
+    private long sentListsDigest;
     private long nextReminderMillis = Long.MIN_VALUE;
 
     /** The peer's latest, while they wait for an earlier merge. They include all that it sent before. */
@@ -69,6 +70,7 @@ final class RevocationExchange {
 
     private void announce(long digest, List<byte[]> lists) {
         announcedDigest = digest;
+        sentListsDigest = lists.isEmpty() ? sentListsDigest : digest;
         nextReminderMillis = env.nowMillis() + REMINDER_MILLIS;
         peer.send(new Revoked(digest, lists));
     }
@@ -86,7 +88,17 @@ final class RevocationExchange {
             mergeNext();
             if (grew) {
                 env.changed();
+            } else {
+                answerOlderLists();
             }
         });
+    }
+
+    /** Only once, or two ends that each ignore the other's authority would answer each other for ever. */
+    private void answerOlderLists() {
+        long digest = revocations.digest();
+        if (!areShared() && digest != sentListsDigest) {
+            announce(digest, revocations.lists());
+        }
     }
 }
