@@ -31,7 +31,6 @@ Details that each cost a wrong guess:
 - **The map must come first, every time.** With a map each second, a train leaves with an unsigned tail, and its own later writes depend on that tail.
 - **Holding back a whole message deadlocks.** A neighbour's signed parcel may need a write that is earlier in the same block. The writes before the first unsigned one are therefore logged at once.
 - **A neighbour's word for its own writes will not do.** The carrier could not prove them later, and a thief could block it for good with one write.
-- **Writes from before the level rose.** A coach's unsettled writes lie unsigned on its engine at that moment, and the coach never meets a depot. So each train signs a map of its own writes as it learns of the level.
 - **A new disk must assume the highest level.** Seed 5143 had a new fleet whose founder was disturbed for 30 s. Neighbours exchanged unsigned writes meanwhile, the writer lost its disk, and the carrier was stuck. A replica whose certificate states a role now demands signatures until a depot says that the fleet is mixed.
 - **A reissue gives no role unasked.** At first it gave one to any name that begins with `depot`. Replacing a fleet's only depot would then have made it demand signatures that its predecessor never made.
 
@@ -47,8 +46,10 @@ The limit of 64 concurrent clocks counts only what a train has given this replic
 
 ## The feature level
 
-It is one number in the outbox. The first level changes no format, so peers of 0.3.0 are still served at it, though only their own writes are taken under TLS. The plan made the level wait until no unsigned write was unsettled, which in a busy yard is never.
-It waits only for the writes that cannot be signed afterwards, which are those under old ids.
+It is one number in the outbox. The first level changes no format, so peers of 0.3.0 are still served at it, though only their own writes are taken under TLS. 
+The plan made the level wait until no unsigned write was unsettled. In a busy yard that is never, so the first build left it out, and had each train sign for its own writes as it learnt of the level. The rig showed that to be wrong:
+a train came out of a tunnel just after the level rose, with a few unsigned writes of a neighbour that was still inside, and its own later writes stayed parked until that neighbour came out too. So trains with neighbours now go first.
+Each demands signatures once its roster shows that all members are upgraded, and supports the level once all that it held at that moment is settled. The price is that the level waits for each such train to link once more.
 
 ## Not done
 
@@ -60,4 +61,4 @@ Writes that nobody can sign for wait until `accept-loss` is run on the receiver,
 
 - it has lost its signed maps, as with a damaged log, and has met no depot that holds those writes since;
 - it runs 0.3.0, and every depot has both lost its disk and been given a role;
-- it took them from a neighbour before the level rose, and that neighbour lost its disk before it heard of the level.
+- it was retired while the level rose, took them unsigned from a neighbour, and that neighbour is gone.

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import tideline.clock.Clock;
 import tideline.sync.custody.UnsettledWrites;
 import tideline.sync.host.Environment;
 import tideline.sync.host.FeatureLevel;
@@ -12,7 +11,6 @@ import tideline.sync.host.Signatures;
 import tideline.sync.link.Session;
 import tideline.sync.roster.OwnEntry;
 import tideline.sync.roster.Roster;
-import tideline.sync.wire.Listing;
 
 /** What a replica's {@link SignatureExchange}s share. On the loop. */
 public final class Trust {
@@ -20,6 +18,7 @@ public final class Trust {
 
     private final Environment env;
     private final UnsettledWrites unsettled;
+    private final LevelReview review;
     private final CarriedSignatures carried;
     private final DepotsSignedMap depotsMap;
     private final ConcurrentClocks concurrentClocks;
@@ -33,14 +32,12 @@ public final class Trust {
     private boolean isLevelKnown;
     private long nextReviewMillis = Long.MIN_VALUE;
 
-    /** On a depot that is level, the members that do not yet support the next level. */
-    private List<String> awaited = List.of();
-
     public Trust(Environment env, UnsettledWrites unsettled) {
         this.env = env;
         level = FeatureLevel.reached(env);
         isLevelKnown = FeatureLevel.isKnown(env);
         this.unsettled = unsettled;
+        review = new LevelReview(env, unsettled);
         carried = new CarriedSignatures(env);
         depotsMap = new DepotsSignedMap(env);
         concurrentClocks = new ConcurrentClocks(env);
@@ -48,22 +45,20 @@ public final class Trust {
 
     /** Says what this replica supports. A depot that is level knows all the members, and raises the level if they all allow. */
     public void tick(Roster roster, OwnEntry own) {
-        own.supportFeatureLevel(
-                level < FeatureLevel.SIGNED && hasUnsignableWrites() ? level : FeatureLevel.supported(env));
-        if (level >= FeatureLevel.SIGNED || !env.isDepot() || !own.isLevel() || env.nowMillis() < nextReviewMillis) {
-            return;
+        if (level >= FeatureLevel.SIGNED) {
+            own.supportFeatureLevel(FeatureLevel.supported(env));
+        } else if (env.nowMillis() >= nextReviewMillis) {
+            nextReviewMillis = own.isLevel() ? env.nowMillis() + REVIEW_INTERVAL_MILLIS : nextReviewMillis;
+            review.review(roster, own, isCautious());
+            if (review.awaited() instanceof List<String> awaited) {
+                raise(awaited.isEmpty() ? FeatureLevel.SIGNED : FeatureLevel.MIXED);
+            }
         }
-        nextReviewMillis = env.nowMillis() + REVIEW_INTERVAL_MILLIS;
-        awaited = roster.members().stream()
-                .map(Listing::name)
-                .filter(name -> roster.disksOf(name).stream().anyMatch(disk -> disk.featureLevel() <= level))
-                .toList();
-        raise(awaited.isEmpty() ? level + 1 : level);
     }
 
     /** Whom the next feature level is waiting for. Only a depot can tell. */
     public List<String> awaited() {
-        return level < FeatureLevel.SIGNED ? awaited : List.of();
+        return level < FeatureLevel.SIGNED && review.awaited() instanceof List<String> awaited ? awaited : List.of();
     }
 
     /** Takes the writes that are waiting for a signature, on an operator's word. Returns the trains that are sending them. */
@@ -75,12 +70,15 @@ public final class Trust {
                 .toList();
     }
 
-    /** A replica on a new disk assumes the highest level until it knows better, unless its certificate is an old one. */
     boolean requiresSignatures() {
-        return env.signatures() instanceof Signatures signatures
-                && (isLevelKnown
-                        ? level >= FeatureLevel.SIGNED
-                        : signatures.self().role() != null);
+        return env.signatures() != null && (level >= FeatureLevel.SIGNED || review.demandsSignatures() || isCautious());
+    }
+
+    /** A replica on a new disk assumes the highest level until it knows better, unless its certificate is an old one. */
+    private boolean isCautious() {
+        return !isLevelKnown
+                && env.signatures() instanceof Signatures signatures
+                && signatures.self().role() != null;
     }
 
     boolean isLevelKnown() {
@@ -107,20 +105,16 @@ public final class Trust {
 
     void raise(int heard) {
         int next = Math.min(heard, FeatureLevel.SIGNED);
-        if (next > level && !env.isDepot() && env.signatures() instanceof Signatures signatures) {
+        // The level waits for no train that is new or retired, and its neighbours may have taken its writes unsigned.
+        if (next > level
+                && !env.isDepot()
+                && !requiresSignatures()
+                && env.signatures() instanceof Signatures signatures) {
             carried.signOwnWrites(signatures);
         }
         level = Math.max(level, next);
         isLevelKnown = true;
         FeatureLevel.raise(env, level);
-    }
-
-    /** A neighbour may be carrying these unsigned, and no signature can tie a clock of the previous release to its writer. */
-    private boolean hasUnsignableWrites() {
-        return env.signatures() != null
-                && env.settings().hasNeighbours()
-                && unsettled.all().lastTags().writtenBy(env.name(), env.lineage()).heads().stream()
-                        .anyMatch(tag -> !Clock.isBound(tag.clock(), env.name()));
     }
 
     long settledTickOf(long clock) {

@@ -5,7 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -74,19 +73,38 @@ class FeatureLevelTest extends Script {
         finish();
     }
 
-    /** The engine took them unsigned, and the coach never meets a depot. */
+    /** The engine takes the coach's writes unsigned while the fleet is mixed, and the coach then stays away. */
     @RepeatedTest(SEEDS)
-    void aCoachsWritesFromBeforeTheLevelRoseStillReachTheDepots() {
+    void theLevelWaitsForATrainThatMayBeCarryingUnsignedWrites() {
         List.of(depots.getFirst(), depots.getLast(), engine, coach).forEach(this::upgrade);
         fleet.cutOffFromDepots(List.of(coach));
         Runnable leaveTunnel = fleet.cutOffFromDepots(List.of(engine));
-        writeEvery(Duration.ofMillis(500));
-        keepWriting(engine, coach);
+        save(coach, 3);
+        runUntilCaughtUp(engine);
+        fleet.network().isolate(coach);
+        save(engine, 3);
         upgrade(parked);
+        assertEquals(List.of("coach", "engine"), depots.getFirst().status().featureLevelAwaits());
+
+        leaveTunnel.run();
+        fleet.runFor(ofSeconds(30));
+
+        assertTrue(depots.getLast().shown().containsAll(engine.held()), fleet::toString);
+        assertEquals(List.of("coach"), depots.getFirst().status().featureLevelAwaits());
+    }
+
+    /** The engine took them unsigned, and the coach never meets a depot. */
+    @RepeatedTest(SEEDS)
+    void theWritesOfARetiredCoachThatMissedTheRiseStillReachTheDepots() {
+        List.of(depots.getFirst(), depots.getLast(), engine, coach).forEach(this::upgrade);
+        fleet.cutOffFromDepots(List.of(coach));
+        Runnable leaveTunnel = fleet.cutOffFromDepots(List.of(engine));
+        save(coach, 3);
+        upgrade(parked);
+        fleet.runFor(ofSeconds(15));
+        List.of("engine", "coach").forEach(name -> fleet.retire(name, depots.getFirst()));
+        fleet.runFor(ofSeconds(5));
         assertEquals(1, depots.getFirst().status().featureLevel());
-        assertEquals(0, engine.status().featureLevel());
-        keepWriting();
-        fleet.runUntil(fleet.clients()::allAnswered);
 
         leaveTunnel.run();
         fleet.runFor(ofSeconds(30));
