@@ -51,3 +51,20 @@ A depot used to drop uploads for want of room, and ask for them again, which sen
 sketched grants from a queue, with reservations that lapse so that a slow link cannot hold the room. An equal share for each
 uploading train needs no queue and no message for each grant, and the depot is kept just as busy, so that is what was built.
 The dropping stays for one very large write, and for trains of the previous release.
+
+## Measured
+
+All on one shared 32-core machine whose load was between 40 and 160, with one run each. So only the byte counts are firm.
+
+| What | Before | With parcels |
+|---|---|---|
+| Outboxes at 30,000 writes a second (`steady.rig`, 2 depots, 6 trains), largest in 25 samples | | 2.5 MB on a depot, 1.0 MB on a train, nothing parked |
+| `bench catch-up --writes 10000000`, against the previous release | 17.5 s | 19.8 s, with the same 9.21 bytes a write |
+| 700 stand-in trains upload 2,844 MB to one of two depots: bytes sent | 4,606 MB | 2,844 MB |
+| The same: time and the depot's CPU | 59 s, 125 s | 147 s, 269 s at a load of 160; half was done in 40 s at a load of 90 |
+| The same, to a fleet's only depot | | 34 s, 145 s |
+
+The storm is slower than it was. In a profile the depot's loop is busy throughout, three quarters of it in `Replica.settle`, which
+visits all 700 links. Parcels and credit are 6% of that loop. But a train's credit is about 32 KB, so the storm moves by one
+window for each turn of the loop, where the dropping let a few trains send megabytes. Visiting only the links that have news would
+mend both. A queue of larger grants would mend the storm alone.

@@ -195,7 +195,7 @@ final class Forger implements AutoCloseable {
     }
 
     /** Answers the victim's comparison: all of its writes differ, and these are the others. */
-    void disputeWith(List<byte[]> copies) throws IOException {
+    void showOtherWrites(List<byte[]> copies) throws IOException {
         int asked = next(Message.CompareWrites.class).hashes().size();
         send(new Message.WritesCompared(0, asked, copies));
     }
@@ -203,12 +203,6 @@ final class Forger implements AutoCloseable {
     /** Returns once the victim is holding back what was pushed. */
     void awaitRequestForSignature() throws IOException {
         next(TrustMessage.SignatureWanted.class);
-    }
-
-    /** Answers both of the victim's questions about its writes with "cannot tell". */
-    void failToCompare() throws IOException {
-        next(Message.ProbeWrites.class);
-        send(new Message.WritesCompared(0, 0, List.of()));
     }
 
     /** Says nothing more, until the victim ends the link. */

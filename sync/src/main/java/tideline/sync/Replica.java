@@ -21,6 +21,7 @@ import tideline.sync.catchup.SenderFactory;
 import tideline.sync.commit.Applier;
 import tideline.sync.commit.Confirmations;
 import tideline.sync.commit.CopyNotes;
+import tideline.sync.commit.Forks;
 import tideline.sync.commit.GroupCommitter;
 import tideline.sync.commit.InvariantChecker;
 import tideline.sync.commit.LostWrites;
@@ -46,7 +47,6 @@ import tideline.sync.metadata.FleetMembership;
 import tideline.sync.metadata.Memo;
 import tideline.sync.metadata.MetadataSaver;
 import tideline.sync.metadata.ReplicaMetadata;
-import tideline.sync.metadata.SavedGaps;
 import tideline.sync.migration.Migrations;
 import tideline.sync.migration.OldOutlines;
 import tideline.sync.model.ClockMaps;
@@ -160,10 +160,7 @@ public final class Replica {
                 lost,
                 saved == null ? ClockMap.EMPTY : saved.confirmed(),
                 saved == null ? "" : saved.confirmer(),
-                saved == null ? ClockMap.EMPTY : saved.doubted(),
-                saved == null ? null : saved.lastContact(),
-                saved == null ? new SavedGaps(false, ClockMap.EMPTY, ClockMap.EMPTY) : saved.gaps(),
-                saved != null && saved.restoring());
+                saved == null ? ClockMap.EMPTY : saved.doubted());
         trust = new Trust(env, confirmations.unsettled());
         applier = new Applier(env);
 
@@ -241,10 +238,10 @@ public final class Replica {
     }
 
     private void handOver(long sinceMillis, Consumer<Boolean> then) {
-        boolean owesCopies = !mustCopiesWait() && confirmations.disputes().hurry();
+
         long waitedMillis = env.nowMillis() - sinceMillis;
         boolean isDone = handover.handedOverAgoMillis() != null;
-        if (isDone || waitedMillis >= HANDOVER_MILLIS || !(owesCopies || links.canHandOver())) {
+        if (isDone || waitedMillis >= HANDOVER_MILLIS || !links.canHandOver()) {
             then.accept(isDone && !setAside.holdWaitingWrites());
         } else {
             env.loop().schedule(HANDOVER_POLL_MILLIS, () -> handOver(sinceMillis, then));
@@ -256,7 +253,7 @@ public final class Replica {
         env.loop().requireCurrent();
         running = false;
         links.closeAll();
-        confirmations.handedOut().noteStop();
+
         outboxUpkeep.saveLast(() -> metadataSaver.saveLast(
                 () -> links.fleetTracker().ifPresentOrElse(tracker -> tracker.stop(then), then)));
     }
@@ -318,8 +315,7 @@ public final class Replica {
     /** A backup of these writes may bring them to peers by a way of its own. */
     public void noteBackedUp(ClockMap writes) {
         env.loop().requireCurrent();
-        confirmations.handedOut().add(confirmations.ownPartOf(writes));
-        metadataSaver.saveIfDue();
+        confirmations.noteSent(confirmations.ownPartOf(writes));
     }
 
     /** For damage that a client's call has met. From any thread. */
@@ -461,16 +457,6 @@ public final class Replica {
                 then);
     }
 
-    /**
-     * A copy of a disputed write would bring back a value that a backlog deletes. But a dispute keeps the log from being
-     * cut, so on a full disk the backlog might never come.
-     */
-    private boolean mustCopiesWait() {
-        return !confirmations.disputes().isEmpty()
-                && !wantsRoom()
-                && !memory.backlogs().isEmpty();
-    }
-
     /** One that is not level may have forgotten the others. */
     private boolean isOnlyDepot() {
         return env.isDepot() && !links.knowsOfDepots() && memory.depots().isEmpty() && memory.isLevel();
@@ -519,8 +505,7 @@ public final class Replica {
                 leases.all(),
                 confirmations.doubted(),
                 confirmations.confirmer(),
-                memory.saved(),
-                confirmations.lastContact());
+                memory.saved());
     }
 
     private void tick() {
@@ -534,7 +519,11 @@ public final class Replica {
             outboxUpkeep.tick();
             confirmations.unsettled().tick(isOnlyDepot());
             boolean needsRoom = committer.isDiskFull() || applier.foundDiskFull() || outboxUpkeep.lacksRoom();
-            outboxRelease.tick(needsRoom);
+            Forks forks = confirmations.forks();
+            outboxRelease.tick(needsRoom || forks.wantsNewStore(), forks.needsOwnParcels() && !needsRoom);
+            if (lost.areAllBack()) {
+                forks.seekShadowed();
+            }
             reissuedParcels.tick();
             logMaintenance.tick(needsRoom, !snapshots.isEmpty());
             snapshots.tick(needsRoom);
@@ -547,7 +536,7 @@ public final class Replica {
             trust.tick(memory.roster(), memory.own());
             reclaimer.tick(installation.hasNothingStaged() && !permit.isTaken(), snapshots.isInUse());
             if (state() == ReplicaState.CURRENT && confirmations.unsentWrites() == 0) {
-                confirmations.disputes().reviewStore(logMaintenance::cutAllSoFar);
+                forks.review(logMaintenance::cutAllSoFar);
             }
             scrubber.tick(state(), links);
             settle();
@@ -568,10 +557,7 @@ public final class Replica {
     private void settle() {
         if (running) {
             settledMillis = env.nowMillis();
-            confirmations.reviewExposed(state() == ReplicaState.CURRENT && links.hearsOfRevocations());
-            if (mustCopiesWait()) {
-                confirmations.disputes().postpone();
-            }
+
             admission.advance();
             oldOutlines.advance(lost.areAllBack());
             applier.applyNext();
@@ -581,18 +567,11 @@ public final class Replica {
             broadcast.advance();
             links.pumpStreams();
             scrubber.advance(state(), links);
-            // A replica that is restoring may have been told of a clock that hides a claim to its tags.
-            boolean isHeard = links.isInContact();
-            boolean isInContact = isHeard && !confirmations.areInDoubt() && !memory.needsRestoring();
-            confirmations.delivered().review(isInContact, confirmations.heldByDepots());
-            if (confirmations.handedOut().noteContact(isInContact, links.hasAny())
-                    || (links.hasAny() && metadataSaver.maySayUnlinked())
-                    || !confirmations.disputes().isEmpty()
-                    || memory.needsRestoring() != metadataSaver.stillSaysRestoring()
+            if (memory.needsRestoring() != metadataSaver.stillSaysRestoring()
                     || !metadataSaver.hasSaved(memory.revision())) {
                 metadataSaver.saveIfDue();
             }
-            confirmations.handedOut().noteSaved(metadataSaver.maySayUnlinked(), metadataSaver.hasFailed());
+
             outboxUpkeep.saveRootIfStaged();
             waiters.wake();
         }

@@ -23,7 +23,7 @@ public record Tombstone(long clock, long tick, long removerClock, long removerTi
     public static final int LEAST_BYTES = 19;
 
     /**
-     * A write normally follows all that it removes, but the copy of a disputed one may come first. Its tombstone must then
+     * A write normally follows all that it removes, but the copy of a forked one may come first. Its tombstone must then
      * wait for the value.
      */
     public boolean isReclaimedBy(CachedCausalContext reclaimed) {

@@ -19,7 +19,7 @@ import tideline.record.entry.RecordVersion;
  *
  * <ul>
  *   <li>No tombstone comes in an earlier step than a value that it removes. Causal order sees to that, except for a forged
- *       write or the copy of a disputed one. So the caller keeps {@link #tombstoneReach}, and asks {@link #mayBeRemovedBy}.
+ *       write or the copy of a forked one. So the caller keeps {@link #tombstoneReach}, and asks {@link #mayBeRemovedBy}.
  *   <li>All that one step has for the record is merged at once, since there is no order within a step.
  *   <li>No version is taken twice, though a snapshot may bring it again.
  * </ul>

@@ -2,8 +2,10 @@ package tideline.simulator.model;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import tideline.clock.Clock;
@@ -16,6 +18,9 @@ import tideline.sync.model.Role;
 
 /** The simulator's own record of every write ever made, which no crash or wipe can touch. */
 public final class Ledger {
+    /** Here alone a reverted machine may give one tag to two writes. Its records are left to {@code Revert} to judge. */
+    public static final String FORKED_COLLECTION = "forked";
+
     /** @param past all that its replica showed when it was made */
     private record Entry(Write write, String writer, WriteSet past) {}
 
@@ -26,6 +31,7 @@ public final class Ledger {
     /** For each logged write, what a map claims by naming it as a head. */
     private final Map<Tag, WriteSet> ancestries = new HashMap<>();
 
+    private final Set<Write> secondWrites = new HashSet<>();
     private WriteSet givenUp = WriteSet.EMPTY;
 
     private WriteSet onSecondDisk = WriteSet.EMPTY;
@@ -38,7 +44,11 @@ public final class Ledger {
     public void propose(List<Write> writes, String writer, WriteSet shown) {
         WriteSet past = shown;
         for (Write write : writes) {
-            Violation.unless(!ancestries.containsKey(write.tag()), "tag %s names a second write", write.tag());
+            if (ancestries.containsKey(write.tag())) {
+                noteFork(write, past);
+                past = past.plus(numberOf(write.tag()));
+                continue;
+            }
             numbers.put(write.tag(), entries.size());
             entries.add(new Entry(write, writer, past));
             past = past.plus(entries.size() - 1);
@@ -105,7 +115,8 @@ public final class Ledger {
     public int numberOf(Write write) {
         int number = numberOf(write.tag());
         Write made = entries.get(number).write();
-        Violation.unless(made.equals(write), "%s was made, but %s turned up", made, write);
+        Violation.unless(
+                made.equals(write) || secondWrites.contains(write), "%s was made, but %s turned up", made, write);
         return number;
     }
 
@@ -157,8 +168,17 @@ public final class Ledger {
         SortedMap<Key, RecordState> records = new TreeMap<>(StoreContents.KEY_ORDER);
         writes.numbers()
                 .mapToObj(number -> entries.get(number).write())
+                .filter(write -> !isForked(write.key()))
                 .forEach(write -> records.merge(write.key(), RecordState.of(write), RecordState::merge));
         return records;
+    }
+
+    /** Whether a store's records are what these writes add up to, as far as readers can tell. */
+    public boolean addUpTo(WriteSet writes, SortedMap<Key, RecordState> records) {
+        return StoreContents.visible(fold(writes))
+                .equals(StoreContents.visible(records).stream()
+                        .filter(record -> !isForked(record.key()))
+                        .toList());
     }
 
     /** Fails, and names the first few writes that are not, unless all of {@code part} is in {@code whole}. */
@@ -182,6 +202,21 @@ public final class Ledger {
             milestones.add(Milestone.FORK, forked ? 1 : 0);
             milestones.add(Milestone.FORK_JOINED, clock.parents().size() > 1 ? 1 : 0);
         }
+    }
+
+    /** Either write may stand for the tag, so only what both followed must be shown before it. */
+    private void noteFork(Write second, WriteSet past) {
+        int number = numberOf(second.tag());
+        Entry first = entries.get(number);
+        Violation.unless(
+                isForked(first.write().key()) && isForked(second.key()), "tag %s names a second write", second.tag());
+        secondWrites.add(second);
+        entries.set(
+                number, new Entry(first.write(), first.writer(), first.past().within(past)));
+    }
+
+    private static boolean isForked(Key key) {
+        return key.collection().equals(FORKED_COLLECTION);
     }
 
     private List<Tag> parentsOf(Tag first) {

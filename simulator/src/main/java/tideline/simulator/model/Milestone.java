@@ -40,6 +40,8 @@ public enum Milestone {
     COMPARED_AMID_WRITES,
     FORK,
     FORK_JOINED,
+    /** A reverted machine found other writes under its tags, and wrote its own again. */
+    FORK_REISSUED,
     POWER_CUT_MID_WRITE,
     FAILED_SYNC,
     WRITE_REFUSED,

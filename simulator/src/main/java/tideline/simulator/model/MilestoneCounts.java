@@ -56,6 +56,8 @@ public final class MilestoneCounts {
             count(Milestone.LOG_SALVAGED);
         } else if (event instanceof ReplicaEvent.Following following && following.neighbour() != null) {
             count(Milestone.FOLLOWED_NEIGHBOUR);
+        } else if (event instanceof ReplicaEvent.ForkFound) {
+            count(Milestone.FORK_REISSUED);
         } else if (event instanceof ReplicaEvent.OldDisk) {
             count(Milestone.OLD_DISK_NOTICED);
         }

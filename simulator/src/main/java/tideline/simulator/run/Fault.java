@@ -29,6 +29,8 @@ enum Fault {
     RESTORE_DISK,
     CLONE_DISK,
     JUMP_WALL_CLOCK,
+    /** A train goes back to a snapshot of its disk, its memory and its wall clock, and uses tags again. */
+    REVERT_MACHINE,
     /** A stolen train tries a forgery, if the fleet has certificates and is upgraded. It is soon revoked. */
     FORGE_WRITES,
     /** The certificate of a scrapped train is revoked, which every replica notices. */
@@ -42,10 +44,6 @@ enum Fault {
 
     boolean needsShippedStore() {
         return this == DAMAGE_LOG || this == SPOIL_CACHE;
-    }
-
-    boolean revokes() {
-        return this == FORGE_WRITES || this == REVOKE;
     }
 
     /** Whether it can destroy the only copy of an acknowledged write. */

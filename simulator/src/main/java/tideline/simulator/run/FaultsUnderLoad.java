@@ -29,6 +29,7 @@ final class FaultsUnderLoad {
         nemesis.stop();
         fleet.tell(() -> "healing");
         fleet.endFaults();
+        fleet.runUntil(() -> !nemesis.isReverting());
         // Where no disk has lost anything, no replica may need an operator.
         var operator = new Operator(fleet);
         BooleanSupplier help = nemesis.mayDestroyData() ? operator::stepInIfNeeded : () -> false;

@@ -4,11 +4,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import tideline.simulator.model.WriteSet;
 import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Fleet;
 import tideline.simulator.world.Forgery;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
+import tideline.simulator.world.Revert;
 import tideline.simulator.world.SharedLink;
 import tideline.simulator.world.Socket;
 import tideline.simulator.world.StolenTrain;
@@ -28,6 +30,7 @@ final class Nemesis {
     private final List<Fault> faults;
     private int clones;
     private int thieves;
+    private boolean isReverting;
     private boolean stopped;
 
     Nemesis(Fleet fleet, List<Fault> faults) {
@@ -164,6 +167,11 @@ final class Nemesis {
         return faults.stream().anyMatch(Fault::destroysData);
     }
 
+    /** A revert that has begun is seen through, even after {@link #stop}. */
+    boolean isReverting() {
+        return isReverting;
+    }
+
     void stop() {
         stopped = true;
     }
@@ -204,6 +212,7 @@ final class Nemesis {
             case WIPE_DISK -> restartAfter(victim, () -> victim.restore(DiskImage.blank()));
             case RESTORE_DISK -> backUp(victim);
             case CLONE_DISK -> cloneDisk(victim);
+            case REVERT_MACHINE -> revert(victim, millis);
             case JUMP_WALL_CLOCK -> jumpWallClock(victim);
             case DAMAGE_LOG -> damage(victim, victim::damageLog);
             case LOSE_STORE -> damage(victim, victim::loseStore);
@@ -333,6 +342,55 @@ final class Nemesis {
             fleet.revokeWithNewDigest(name);
         });
         return () -> {};
+    }
+
+    /**
+     * Two branches of a fork that reach different depots, or a neighbour and a depot that has cut its log, are outside the
+     * failure model. So the first branch reaches every depot before the second begins, and no other fault strikes that train until then.
+     */
+    private Runnable revert(Machine train, int millis) {
+        boolean isSafe = !mayDestroyData()
+                && !faults.contains(Fault.CLONE_DISK)
+                && !train.settings().hasNeighbours()
+                && train.settings().role() == Role.TRAIN;
+        if (isSafe
+                && !isReverting
+                && fleet.machinesThatAre(Role.TRAIN).size() > 1
+                && fleet.machines().remove(train)) {
+            isReverting = true;
+            train.repair();
+            var revert = new Revert(fleet, train, random.nextInt(3));
+            revert.write("first", 1 + random.nextInt(8));
+            long revertMillis = fleet.nowMillis() + millis;
+            revert.once(
+                    () -> revert.areAllAnswered()
+                            && (stopped || fleet.nowMillis() >= revertMillis)
+                            && isAtEveryDepot(train),
+                    () -> writeAgain(revert, train));
+        }
+        return () -> {};
+    }
+
+    private boolean isAtEveryDepot(Machine train) {
+        WriteSet own = fleet.ledger().writtenBy(train.toString(), train.held());
+        return fleet.machinesThatAre(Role.DEPOT).stream()
+                .allMatch(depot -> depot.held().containsAll(own));
+    }
+
+    private void writeAgain(Revert revert, Machine train) {
+        fleet.tell(() -> train + " is reverted");
+        revert.revert();
+        revert.write("second", random.nextInt(10));
+        fleet.timeline()
+                .after(
+                        random.nextInt(3) * random.nextLong(5_000),
+                        fleet.network().isolate(train));
+        revert.once(
+                () -> revert.areAllAnswered() && train.isUp() && train.status().unsentWrites() == 0, () -> {
+                    revert.correctWallClock();
+                    fleet.machines().add(train);
+                    isReverting = false;
+                });
     }
 
     private Runnable jumpWallClock(Machine victim) {

@@ -93,10 +93,7 @@ final class RandomRun {
             faults.addAll(Collections.nCopies(1 + faults.size() / 5, Fault.DAMAGE_LOG));
             faults.addAll(Collections.nCopies(1 + faults.size() / 5, Fault.LOSE_STORE));
         }
-        boolean reverts = faults.contains(Fault.RESTORE_DISK) || faults.contains(Fault.CLONE_DISK);
-        Nemesis nemesis = new Nemesis(
-                fleet,
-                faults.stream().filter(fault -> !reverts || !fault.revokes()).toList());
+        Nemesis nemesis = new Nemesis(fleet, faults);
         if (revokes) {
             nemesis.keepRevoking(oneOf(5_000, 20_000, 40_000));
             nemesis.keepCrashingAwayFromDepots(fleet.at("train-1"));

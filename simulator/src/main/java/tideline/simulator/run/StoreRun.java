@@ -125,7 +125,9 @@ final class StoreRun {
     }
 
     private List<Fault> chooseFaults() {
+        // The reference that every read is held against knows of no tag with two writes.
         List<Fault> faults = Arrays.stream(Fault.values())
+                .filter(fault -> fault != Fault.REVERT_MACHINE)
                 .filter(fault -> fault != Fault.LOSE_STORE)
                 .filter(fault -> IN_EVERY_RUN.contains(fault)
                         || random.nextInt(fault.needsShippedStore() || fault == Fault.FILL_DISK ? 3 : 5) == 0)

@@ -242,8 +242,7 @@ public final class MemoryStore implements AuditedStore {
     /** Fails unless the records are what the writes shown add up to, by whatever way they came. */
     void requireSound() {
         Violation.unless(
-                StoreContents.visible(shown.records()).equals(StoreContents.visible(ledger.fold(shown.writes()))),
-                "the records are not what their writes add up to");
+                ledger.addUpTo(shown.writes(), shown.records()), "the records are not what their writes add up to");
     }
 
     private void sweep(Predicate<Key> isReached) {

@@ -3,8 +3,11 @@ package tideline.simulator.world;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.function.BooleanSupplier;
+import tideline.record.Key;
 import tideline.record.Merged;
+import tideline.record.merge.RecordState;
 import tideline.simulator.model.StoreContents;
 import tideline.simulator.model.Violation;
 import tideline.simulator.model.WriteSet;
@@ -38,7 +41,10 @@ public record Convergence(Fleet fleet) {
             fleet.runFor(Duration.ofMillis(250));
         }
         WriteSet all = survivingWrites();
-        List<Merged> expected = StoreContents.visible(fleet.ledger().fold(all));
+        SortedMap<Key, RecordState> first =
+                fleet.machines().getFirst().process().store().shown().records();
+        List<Merged> expected = StoreContents.visible(first);
+        Violation.unless(fleet.ledger().addUpTo(all, first), "%s is not what the writes add up to", expected);
         for (Machine machine : fleet.machines()) {
             List<Merged> records =
                     StoreContents.visible(machine.process().store().shown().records());
@@ -71,7 +77,9 @@ public record Convergence(Fleet fleet) {
     private Optional<String> unsettled() {
         WriteSet all = survivingWrites();
         if (!fleet.machines().stream()
-                .allMatch(machine -> machine.isUp() && machine.shown().equals(all))) {
+                .allMatch(machine -> machine.isUp()
+                        && machine.shown().equals(all)
+                        && fleet.reverts().stream().allMatch(revert -> revert.isAllShownBy(machine)))) {
             return Optional.of(DIFFER);
         }
         if (!allSayCurrent()) {

@@ -78,7 +78,7 @@ public final class SimulatedProcess {
                 this::dial,
                 fleet.revocations(),
                 machine::signatures,
-                new SplittableRandom(fleet.random().nextLong()),
+                new SplittableRandom(machine.drawSeed()),
                 this::note);
         List<SalvagedLog> salvage =
                 atStart.setAside().stream().map(SalvagedLog::new).toList();

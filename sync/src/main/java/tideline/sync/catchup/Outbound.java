@@ -263,8 +263,7 @@ public final class Outbound {
     public void pump() {
         if (phase instanceof Judging judging
                 && !suspended
-                && !confirmations.isSuspect(peer)
-                && confirmations.handedOut().mayHandOut()
+                && !confirmations.isChecking(peer)
                 && judging.inquiry() != Inquiry.WAITING) {
             judge(judging);
         }
@@ -369,7 +368,7 @@ public final class Outbound {
         phase = new Idle();
         frontier.moveToEndOfLog();
         confirmations.confirm(peer, held);
-        if (confirmations.isSuspect(peer)) {
+        if (confirmations.isChecking(peer)) {
             // Its ancestry has shown that it holds tags which never left this disk.
             phase = judging;
             return;

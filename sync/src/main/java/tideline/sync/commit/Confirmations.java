@@ -4,18 +4,16 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.clock.Tag;
 import tideline.clock.TickSet;
-import tideline.log.SalvagedLog;
 import tideline.record.block.Block;
 import tideline.sync.custody.ParkedParcels;
 import tideline.sync.custody.UnsettledWrites;
 import tideline.sync.host.Environment;
-import tideline.sync.metadata.LastContact;
-import tideline.sync.metadata.SavedGaps;
 import tideline.sync.model.ReplicaStatus;
 import tideline.sync.model.Role;
 import tideline.sync.wire.Peer;
@@ -35,11 +33,14 @@ public final class Confirmations {
     /** On a depot, the parts of that: what each peer is known to have confirmed, and the rest, which may be anybody's. */
     private final Map<String, ClockMap> byPeer = new LinkedHashMap<>();
 
-    private final HandedOutWrites handedOut;
-    private final ExposedWrites exposed;
-    private final StrandedWrites stranded;
-    private final DeliveredWrites delivered;
-    private final TagDisputes disputes;
+    private final Forks forks;
+
+    /** Own writes that may have left this replica. After a start, that is all of them. */
+    private ClockMap sent;
+
+    /** Own writes that this process has sent to a peer other than a neighbour, or that such a peer has confirmed to it. */
+    private ClockMap delivered;
+
     private final UnsettledWrites unsettled;
     private final ParkedParcels parked;
     private final LostWrites lost;
@@ -53,13 +54,10 @@ public final class Confirmations {
     /** Writes whose tags a peer holds, and which it has yet to show to be the same. */
     private final Map<Peer, ClockMap> unchecked = new LinkedHashMap<>();
 
-    /** Among those, {@link ExposedWrites} that are confirmed already, and that this peer may have forgeries of. */
-    private final Map<Peer, List<TickSpan>> overtakenAt = new LinkedHashMap<>();
-
-    /** From those peers, and from all during a dispute. Counting these would let the log drop what peers only seem to hold. */
+    /** From those peers, and from all while a fork is open. Counting these would let the log drop what peers only seem to hold. */
     private final Map<Peer, ClockMap> withheld = new LinkedHashMap<>();
 
-    /** Of disputed writes. Until a peer has this, it may hold only the tags of the originals. */
+    /** Of reissued writes. Until a peer has this, it may hold only the tags of the originals. */
     private @Nullable Tag lastCopy;
 
     /** Own writes that a peer has kept while they were parked here, so that no map of the log could name them. */
@@ -77,10 +75,7 @@ public final class Confirmations {
             LostWrites lost,
             ClockMap confirmed,
             String confirmer,
-            ClockMap doubted,
-            @Nullable LastContact lastContact,
-            SavedGaps gaps,
-            boolean isRestoring) {
+            ClockMap doubted) {
         this.env = env;
         this.lost = lost;
         confirmedAtStart = confirmed;
@@ -91,30 +86,9 @@ public final class Confirmations {
         this.unattributed = ClockMap.EMPTY;
         this.doubted = doubted.meet(env.causalContext(written));
         attribute(confirmer, this.confirmed);
-        // A disk that has lost own writes hears from honest peers of ticks that its log has never handed out.
-        List<SalvagedLog> setAside =
-                env.storage().salvage().stream().filter(log -> !log.isSpent()).toList();
-        ClockMap beforeDamage = gaps.mayBeOld() ? null : HandedOutWrites.beforeDamage(env, setAside);
-        boolean mayLackOwn = isRestoring || !setAside.isEmpty();
-        LastContact account = mayLackOwn && beforeDamage == null ? null : lastContact;
-        handedOut = new HandedOutWrites(env, written, account);
-        handedOut.add(beforeDamage == null ? ClockMap.EMPTY : beforeDamage);
-        handedOut.add(this.confirmed);
-        exposed = account == null
-                ? new ExposedWrites(
-                        env, handedOut, written, env.host().revocations().digest())
-                : new ExposedWrites(env, handedOut, this.confirmed, account.revocations());
-        stranded = new StrandedWrites(env);
-        delivered = new DeliveredWrites(env, handedOut.map());
-        disputes = new TagDisputes(env, handedOut, exposed, delivered);
-        if (lastContact != null) {
-            disputes.reopen(lastContact.unfinished(), gaps.backlogs());
-        }
-    }
-
-    /** See {@link HandedOutWrites#toSave}. */
-    public @Nullable LastContact lastContact() {
-        return handedOut.toSave(disputes.unfinished(confirmed));
+        sent = written;
+        delivered = this.confirmed;
+        forks = new Forks(env);
     }
 
     public UnsettledWrites unsettled() {
@@ -125,7 +99,7 @@ public final class Confirmations {
         return parked;
     }
 
-    /** Two depots have logged these writes. During a doubt, they may only have logged others under the same tags. */
+    /** Two depots have logged these writes. During a check, they may only have logged others under the same tags. */
     public void settle(CausalContext known) {
         if (!areInDoubt()) {
             unsettled.settle(known);
@@ -150,23 +124,24 @@ public final class Confirmations {
         }
         // An own write counts as sent only with all the earlier ones, or the log could drop some that a wiped depot
         // lacks.
-        List<Tag> sent = new ArrayList<>();
+        List<Tag> inOrder = new ArrayList<>();
         List<Tag> onPeer = new ArrayList<>();
         boolean hasHole = false;
         for (TickSpan span :
-                TickSpan.between(env.causalContext(confirmed), written.meet(env.causalContext(handedOut.map())), env)) {
+                TickSpan.between(env.causalContext(confirmed), written.meet(env.causalContext(sent)), env)) {
             long settledTick = Math.max(span.afterTick(), unsettled.settledTick(span.clock(), span.lastTick()));
             long keptTick = Math.min(span.lastTick(), kept.reachAfter(span.clock(), settledTick));
             hasHole |= settledTick > span.afterTick();
             if (keptTick > settledTick) {
-                (hasHole ? onPeer : sent).add(new Tag(span.clock(), keptTick));
+                (hasHole ? onPeer : inOrder).add(new Tag(span.clock(), keptTick));
             }
             if (keptTick < span.lastTick()) {
                 break;
             }
         }
-        confirm(peer, ClockMap.of(sent));
-        if (!onPeer.isEmpty() && !areInDoubt()) {
+        confirm(peer, ClockMap.of(inOrder));
+        // A depot may have settled the writes in a hole alone, whereas a train's are on some depot.
+        if (!onPeer.isEmpty() && !env.isDepot() && !areInDoubt()) {
             onNeighbours = join(onNeighbours, ClockMap.of(onPeer));
         }
     }
@@ -188,16 +163,23 @@ public final class Confirmations {
                 env.outbox().sizeBytes());
     }
 
-    public HandedOutWrites handedOut() {
-        return handedOut;
+    public Forks forks() {
+        return forks;
     }
 
-    public DeliveredWrites delivered() {
-        return delivered;
+    /** These own writes are on their way to a peer. */
+    public void noteSent(Peer peer, ClockMap own) {
+        noteSent(own);
+        delivered = peer.isNeighbour() ? delivered : join(delivered, own);
     }
 
-    public TagDisputes disputes() {
-        return disputes;
+    /** These own writes may reach peers in some other way. */
+    public void noteSent(ClockMap own) {
+        sent = join(sent, own);
+    }
+
+    public long lastSentTick(long clock) {
+        return env.causalContext(sent).tickOf(clock);
     }
 
     /** This replica's own writes, apart from any that peers have given back to it and are still taken to hold. */
@@ -268,10 +250,8 @@ public final class Confirmations {
         if (own.isEmpty()) {
             return;
         }
-        if (!exposed.isEmpty()) {
-            exposed.notePeerHolds(env.causalContext(own));
-        }
-        if (unchecked.containsKey(peer) || !disputes.isEmpty()) {
+
+        if (isChecking(peer) || forks.open() != null) {
             withheld.merge(peer, own, this::join);
         } else {
             count(peer, own);
@@ -282,72 +262,46 @@ public final class Confirmations {
     public void confirm(Peer peer, CausalContext held) {
         env.runningClock().notePeerHolds(held);
         ClockMap own = written.meet(held);
-        for (TickSpan span : exposed.notePeerHolds(held)) {
-            if (covers(confirmed, new Tag(span.clock(), span.afterTick() + 1))) {
-                overtakenAt.computeIfAbsent(peer, _ -> new ArrayList<>()).add(span);
-                disputes.noteStillSought(peer, span);
-                unchecked.merge(peer, own, this::join);
-            }
-        }
-        if (!handedOut.covers(own)) {
+        if (!covers(sent, own)) {
             unchecked.merge(peer, own, this::join);
         }
         confirm(peer, own);
     }
 
-    /** For a new link. What was handed out on the last may never have arrived, and other writes may have its tags. */
+    /** For a new link. The machine may have been reverted since the last, and the peer hold other writes under its tags. */
     public void checkFirst(Peer peer, CausalContext held) {
         ClockMap own = written.meet(held);
-        if (!env.causalContext(confirmed).covers(own)) {
+        if (!needsNoCheck().covers(own)) {
             unchecked.put(peer, own);
         }
     }
 
-    /** The writes that the peer seems to hold, and must be asked about. Nearly always none. */
-    public ClockMap unchecked(Peer peer) {
-        return unchecked.getOrDefault(peer, ClockMap.EMPTY);
+    /** Whether the peer holds tags whose writes have yet to be compared. Streams could then remove what must be copied. */
+    public boolean isChecking(Peer peer) {
+        return unchecked.containsKey(peer);
     }
 
-    /** Whether the peer holds tags that never left this disk. Streams would then destroy the evidence, or the writes. */
-    public boolean isSuspect(Peer peer) {
-        return !unchecked.isEmpty() && !handedOut.covers(unchecked(peer));
-    }
-
-    /** They are written again in any case, and asking the peer only fetches its own writes under those tags. */
-    public List<TickSpan> takeOvertakenAt(Peer peer) {
-        return overtakenAt.remove(peer) instanceof List<TickSpan> spans ? spans : List.of();
-    }
-
-    /** See {@link StrandedWrites}. */
-    public List<TickSpan> strandedAmong(ClockMap own) {
-        return stranded.among(own, confirmed);
-    }
-
-    /** Those that the log has. */
-    public List<TickSpan> unconfirmedAmong(ClockMap own) {
-        return TickSpan.between(settled(), own, env);
+    /** Those tags, parents before children. */
+    public List<TickSpan> uncheckedAt(Peer peer) {
+        return TickSpan.between(needsNoCheck(), unchecked.getOrDefault(peer, ClockMap.EMPTY), env);
     }
 
     /** The peer has shown that it holds the very same writes up to this one. The next link need not ask again. */
     public void noteSame(Peer peer, Tag last) {
-        if (disputes.isEmpty()) {
+        if (forks.open() == null && forks.reissuedTick(last.clock()) == 0) {
             count(peer, ClockMap.of(List.of(last)));
         }
     }
 
-    /** They are the same at the peer, or are taken to be, or else are disputed by now. */
-    public void noteChecked(Peer peer, ClockMap own) {
-        if (!overtakenAt.containsKey(peer)) {
-            unchecked.remove(peer, own);
-        }
-        handedOut.add(own);
+    /** They are all the same at the peer, or are taken to be, or have been reissued. */
+    public void noteChecked(Peer peer) {
+        noteSent(Objects.requireNonNull(unchecked.remove(peer)));
         reviewWithheld();
         env.changed();
     }
 
     /** Its link has ended, and its word with it. */
     public void forgetUnchecked(Peer peer) {
-        overtakenAt.remove(peer);
         if (unchecked.remove(peer) != null) {
             withheld.remove(peer);
         }
@@ -355,53 +309,22 @@ public final class Confirmations {
 
     /** Whether a peer may say that it holds this replica's writes, and hold only their tags. */
     public boolean areInDoubt() {
-        return !unchecked.isEmpty() || !disputes.isEmpty();
+        return !unchecked.isEmpty() || forks.open() != null;
     }
 
-    /** See {@link ExposedWrites#review}. */
-    public void reviewExposed(boolean isInTouch) {
-        // The maps that peers have given already must be looked at again.
-        reopenings += exposed.review(written, isInTouch) ? 1 : 0;
-        // By then this replica has whatever replaced them, if it was reverted and they did arrive.
-        if (isInTouch && unchecked.isEmpty()) {
-            disputes.disputeOvertaken();
-        }
-    }
-
-    /**
-     * A whole snapshot erases the writes whose tags it claims, so any copying must come first. A trimmed one goes first
-     * itself, since it may bring what has replaced them.
-     */
-    public boolean allowInstalling(ClockMap map, boolean isWhole) {
-        CausalContext held = env.causalContext(map);
-        env.runningClock().notePeerHolds(held);
-        List<TickSpan> claimed = unconfirmedAmong(written.meet(held));
-        if (!claimed.isEmpty() && !unchecked.isEmpty()) {
-            return false;
-        }
-        claimed.forEach(span -> disputes.onUnseen(span, map, held));
-        exposed.notePeerHolds(held);
-        if (!isWhole) {
-            return !disputes.holdBackPeersWrites();
-        }
-        disputes.disputeOvertaken();
-        return !disputes.hurry();
+    /** A snapshot takes the place of the writes whose tags it has, so any of those must be compared first. */
+    public boolean allowInstalling(ClockMap map) {
+        env.runningClock().notePeerHolds(env.causalContext(map));
+        return !areInDoubt() || covers(confirmed, written.meet(env.causalContext(map)));
     }
 
     void copied(Tag last) {
         lastCopy = last;
     }
 
-    /** For a disk that has no room for more copies. The originals up to this one have theirs, further on in the log. */
-    void countThrough(Tag original) {
-        CausalContext copied = env.causalContext(confirmed);
-        copied.add(original);
-        withheld.forEach((peer, own) -> count(peer, own.meet(copied)));
-    }
-
     /** Counts what was withheld, and need no longer be. */
     void reviewWithheld() {
-        if (disputes.isEmpty()) {
+        if (forks.open() == null) {
             withheld.forEach((peer, own) -> {
                 if (!unchecked.containsKey(peer)) {
                     count(peer, own);
@@ -455,7 +378,7 @@ public final class Confirmations {
      */
     public boolean isSafe(ClockMap writes) {
         return env.settings().hasNeighbours()
-                ? (areInDoubt() ? hasNoUnsent(writes) : handedOut.covers(ownPartOf(writes)))
+                ? (areInDoubt() ? hasNoUnsent(writes) : covers(sent, ownPartOf(writes)))
                         && env.causalContext(heldByDepots).covers(writes)
                 : hasNoUnsent(writes);
     }
@@ -467,14 +390,30 @@ public final class Confirmations {
 
     /** Those that have left the log already do not count, since keeping the rest does nothing for them. */
     private boolean hasNoUnsent(ClockMap writes) {
-        // A snapshot raises the cutoff over disputed writes that the log still has.
-        return (disputes.isEmpty() ? settled() : env.causalContext(confirmed)).covers(ownPartOf(writes));
+        return confirmedOrCut().covers(ownPartOf(writes));
     }
 
-    private CausalContext settled() {
-        CausalContext settled = env.causalContext(confirmed);
-        settled.add(ownPartOf(env.log().extent().oldest()));
-        return settled;
+    private CausalContext confirmedOrCut() {
+        CausalContext safe = env.causalContext(confirmed);
+        safe.add(ownPartOf(env.log().extent().oldest()));
+        return safe;
+    }
+
+    /**
+     * A train's settled writes have been through a depot's check, or none will be made. A depot may have settled its own alone,
+     * but it can compare only those that its log or its outbox has.
+     */
+    private CausalContext needsNoCheck() {
+        CausalContext known = env.causalContext(confirmed);
+        known.add(delivered);
+        ClockMap unasked = env.isDepot() ? ownPartOf(env.log().extent().oldest()) : written;
+        for (TickSpan span : TickSpan.between(known, unasked, env)) {
+            long settledTick = unsettled.settledTick(span.clock(), span.lastTick());
+            if (settledTick > span.afterTick()) {
+                known.add(new Tag(span.clock(), settledTick));
+            }
+        }
+        return known;
     }
 
     /** This replica's own writes among blocks whose clocks the lineage knows. From any thread. */
@@ -498,7 +437,7 @@ public final class Confirmations {
     public void tookBack(ClockMap own) {
         if (!own.isEmpty()) {
             written = written.join(own, env.lineage());
-            handedOut.add(own);
+            noteSent(own);
             reopenings++;
             env.changed();
         }
@@ -513,7 +452,7 @@ public final class Confirmations {
     }
 
     private void count(Peer peer, ClockMap own) {
-        handedOut.add(own);
+        noteSent(peer, own);
         if (peer.isNeighbour()) {
             onNeighbours = join(onNeighbours, own);
         } else {
@@ -524,7 +463,7 @@ public final class Confirmations {
     }
 
     private ClockMap join(ClockMap one, ClockMap other) {
-        return one.join(other, env.lineage());
+        return other.notPlainlyIn(one).isEmpty() ? one : one.join(other, env.lineage());
     }
 
     private void attribute(String peer, ClockMap own) {
@@ -542,6 +481,10 @@ public final class Confirmations {
         confirmed = stillConfirmed;
         written = ownPartOf(env.newest());
         reopenings++;
+    }
+
+    private boolean covers(ClockMap map, ClockMap writes) {
+        return writes.notPlainlyIn(map).isEmpty() || env.causalContext(map).covers(writes);
     }
 
     private boolean covers(ClockMap map, Tag tag) {

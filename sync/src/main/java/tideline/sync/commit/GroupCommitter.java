@@ -3,11 +3,8 @@ package tideline.sync.commit;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -66,7 +63,7 @@ public final class GroupCommitter {
     private final Deque<ClientRequest> requests = new ArrayDeque<>();
     private final Deque<RemoteBatch> deliveries = new ArrayDeque<>();
     private final Deque<BlindDelivery> blindDeliveries = new ArrayDeque<>();
-    private final Map<TagDisputes.Dispute, DisputedWrites> disputed = new HashMap<>();
+
     private List<RemoteBatch> logging = List.of();
 
     /** How many of the first requests were in a group that failed, and are now tried one at a time. */
@@ -167,7 +164,11 @@ public final class GroupCommitter {
     }
 
     public void commitNext() {
-        if (committing || (!confirmations.disputes().isEmpty() && attendToDisputes())) {
+        if (committing) {
+            return;
+        }
+        if (confirmations.forks().open() instanceof Forks.Fork fork) {
+            reissue(fork);
             return;
         }
         if (heavy.takeResult() instanceof HeavyRequests.Result result) {
@@ -285,57 +286,40 @@ public final class GroupCommitter {
         }
     }
 
-    /** Returns whether that has taken the lane. */
-    private boolean attendToDisputes() {
-        for (TagDisputes.Dispute dispute : confirmations.disputes().all()) {
-            if (!disputed.containsKey(dispute)) {
-                committing = true;
-                LogWriter.Moment now = now();
-                env.loop().offload(Lane.COMMIT, () -> logWriter.leave(dispute, now), writes -> {
-                    committing = false;
-                    disputed.put(dispute, writes);
-                    commitNext();
-                });
-                return true;
-            }
-        }
-        if (confirmations.disputes().due() instanceof TagDisputes.Dispute dispute) {
-            copy(dispute, Objects.requireNonNull(disputed.get(dispute)));
-        }
-        return committing;
+    private void reissue(Forks.Fork fork) {
+        committing = true;
+        boolean copiesOwn = confirmations.forks().reissuedTick(fork.differing().clock()) == 0;
+        LogWriter.Moment now = now();
+        env.loop().offload(Lane.COMMIT, () -> logWriter.leave(fork, copiesOwn, now), reissue -> copy(fork, reissue));
     }
 
     /** Nothing else is committed until all are copied, so that a copy is of what stands at that moment. */
-    private void copy(TagDisputes.Dispute dispute, DisputedWrites writes) {
-        committing = true;
+    private void copy(Forks.Fork fork, ForkCopies reissue) {
         LogWriter.Moment now = now();
-        env.loop().offload(Lane.COMMIT, () -> tryToCopy(writes, now), attempt -> {
+        env.loop().offload(Lane.COMMIT, () -> tryToCopy(reissue, now), attempt -> {
             if (attempt instanceof NoRoom(long roomBytes)) {
                 suspects = 0;
                 refuse(takeRequests(), List.of(), roomBytes);
-                confirmations.countThrough(writes.lastCopied());
-                env.loop().schedule(RETRY_MILLIS, () -> copy(dispute, writes));
-                return;
-            }
-            committing = false;
-            if (attempt instanceof Committed(var commit)) {
+                env.loop().schedule(RETRY_MILLIS, () -> copy(fork, reissue));
+            } else if (attempt instanceof Committed(var commit)) {
                 if (!commit.writes().isEmpty()) {
                     confirmations.copied(commit.writes().getLast().tag());
                 }
                 announce(List.of(), List.of(), commit);
+                copy(fork, reissue);
             } else {
-                disputed.remove(dispute);
-                confirmations.disputes().close(dispute);
+                committing = false;
+                confirmations.forks().noteReissued(fork, reissue.leavesTrace());
                 confirmations.reviewWithheld();
             }
             env.changed();
         });
     }
 
-    private Attempt tryToCopy(DisputedWrites writes, LogWriter.Moment now) {
+    private Attempt tryToCopy(ForkCopies reissue, LogWriter.Moment now) {
         LogWriter.Commit commit;
         try {
-            commit = logWriter.copy(writes, now);
+            commit = logWriter.copy(reissue, now);
         } catch (DiskFullException _) {
             return new NoRoom(env.storage().disk().usableBytes());
         }

@@ -126,12 +126,13 @@ final class LogWriter {
         if (clock != running.id()) {
             leaveClock(clock);
         }
+        long notedClock = running.id();
         Commit commit;
         try {
             commit = log(requests, deliveries, now);
         } catch (DiskFullException | RequestFault nothingLogged) {
             // Any other failure ends the process, and may have left the copies in the log.
-            if (copyNotes.withdraw(clock)) {
+            if (copyNotes.withdraw(notedClock)) {
                 // What is left of the note must not take other writes for its copies.
                 leaveClock(~now.newClock());
             }
@@ -193,12 +194,14 @@ final class LogWriter {
         return new Commit(writes, spans, answers, outcomes);
     }
 
-    /** Writes no more under the disputed clock, and so knows which writes there are to copy. */
-    DisputedWrites leave(TagDisputes.Dispute dispute, Moment now) {
+    /** Writes no more under the forked clock, and so knows which writes there are to copy. */
+    ForkCopies leave(Forks.Fork fork, boolean copiesOwn, Moment now) {
         leaveClock(now);
-        long lastOwnTick = dispute.copiesOwn() ? logged.tickOf(dispute.clock()) : dispute.agreedTick();
-        var own = new TickSpan(dispute.clock(), dispute.agreedTick(), lastOwnTick);
-        return new DisputedWrites(env, own, dispute.theirs(), dispute.isProven(), ~now.newClock());
+        TickSpan differing = fork.differing();
+        long lastTick = copiesOwn && !fork.isShadowed() ? logged.tickOf(differing.clock()) : differing.afterTick();
+        var own = new TickSpan(differing.clock(), differing.afterTick(), lastTick);
+        return new ForkCopies(
+                env, own, fork.isShadowed() ? ShadowedWrites.find(env).copies() : fork.theirs(), ~now.newClock());
     }
 
     /**
@@ -244,22 +247,21 @@ final class LogWriter {
      * @throws DiskFullException if nothing was logged
      */
     @Nullable
-    Commit copy(DisputedWrites disputed, Moment now) {
-        if (!(disputed.next() instanceof DisputedWrites.Batch batch)) {
+    Commit copy(ForkCopies reissue, Moment now) {
+        if (!reissue.readOn()) {
             // The next clock follows those of the copies, so that the writer's line does not fork.
             leaveClock(now);
             return null;
         }
-        if (!batch.writes().isEmpty()) {
-            open(batch.clock());
+        List<Write> copies = env.store().prepareAsGiven(reissue::copies, env.name());
+        if (!copies.isEmpty()) {
+            open(copies.getFirst().tag().clock());
         }
-        // The store makes room for local writes as it prepares them.
-        env.store().prepare(List.of(), env.name(), new Tag(running.id(), 0), now.wallMillis());
-        List<Block> blocks = Blocks.encode(batch.writes(), env.lineage());
+        List<Block> blocks = Blocks.encode(copies, env.lineage());
         appendAfterAllThatIsShown(blocks, parcelOf(blocks, Parcel.NO_HASH));
-        disputed.noteLogged(batch);
+        reissue.noteLogged();
         forgetAllBut(List.of());
-        return new Commit(batch.writes(), blocks.stream().map(Block::ranges).toList(), List.of(), List.of());
+        return new Commit(copies, blocks.stream().map(Block::ranges).toList(), List.of(), List.of());
     }
 
     /** See {@link BlindWriter}. */
@@ -442,7 +444,7 @@ final class LogWriter {
             long held = logged.overlap(ranges);
             for (Block unheld : held == 0 ? List.of(block) : Blocks.without(List.of(block), logged)) {
                 for (Block part : Openings.fit(unheld, env.lineage())) {
-                    if (batch.origin().sender() != null) {
+                    if (batch.origin().isFromPeer()) {
                         part.requireReachableStamps(() -> env.countWrites(newest.get()));
                     }
                     Openings.learn(part, env.lineage());
@@ -453,7 +455,7 @@ final class LogWriter {
             // Blocks that are cut are packed again, perhaps far worse. The next stream will leave out what is held.
             MalformedException.unless(
                     (held == 0 && block.equals(fresh.getLast()))
-                            || batch.origin().sender() == null
+                            || !batch.origin().isFromPeer()
                             || Blocks.sizeBytes(fresh) < 2L * Message.MAX_FRAME_BYTES,
                     "it overlaps too much");
             logged.add(ranges);

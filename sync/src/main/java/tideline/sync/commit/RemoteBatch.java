@@ -2,7 +2,6 @@ package tideline.sync.commit;
 
 import java.util.List;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
 import tideline.sync.wire.ParcelMessage.Unsettled;
@@ -19,14 +18,11 @@ public record RemoteBatch(
     public interface Origin {
         boolean isClosed();
 
-        /** Null if they come from this replica's own disk. */
-        default @Nullable Sender sender() {
-            return null;
+        /** False if this replica made them or has taken them back from a damaged log. */
+        default boolean isFromPeer() {
+            return false;
         }
     }
-
-    /** @param isCaller see {@link Peer#isCaller} */
-    public record Sender(String name, boolean isCaller) {}
 
     public sealed interface Outcome {}
 

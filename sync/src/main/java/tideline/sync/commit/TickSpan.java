@@ -48,8 +48,39 @@ public record TickSpan(long clock, long afterTick, long lastTick) {
         return new TickSpan(clock, tick, lastTick);
     }
 
-    /** The first few of these writes, with no hole, or none if the log cannot give the first. Blocks. */
+    /** The first few of these writes, with no hole, or none if neither the log nor the outbox can give the first. Blocks. */
     public List<Write> readFirst(Environment env, int mostWrites, long mostBytes) {
+        List<Write> logged = readFromLog(env, mostWrites, mostBytes);
+        return logged.isEmpty() && env.outbox().lastTags().headTick(clock) > afterTick
+                ? readFromOutbox(env, mostWrites, mostBytes)
+                : logged;
+    }
+
+    private List<Write> readFromOutbox(Environment env, int mostWrites, long mostBytes) {
+        List<Write> writes = new ArrayList<>();
+        long[] bytes = {0};
+        env.outbox().forEach(entry -> {
+            if (writes.size() < mostWrites
+                    && bytes[0] < mostBytes
+                    && entry.parcel().lastTags().headTick(clock) > afterTick) {
+                for (Write write : entry.parcel().blocks().stream()
+                        .flatMap(block -> block.writes().stream())
+                        .toList()) {
+                    long wantedTick = afterTick + writes.size() + 1;
+                    if (write.tag().equals(new Tag(clock, wantedTick))
+                            && wantedTick <= lastTick
+                            && writes.size() < mostWrites
+                            && bytes[0] < mostBytes) {
+                        writes.add(write);
+                        bytes[0] += write.heapBytes();
+                    }
+                }
+            }
+        });
+        return writes;
+    }
+
+    private List<Write> readFromLog(Environment env, int mostWrites, long mostBytes) {
         LogExtent log = env.log().extent();
         CausalContext unwanted = allBut(log.newest(), env);
         List<Write> writes = new ArrayList<>();

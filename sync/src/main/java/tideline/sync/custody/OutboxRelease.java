@@ -28,16 +28,17 @@ public final class OutboxRelease {
         this.parked = parked;
     }
 
-    public void tick(boolean needsRoom) {
+    /** @param isUrgent whether a flush is worth it for any parcel */
+    public void tick(boolean isUrgent, boolean keepsOwn) {
         if (isWorking || (env.outbox().sizeBytes() == 0 && !parked.needsReview())) {
             return;
         }
         isWorking = true;
         // Beside a damaged store, a parcel may be the last readable copy of its writes.
         boolean mayRelease = env.storeHealth().damage() == null;
-        env.loop().offload(Lane.COMMIT, () -> release(mayRelease), awaitsFlush -> {
+        env.loop().offload(Lane.COMMIT, () -> release(mayRelease, keepsOwn), awaitsFlush -> {
             unflushedSinceMillis = awaitsFlush ? Math.min(unflushedSinceMillis, env.nowMillis()) : NOT_WAITING;
-            isWorking = awaitsFlush && env.nowMillis() - unflushedSinceMillis >= patienceMillis(needsRoom);
+            isWorking = awaitsFlush && env.nowMillis() - unflushedSinceMillis >= patienceMillis(isUrgent);
             if (isWorking) {
                 unflushedSinceMillis = NOT_WAITING;
                 env.runRetryable(Lane.UPKEEP, "flushing the store", env.store()::flush, _ -> isWorking = false);
@@ -46,24 +47,26 @@ public final class OutboxRelease {
     }
 
     /** Returns whether a flush would let more go, and none has since the last call. */
-    private boolean release(boolean mayRelease) {
+    private boolean release(boolean mayRelease, boolean keepsOwn) {
         parked.review();
         if (!mayRelease) {
             return false;
         }
         long bytesBefore = env.outbox().sizeBytes();
         // The store has a snapshot a moment before the log does.
-        CausalContext logged = env.causalContext(env.newest());
+        ClockMap newest = env.newest();
+        CausalContext logged =
+                env.causalContext(keepsOwn ? newest.notPlainlyIn(newest.writtenBy(env.name(), env.lineage())) : newest);
         ClockMap flushed = unsettled.settledPartOf(env.store().flushed().meet(logged));
         DiskRoom.suffices(() -> env.outbox().release(flushed));
         return env.outbox().sizeBytes() == bytesBefore
                 && !unsettled.settledPartOf(env.store().applied().meet(logged)).equals(flushed);
     }
 
-    private long patienceMillis(boolean needsRoom) {
+    private long patienceMillis(boolean isUrgent) {
         var limits = env.log().limits();
         boolean isLarge = env.outbox().sizeBytes() > (long) MOST_LOG_SEGMENTS * limits.segmentBytes();
-        return needsRoom
+        return isUrgent
                 ? 0
                 : isLarge ? SHORTEST_WAIT_MILLIS : Math.min(limits.retentionMillis() / 2, LONGEST_WAIT_MILLIS);
     }

@@ -123,7 +123,7 @@ public final class DeltaReceiver implements StreamReceiver, RemoteBatch.Origin {
     private final UnloggedBytes unlogged;
     private final Environment env;
     private final Peer peer;
-    private final RemoteBatch.Sender sender;
+
     private final Listener link;
     private final VerdictReply reply;
     private final ReceiveWindow window;
@@ -172,7 +172,7 @@ public final class DeltaReceiver implements StreamReceiver, RemoteBatch.Origin {
         this.confirmations = confirmations;
         this.peer = peer;
         this.link = link;
-        sender = new RemoteBatch.Sender(peer.name(), peer.isCaller());
+
         this.reply = reply;
         window = new ReceiveWindow(peer, reply.stream());
         eta = new EtaEstimator(env.nowMillis(), reply.verdict().missingWrites());
@@ -262,8 +262,8 @@ public final class DeltaReceiver implements StreamReceiver, RemoteBatch.Origin {
     }
 
     @Override
-    public RemoteBatch.Sender sender() {
-        return sender;
+    public boolean isFromPeer() {
+        return true;
     }
 
     @Override

@@ -395,7 +395,7 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
                 env.nowMillis(),
                 new Sent(position, writes, ownWrites, settledByIt));
         reportedThrough = position;
-        confirmations.handedOut().add(ownWrites);
+        confirmations.noteSent(peer, ownWrites);
         env.counters().writesSent += writes;
         peer.send(new Writes(stream(), position, backlog, bytes));
     }

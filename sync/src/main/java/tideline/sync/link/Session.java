@@ -90,8 +90,8 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
     private final NeighbourExchange neighbouring;
     private final DefinitionExchange definitions;
     private final TimeExchange time;
-    private final TagCheck tagCheck;
-    private final TagWitness witness;
+    private final ForkCheck forkCheck;
+    private final ForkWitness witness;
     private final PeerStoreCheck storeCheck;
     private final WriteTally tally = new WriteTally();
     private final List<LinkFeature> features = new ArrayList<>();
@@ -139,14 +139,8 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
         outdatedPeer = OutdatedPeer.of(link, heard.announcement().newest(), env);
         told = new OwnAnnouncements(env, link, sent, heard, outbound, () -> state().withholdsWord());
 
-        tagCheck = new TagCheck(
-                env,
-                link,
-                confirmations,
-                () -> heard.announcement().newest(),
-                this::heldByPeer,
-                revocations::isSettled);
-        witness = new TagWitness(env, link);
+        forkCheck = new ForkCheck(env, link, confirmations);
+        witness = new ForkWitness(env, link);
         storeCheck = new PeerStoreCheck(env, link);
         if (isOwnDepot() || (env.isDepot() && isDepot())) {
             confirmations.keepOnly(heldByPeer());
@@ -340,7 +334,7 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
             case Revoked revoked -> revocations.on(revoked);
             case CompareWrites question -> witness.on(question);
             case ProbeWrites probe -> witness.on(probe);
-            case WritesCompared answer -> tagCheck.on(answer);
+            case WritesCompared answer -> forkCheck.on(answer);
             case Hello _, CommonHeads _, Refusal _, WaitWanted _, WaitQuoted _ ->
                 throw new MalformedException("a second handshake");
             case MembershipUpdate _, RunsRelease _, Arrived _, PrefixHeld _, Continuation _ ->
@@ -416,12 +410,10 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
         features.forEach(LinkFeature::pump);
         revocations.pump();
         definitions.pump();
-        tagCheck.pump();
-        if (inbound.holdsPermit() && !inbound.isBusy() && !link.isCaller()) {
-            confirmations.disputes().postpone();
-        }
-        boolean isHeldBack = confirmations.isSuspect(link);
-        inbound.pump(isStreaming() && !isHeldBack && !confirmations.disputes().holdBackPeersWrites());
+        forkCheck.pump();
+        boolean isHeldBack =
+                confirmations.isChecking(link) || confirmations.forks().open() != null;
+        inbound.pump(isStreaming() && !isHeldBack);
         outbound.pump();
         if (outdatedPeer != null) {
             outdatedPeer.pump(told);
@@ -464,7 +456,7 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
         inbound.onLinkDown();
         outbound.close();
         features.forEach(LinkFeature::close);
-        tagCheck.close();
+        forkCheck.close();
         witness.close();
         return undelivered;
     }
@@ -555,11 +547,6 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
     @Override
     public boolean hasUnsoundStore() {
         return hasUnsoundStore;
-    }
-
-    /** See {@link RevocationExchange#isSettled}. */
-    public boolean knowsPeersRevocations() {
-        return revocations.isSettled();
     }
 
     public boolean sharesRevocations() {

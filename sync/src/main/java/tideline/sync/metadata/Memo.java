@@ -9,9 +9,6 @@ public final class Memo {
 
     /** Null if it is missing or damaged. */
     public static @Nullable ReplicaMetadata load(Disk disk) {
-        ReplicaMetadata saved = MemoRoom.load(disk);
-        return saved != null && saved.lastContact() != null && !MemoSeal.isOn(disk)
-                ? saved.with(saved.lastContact().withLinks())
-                : saved;
+        return MemoRoom.load(disk);
     }
 }

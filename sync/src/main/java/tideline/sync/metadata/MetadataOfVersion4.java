@@ -89,8 +89,9 @@ final class MetadataOfVersion4 {
                 backlogs,
                 ownWrites,
                 hasUnnamedDepot || depots.contains(UNNAMED_DEPOT));
-        LastContact lastContact = in.remaining() > 0 && in.bool() ? LastContact.readFrom(in) : null;
-        return new ReplicaMetadata(membership, contacts, confirmed, leases, doubted, confirmer, state, lastContact);
+        // The rest said which writes had left the replica. Those that are in doubt are now compared instead.
+        in.skip(in.remaining());
+        return new ReplicaMetadata(membership, contacts, confirmed, leases, doubted, confirmer, state);
     }
 
     /** The replica gives it its role and an id. One that was restoring must join afresh. */

@@ -1,11 +1,8 @@
 package tideline.sync.metadata;
 
-import java.io.UncheckedIOException;
-import java.util.Objects;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import tideline.base.disk.DiskFullException;
 import tideline.clock.ClockMap;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
@@ -26,16 +23,15 @@ public final class MetadataSaver {
     private final Supplier<ReplicaMetadata> current;
     private final LongSupplier revision;
     private final MemoRoom room;
-    private final MemoSeal seal;
+
     private @Nullable ReplicaMetadata saved;
     private long savedRevision;
     private ClockMap lastConfirmed = ClockMap.EMPTY;
     private long triedMillis;
     private long startedRevision;
     private int saving;
-    private int savingUnlinked;
+
     private boolean failed;
-    private boolean failedToRetract;
 
     /** Each run saves at least once, since that makes its {@link MemoRoom} anew. */
     private boolean wantsRoom = true;
@@ -49,7 +45,7 @@ public final class MetadataSaver {
         this.revision = revision;
         this.env = env;
         this.room = new MemoRoom(env.storage().disk());
-        this.seal = new MemoSeal(env.storage().disk());
+
         this.saved = saved;
         this.current = current;
         this.triedMillis = env.nowMillis();
@@ -58,16 +54,6 @@ public final class MetadataSaver {
     /** Whether a crash now would bring the replica back as restoring, though the disk has room to say otherwise. */
     public boolean stillSaysRestoring() {
         return !failed && (saved == null || saved.restoring());
-    }
-
-    /** Whether a crash could still bring the replica back sure of which writes have never left it. */
-    public boolean maySayUnlinked() {
-        return savingUnlinked > 0 || (saved != null && allHandedOutIn(saved) != null);
-    }
-
-    /** Whether the last attempt to say otherwise has failed, and done what it could to have that disbelieved. */
-    public boolean hasFailed() {
-        return failedToRetract && savingUnlinked == 0;
     }
 
     /** Whether a crash now would keep what the replica knew of its gaps at that revision. */
@@ -88,16 +74,16 @@ public final class MetadataSaver {
         if (isUrgent(metadata, atRest) || (sinceMillis >= LAZY_MILLIS && !metadata.equals(saved))) {
             long savingRevision = revision.getAsLong();
             startedRevision = savingRevision;
-            int unlinked = allHandedOutIn(metadata) == null ? 0 : 1;
+
             saving++;
-            savingUnlinked += unlinked;
+
             wantsRoom = false;
             triedMillis = env.nowMillis();
             env.runRetryable(Lane.COMMIT, "saving the metadata", saving(metadata), done -> {
                 saving--;
-                savingUnlinked -= unlinked;
+
                 failed = !done;
-                failedToRetract = !done && (failedToRetract || unlinked == 0);
+
                 saved = done ? metadata : saved;
                 savedRevision = done ? savingRevision : savedRevision;
                 env.changed();
@@ -113,33 +99,7 @@ public final class MetadataSaver {
 
     private Runnable saving(ReplicaMetadata metadata) {
         int spareBytes = (env.newest().size() + SPARE_HEADS) * SPARE_BYTES_A_HEAD;
-        // While that still holds, a failure leaves nothing false on the disk.
-        boolean staysUnlinked = saved != null
-                && allHandedOutIn(metadata) instanceof ClockMap handedOut
-                && Objects.equals(handedOut, allHandedOutIn(saved));
-        return () -> {
-            try {
-                room.save(metadata, spareBytes);
-            } catch (UncheckedIOException | DiskFullException failure) {
-                if (!staysUnlinked) {
-                    seal.remove();
-                }
-                throw failure;
-            }
-            seal.put();
-        };
-    }
-
-    /** Null if the replica is in contact. */
-    private static LastContact.@Nullable Unfinished unfinishedIn(ReplicaMetadata metadata) {
-        return metadata.lastContact() instanceof LastContact contact ? contact.unfinished() : null;
-    }
-
-    /** Null unless it says that no other write can have left the replica. A copy of one that has may undo a delete. */
-    private static @Nullable ClockMap allHandedOutIn(ReplicaMetadata metadata) {
-        return metadata.lastContact() instanceof LastContact contact && !contact.hadLinks()
-                ? contact.handedOut()
-                : null;
+        return () -> room.save(metadata, spareBytes);
     }
 
     private boolean isUrgent(ReplicaMetadata metadata, boolean atRest) {
@@ -147,8 +107,6 @@ public final class MetadataSaver {
                 || wantsRoom
                 || !hasSaved(revision.getAsLong())
                 || saved.restoring() != metadata.restoring()
-                || !Objects.equals(unfinishedIn(saved), unfinishedIn(metadata))
-                || !Objects.equals(allHandedOutIn(saved), allHandedOutIn(metadata))
                 || !saved.membership().equals(metadata.membership())
                 || !saved.contacts().equals(metadata.contacts())
                 || saved.leases().size() != metadata.leases().size()

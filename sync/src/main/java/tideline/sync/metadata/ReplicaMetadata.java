@@ -1,8 +1,6 @@
 package tideline.sync.metadata;
 
 import java.util.List;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.ByteWriter;
 import tideline.base.bytes.FieldReader;
 import tideline.base.bytes.FieldWriter;
@@ -19,7 +17,6 @@ import tideline.sync.wire.Membership;
  * @param confirmed this replica's own writes that some peer has
  * @param doubted this replica's own writes that were confirmed, and that a depot was then found to lack
  * @param confirmer on a depot, a peer that has confirmed all of those, or else empty
- * @param lastContact null unless the replica is cut off
  */
 public record ReplicaMetadata(
         Membership membership,
@@ -28,8 +25,7 @@ public record ReplicaMetadata(
         List<Lease> leases,
         ClockMap doubted,
         String confirmer,
-        SavedState state,
-        @Nullable LastContact lastContact) {
+        SavedState state) {
 
     public static final String FILE = "memo";
 
@@ -38,10 +34,6 @@ public record ReplicaMetadata(
     public record Contact(String address, String name) {}
 
     public record Lease(String holder, long position) {}
-
-    public SavedGaps gaps() {
-        return state.gaps();
-    }
 
     public boolean restoring() {
         return state.isRestoring();
@@ -55,40 +47,21 @@ public record ReplicaMetadata(
                 in.values(4, Integer.MAX_VALUE, from -> new Lease(from.string(), from.varLong())),
                 in.value(5, ClockMap::readFrom),
                 in.string(6),
-                in.value(7, from -> SavedState.readFrom(new FieldReader(from))),
-                in.optional(8, LastContact::readFrom).orElse(null));
+                in.value(7, from -> SavedState.readFrom(new FieldReader(from))));
     }
 
     /** For a log that starts again with other positions, and may lack what this one had. */
     public ReplicaMetadata forNewLog() {
-        return doubting(state.ofUnknownAge(), null);
+        return doubting(state.ofUnknownAge());
     }
 
     /** Likewise, where the old log was set aside, and so can tell what this disk held. */
     public ReplicaMetadata afterDamage() {
-        return doubting(state.afterDamage(), accountForNewLog());
-    }
-
-    /**
-     * What is still true of which writes have left the disk, whichever of them a new log takes back. An account that rests on
-     * the log having them all is not: one that had links, or was saved while restoring, or says where a clock ended.
-     */
-    public @Nullable LastContact accountForNewLog() {
-        return restoring() || lastContact == null || lastContact.hadLinks()
-                ? null
-                : new LastContact(
-                        lastContact.handedOut(),
-                        lastContact.revocations(),
-                        List.of(),
-                        LastContact.Unfinished.NONE,
-                        false);
+        return doubting(state.afterDamage());
     }
 
     public void save(Disk disk) {
         disk.replace(FILE, toBytes());
-        if (lastContact != null) {
-            new MemoSeal(disk).put();
-        }
     }
 
     byte[] toBytes() {
@@ -103,16 +76,11 @@ public record ReplicaMetadata(
                 .values(4, leases, (lease, to) -> to.string(lease.holder()).varLong(lease.position()))
                 .value(5, doubted::writeTo)
                 .string(6, confirmer)
-                .value(7, to -> state.writeTo(new FieldWriter(to)))
-                .values(8, Stream.ofNullable(lastContact).toList(), LastContact::writeTo);
+                .value(7, to -> state.writeTo(new FieldWriter(to)));
         return ChecksummedFile.toBytes(bytes);
     }
 
-    ReplicaMetadata with(LastContact other) {
-        return new ReplicaMetadata(membership, contacts, confirmed, leases, doubted, confirmer, state, other);
-    }
-
-    private ReplicaMetadata doubting(SavedState doubtful, @Nullable LastContact account) {
-        return new ReplicaMetadata(membership, contacts, confirmed, List.of(), doubted, confirmer, doubtful, account);
+    private ReplicaMetadata doubting(SavedState doubtful) {
+        return new ReplicaMetadata(membership, contacts, confirmed, List.of(), doubted, confirmer, doubtful);
     }
 }

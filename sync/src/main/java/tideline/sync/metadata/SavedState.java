@@ -59,13 +59,6 @@ public record SavedState(
         return disk.entry() == null || !disk.entry().isRestored() || !ownWrites.isEmpty();
     }
 
-    public SavedGaps gaps() {
-        return new SavedGaps(
-                mayBeOld(),
-                backlogs.stream().map(Target::writes).reduce(ClockMap.EMPTY, ClockMap::union),
-                losses.forgiven());
-    }
-
     /** For a disk that was restored or copied. It may be far older than its fleet, so it may no longer found one. */
     SavedState ofUnknownAge() {
         return new SavedState(OwnDisk.UNKNOWN, losses, roster, List.of(), backlogs, ownWrites, hasUnnamedDepot);

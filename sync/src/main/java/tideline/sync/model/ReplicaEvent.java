@@ -58,8 +58,8 @@ public sealed interface ReplicaEvent {
     /** This train now gets the fleet's writes from a neighbour, or if that is null, no longer does. */
     record Following(@Nullable String neighbour, String reason) implements ReplicaEvent {}
 
-    /** See {@code TagDisputes}. */
-    record TagsDisputed() implements ReplicaEvent {}
+    /** A peer holds other writes under tags that this replica has used. */
+    record ForkFound() implements ReplicaEvent {}
 
     record StateChanged(ReplicaState state) implements ReplicaEvent {}
 
@@ -142,8 +142,8 @@ public sealed interface ReplicaEvent {
                 "moving from the queue at %s to %s, which has room sooner".formatted(peer, sooner);
             case Following(var neighbour, var reason) ->
                 "%s: %s".formatted(neighbour == null ? "following no neighbour" : "following " + neighbour, reason);
-            case TagsDisputed() ->
-                "a peer holds other writes under this replica's tags, so this machine was reverted or a key is stolen."
+            case ForkFound() ->
+                "a peer holds other writes under this replica's tags, as after a revert of this machine."
                         + " It goes on under a new clock, and those writes are written again";
             case StateChanged(var state) -> "state is " + state;
             case OldDisk(var peer) -> "this disk is old: " + peer + " holds writes of this replica's that it lacks";

@@ -1,7 +1,7 @@
 package tideline.sync.model;
 
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import tideline.clock.CausalContext;
 
 /**
@@ -15,8 +15,8 @@ public final class RunningClock {
 
     private static final int MOST_REMEMBERED = 64;
 
-    /** The latest clocks of this process, since its wall clock last jumped, and the last tick of each. */
-    private final SequencedMap<Long, Long> ofThisRun = new LinkedHashMap<>();
+    /** The latest clocks of this process, since its wall clock last jumped, oldest first. */
+    private final SequencedSet<Long> ofThisRun = new LinkedHashSet<>();
 
     private long id;
     private long usedTick;
@@ -38,7 +38,6 @@ public final class RunningClock {
     /** Before the writes are logged, since a peer may have them before the commit is over. */
     public synchronized void useThrough(long tick) {
         usedTick = tick;
-        ofThisRun.replace(id, tick);
     }
 
     /** No peer is refused for holding ticks that have yet to be used, since a reverted machine hears that from honest ones. */
@@ -65,12 +64,7 @@ public final class RunningClock {
 
     /** If so, this process has seen all that was done under it, unless the machine was reverted with no sign at all. */
     public synchronized boolean isOfThisRun(long clock) {
-        return ofThisRun.containsKey(clock);
-    }
-
-    /** Of a clock of this run, and otherwise 0. */
-    public synchronized long lastTickOf(long clock) {
-        return ofThisRun.getOrDefault(clock, 0L);
+        return ofThisRun.contains(clock);
     }
 
     public synchronized boolean isSpent() {
@@ -81,9 +75,9 @@ public final class RunningClock {
         id = newId;
         usedTick = 0;
         isSpent = false;
-        ofThisRun.put(newId, 0L);
+        ofThisRun.add(newId);
         if (ofThisRun.size() > MOST_REMEMBERED) {
-            ofThisRun.pollFirstEntry();
+            ofThisRun.removeFirst();
         }
     }
 }

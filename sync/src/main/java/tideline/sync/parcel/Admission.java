@@ -56,8 +56,8 @@ public final class Admission {
         }
 
         @Override
-        public RemoteBatch.Sender sender() {
-            return new RemoteBatch.Sender("the outbox", false);
+        public boolean isFromPeer() {
+            return true;
         }
     }
 
@@ -83,7 +83,7 @@ public final class Admission {
     }
 
     public void advance() {
-        if (parked.isEmpty() || confirmations.disputes().holdBackPeersWrites()) {
+        if (parked.isEmpty() || confirmations.forks().open() != null) {
             return;
         }
         if (phase instanceof Waiting(ClockMap judged, long untilMillis)

@@ -1,7 +1,9 @@
 package tideline.sync.parcel;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +46,9 @@ final class ParcelPacker {
         /** The needs, and the blocks so far. */
         ClockMap held;
 
+        /** Of the blocks alone. A parcel's needs can reach beyond its own writes, and so hide a hole after them. */
+        final Map<Long, Long> lastTicks = new HashMap<>();
+
         Run(ClockMap needs) {
             this.needs = needs;
             held = needs;
@@ -52,7 +57,14 @@ final class ParcelPacker {
         boolean isContinuedBy(TickRanges next, ClockMap nextNeeds) {
             return nextNeeds.notPlainlyIn(held).isEmpty()
                     && IntStream.range(0, next.size())
-                            .allMatch(i -> held.headTick(next.clock(i)) == next.firstTick(i) - 1);
+                            .allMatch(i -> lastTicks.getOrDefault(next.clock(i), held.headTick(next.clock(i)))
+                                    == next.firstTick(i) - 1);
+        }
+
+        void add(Block block) {
+            blocks.add(block);
+            held = held.advance(block.ranges());
+            block.ranges().lastTags().forEach(last -> lastTicks.put(last.clock(), last.tick()));
         }
     }
 
@@ -140,8 +152,7 @@ final class ParcelPacker {
             endRun();
             run = new Run(needs);
         }
-        run.blocks.add(block);
-        run.held = run.held.advance(block.ranges());
+        run.add(block);
         count(block);
         return true;
     }

@@ -1,5 +1,6 @@
 package tideline.sync.parcel;
 
+import tideline.clock.ClockMap;
 import tideline.clock.TickSet;
 import tideline.sync.commit.Confirmations;
 import tideline.sync.custody.UnsettledWrites;
@@ -61,8 +62,14 @@ record ParcelRoute(Environment env, Session session, Confirmations confirmations
 
     /** A depot takes only another depot's word. */
     void noteSettled(Receipt receipt) {
-        if (!env.isDepot() || session.isDepot()) {
+        if (session.isDepot() || (!env.isDepot() && env.settings().peers().isEmpty())) {
             confirmations.settle(env.causalContext(receipt.settled()));
+        } else if (!env.isDepot()) {
+            // A depot may hold other writes under this train's tags, which only their own link can show.
+            ClockMap own = confirmations.ownPartOf(receipt.settled());
+            ClockMap others = receipt.settled().notPlainlyIn(own);
+            confirmations.settle(
+                    env.causalContext(others.union(own.meet(env.causalContext(confirmations.confirmed())))));
         }
         if (env.isDepot() && session.isDepot()) {
             confirmations.noteLoggedByPeerDepot(env.causalContext(receipt.logged()));

@@ -93,7 +93,7 @@ final class ParcelSender {
     }
 
     void pump() {
-        if (!(phase instanceof Ready) || (offered.isEmpty() && !route.isOpen()) || isHeldBack()) {
+        if (!(phase instanceof Ready) || (offered.isEmpty() && !route.isOpen()) || confirmations.isChecking(peer)) {
             return;
         }
         boolean isDue = env.nowMillis() >= offerMillis;
@@ -158,10 +158,6 @@ final class ParcelSender {
         return wantsAll || session.outbound().offersSnapshot();
     }
 
-    private boolean isHeldBack() {
-        return confirmations.isSuspect(peer) || !confirmations.handedOut().mayHandOut();
-    }
-
     private void pack(TickSet wanted) {
         phase = new Packing();
         long first = sendsAll() ? 0 : confirmations.parked().firstPosition();
@@ -183,9 +179,7 @@ final class ParcelSender {
         phase = new Ready();
         position = packed.next();
         if (!packed.parcels().isEmpty()) {
-            confirmations
-                    .handedOut()
-                    .add(confirmations.ownPartOf(packed.writes().lastTags()));
+            confirmations.noteSent(peer, confirmations.ownPartOf(packed.writes().lastTags()));
             env.counters().writesSent += packed.writes().writeCount();
             TickSet writes = route.writesToOffer();
             writes.add(packed.writes());

@@ -231,9 +231,9 @@ public final class SnapshotInstallation {
         if (!staged.isComplete()) {
             return false;
         }
-        // No upload is confirmed during a dispute, which may itself be waiting for this transfer.
-        return confirmations.allowInstalling(staged.map(), staged.isJoined())
-                && (!staged.isCompacted() || !confirmations.disputes().isEmpty() || confirmations.isSafe(uploadFirst));
+
+        return confirmations.allowInstalling(staged.map())
+                && (!staged.isCompacted() || confirmations.isSafe(uploadFirst));
     }
 
     private Phase drain() {

@@ -99,7 +99,7 @@ public final class SnapshotSender extends StreamSender<Integer> implements Snaps
     @Override
     public void begin(ServedSnapshot chosen) {
         phase = new Serving(chosen, Step.READY);
-        confirmations.handedOut().add(confirmations.ownPartOf(chosen.scope().map()));
+        confirmations.noteSent(confirmations.ownPartOf(chosen.scope().map()));
         chosen.retain();
         leasedFrom = firstNeededAfter(chosen);
         noteProgress();

@@ -269,26 +269,6 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
         return around.keepers().stream().anyMatch(session -> session.link().isAnswering());
     }
 
-    /** Whether any link is up, by which writes could leave. */
-    public boolean hasAny() {
-        return !table.sessions().isEmpty();
-    }
-
-    /** Whether any peer but a neighbour is being heard, or a train that lists no depot has a parent which leads to one. */
-    public boolean isInContact() {
-        return refillers().stream()
-                .anyMatch(session -> session.isAnswering()
-                        && (!session.link().isNeighbour()
-                                || session.heard().dueMillis(session.heardMillis()) > env.nowMillis()));
-    }
-
-    /** Whether a depot is being heard, and has told of all that it knows to be revoked. */
-    public boolean hearsOfRevocations() {
-        return table.sessions().stream()
-                .anyMatch(session ->
-                        session.isDepot() && session.link().isAnswering() && session.knowsPeersRevocations());
-    }
-
     /**
      * For deleting the only copy here of some writes. Returns all that is held by each peer which holds them, and has just
      * read its whole store. Other holders are asked to, since they may have a bad block that they have yet to meet.

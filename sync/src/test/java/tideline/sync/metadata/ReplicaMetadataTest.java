@@ -37,8 +37,7 @@ class ReplicaMetadataTest {
                     List.of(new Answer(-1, -3, true)),
                     List.of(new Target("depot-1", 4, "c3", WRITES)),
                     List.of(),
-                    true),
-            null);
+                    true));
 
     @Test
     void metadataIsReadBackAsItWasSaved() {

@@ -122,7 +122,6 @@ class BoundsTest extends Script {
             files.removeAll(outbox);
             assertTrue(files.remove("open-spans") && machine.disk().sizeOf("open-spans") < 2_000);
             assertTrue(files.remove("memo-room") && machine.disk().sizeOf("memo-room") <= 8_192);
-            assertTrue(files.remove("memo-seal") && machine.disk().sizeOf("memo-seal") == 0);
             assertTrue(files.size() <= 4, files::toString);
         }
     }

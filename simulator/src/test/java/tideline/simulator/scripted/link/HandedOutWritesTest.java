@@ -18,11 +18,10 @@ import tideline.simulator.scripted.Yard;
 import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Machine;
 import tideline.sync.host.Lane;
-import tideline.sync.metadata.Memo;
 import tideline.sync.model.ReplicaEvent;
 import tideline.sync.model.ReplicaState;
 
-/** A replica writes again only what it is sure never left it, since a copy of any other write may undo a delete. */
+/** A replica never writes again what it has handed out, whoever has been revoked since, because a copy may undo a delete. */
 class HandedOutWritesTest extends Yard {
     private Machine depot;
 
@@ -165,7 +164,7 @@ class HandedOutWritesTest extends Yard {
         if (isUncoupled) {
             Runnable couple = fleet.network().isolate(train);
             fleet.runFor(ofSeconds(90));
-            assertFalse(Memo.load(train.disk()).lastContact().hadLinks());
+
             couple.run();
         }
         train.cutPower();
@@ -196,7 +195,7 @@ class HandedOutWritesTest extends Yard {
         train.start();
 
         fleet.runFor(ofSeconds(40));
-        assertFalse(wasReported(ReplicaEvent.TagsDisputed.class));
+        assertFalse(wasReported(ReplicaEvent.ForkFound.class));
         assertNull(read(depot, "crack"));
         finish();
     }

@@ -45,7 +45,7 @@ class RolledBackCoachTest extends Script {
 
         rollBackAfterADelete(image);
 
-        assertFalse(wasReported(ReplicaEvent.TagsDisputed.class));
+        assertFalse(wasReported(ReplicaEvent.ForkFound.class));
     }
 
     @RepeatedTest(SEEDS)

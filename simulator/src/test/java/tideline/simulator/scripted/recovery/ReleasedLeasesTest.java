@@ -30,8 +30,7 @@ class ReleasedLeasesTest extends Script {
                         leases,
                         saved.doubted(),
                         saved.confirmer(),
-                        saved.state(),
-                        null)
+                        saved.state())
                 .save(depot.disk());
         depot.start();
 

@@ -168,7 +168,7 @@ class UnsentAfterDamageTest extends Script {
 
         finish();
         assertNull(read(depot, "defect"));
-        assertFalse(wasReported(ReplicaEvent.TagsDisputed.class));
+        assertFalse(wasReported(ReplicaEvent.ForkFound.class));
     }
 
     @RepeatedTest(SEEDS)

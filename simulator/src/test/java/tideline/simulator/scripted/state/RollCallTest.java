@@ -152,7 +152,7 @@ class RollCallTest extends StateScript {
 
         waitsFor(writer, "train-2");
         back.run();
-        isRestoredWhole(writer);
+        endsUpShowingAll(writer);
         isRestoredWhole(depots.getFirst());
     }
 
@@ -367,9 +367,13 @@ class RollCallTest extends StateScript {
     }
 
     private void isRestoredWhole(Machine caller) {
+        endsUpShowingAll(caller);
+        assertTrue(fleet.milestones().of(Milestone.ROLL_CALL_CHECKED) > 0);
+    }
+
+    private void endsUpShowingAll(Machine caller) {
         WriteSet all = fleet.clients().saved();
         assertTrue(fleet.timeline().runUntil(() -> caller.state() != RESTORING, 60_000), fleet::toString);
         assertTrue(caller.shown().containsAll(all), fleet::toString);
-        assertTrue(fleet.milestones().of(Milestone.ROLL_CALL_CHECKED) > 0);
     }
 }

@@ -1,7 +1,6 @@
 package tideline.server;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static tideline.server.TestServer.eventually;
 
 import java.io.IOException;
@@ -14,8 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.FutureTask;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -25,14 +22,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import tideline.base.disk.FileDisk;
-import tideline.clock.CausalContext;
-import tideline.clock.Clock;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.clock.Tag;
-import tideline.log.Log;
-import tideline.log.LogRead;
 import tideline.record.Field;
 import tideline.record.Key;
 import tideline.record.Merge;
@@ -40,17 +32,14 @@ import tideline.record.Op;
 import tideline.record.Write;
 import tideline.server.Config.Security;
 import tideline.server.certs.CertificateAuthority;
-import tideline.sync.metadata.LastContact;
-import tideline.sync.metadata.Memo;
-import tideline.sync.metadata.ReplicaMetadata;
 import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.Role;
 
 /**
- * A train has just entered a tunnel, and its depot comes to hold ticks of its clock. The train cannot tell a thief's from
- * those that it used itself before it was reverted, so a forger stands for both.
+ * A train has just entered a tunnel, and its depot comes to hold ticks of its clock. A forger stands for the life
+ * in which the train used them itself, before it was reverted.
  */
-class DisputedTagsTest {
+class ReusedTagsTest {
     private static final String NOBODY = "127.0.0.1:1";
 
     @TempDir
@@ -130,24 +119,6 @@ class DisputedTagsTest {
         awaitBothHold(1 + otherWrites + 10);
     }
 
-    @ParameterizedTest
-    @ValueSource(longs = {3, 1L << 43})
-    void writesOutliveAForgedSnapshotAndARestartOnceTheThiefIsRevoked(long forgedTicks) throws Exception {
-        try (var thief = new Forger(depot, ClockMap.EMPTY)) {
-            thief.installSnapshotOf(ClockMap.of(List.of(new Tag(lastSent.clock(), lastSent.tick() + forgedTicks))));
-        }
-        saveTen();
-
-        restartBothWithARevocation(ProtocolVersions.NEWEST);
-
-        for (int i = 0; i < 10; i++) {
-            String saved = note("saved-" + i);
-            eventually(
-                    "both have it",
-                    () -> depot.get(saved).status() == 200 && train.get(saved).status() == 200);
-        }
-    }
-
     /** The train can place only those that the forgery does not reach, and none of its copies may undo those. */
     @ParameterizedTest
     @ValueSource(ints = {3, 30})
@@ -200,23 +171,6 @@ class DisputedTagsTest {
         assertEquals(kept, train.get(note("saved-4")).tag());
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void writesThatANewLogHasTakenBackOutliveAForgedSnapshot(boolean restartsAgain) throws Exception {
-        forgeSnapshot(30);
-        saveTen();
-        setLogAside();
-        if (restartsAgain) {
-            TestServer.train(dir, "train-1", tunnel.address()).close();
-        }
-
-        depot.close();
-        revokeThief();
-        train = new TestServer(secured("train-1", Role.TRAIN, restartDepot(ProtocolVersions.NEWEST)));
-
-        awaitBothHold(10);
-    }
-
     /** The new log starts after the damage. */
     @ParameterizedTest
     @ValueSource(ints = {1, 3, 30})
@@ -241,7 +195,7 @@ class DisputedTagsTest {
         assertEquals(0, depot.get(note("large")).json().path("conflicts").size());
     }
 
-    /** The copies go by snapshot, which leaves out whatever it has under the disputed tags. */
+    /** The copies go by snapshot, which leaves out whatever it has under the reused tags. */
     @Test
     void soDoesADeleteOfARecordThatHadBeenSent() throws Exception {
         forge(1);
@@ -275,37 +229,6 @@ class DisputedTagsTest {
         assertEquals(kept, train.get(note("saved-4")).tag());
     }
 
-    /** It lists no depot, so nothing but its own note says that the engine had yet to deliver them. */
-    @Test
-    void whatACoachHasHandedToItsEngineOutlivesAForgedSnapshotAndItsRestarts() throws Exception {
-        try (var route = new Tunnel(depot.listenAddress());
-                var engine = startBeside("train-2", route, NOBODY)) {
-            engine.get(note("before") + "?wait_for=current&timeout=60s").expect(200);
-            route.enter();
-            train.close();
-            train = startCoach(Security.LOOPBACK_ONLY, engine.listenAddress());
-            eventually("it has its note", () -> Files.exists(dir.resolve("train-1/log/delivered")));
-            lastSent = Lineage.parse(train.put(note("handed") + "?wait_for=peer&timeout=60s", "{}")
-                    .tag());
-            try (var thief = new Forger(depot, ClockMap.EMPTY)) {
-                var clock = train.storage().lineage().require(lastSent.clock());
-                thief.installSnapshotOf(ClockMap.of(List.of(new Tag(lastSent.clock(), 1L << 43))), clock);
-            }
-            train.close();
-            train = startCoach(Security.LOOPBACK_ONLY, engine.listenAddress());
-            train.put(note("later") + "?wait_for=peer&timeout=60s", "{}").expect(200);
-            train.close();
-        }
-        depot.close();
-        revokeThief();
-        Config usual = secured("train-2", Role.TRAIN, restartDepot(ProtocolVersions.NEWEST));
-        try (var engine = startWithNeighbour(usual, NOBODY)) {
-            train = startCoach(secured("train-1", Role.TRAIN).security(), engine.listenAddress());
-
-            eventually("the depot has it", () -> depot.get(note("handed")).status() == 200);
-        }
-    }
-
     /** Such a delete takes only the value, and leaves its tag, stamp and name. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -330,82 +253,6 @@ class DisputedTagsTest {
         tunnel.leave();
 
         eventually("the depot has the delete", () -> depot.get(note("order")).status() == 404);
-    }
-
-    @Test
-    void andAForgedSnapshotOnceTheThiefIsRevoked() throws Exception {
-        enterTunnelWithALogThatWasCut();
-        try (var thief = new Forger(depot, ClockMap.EMPTY)) {
-            thief.installSnapshotOf(ClockMap.of(List.of(new Tag(lastSent.clock(), lastSent.tick() + 30))));
-        }
-        saveTen();
-        loseStore();
-
-        depot.close();
-        revokeThief();
-        train = new TestServer(secured("train-1", Role.TRAIN, restartDepot(ProtocolVersions.NEWEST)));
-
-        awaitBothHold(10);
-    }
-
-    /** As if the first of them had gone from salvage into a link that was dying. */
-    @Test
-    void evenThoseThatMayHaveBeenSentFromSalvage() throws Exception {
-        enterTunnelWithALogThatWasCut();
-        try (var thief = new Forger(depot, ClockMap.EMPTY)) {
-            thief.installSnapshotOf(ClockMap.of(List.of(new Tag(lastSent.clock(), lastSent.tick() + 30))));
-        }
-        saveTen();
-        loseStore();
-        TestServer.train(dir, "train-1", NOBODY).close();
-
-        depot.close();
-        revokeThief();
-        train = new TestServer(secured("train-1", Role.TRAIN, restartDepot(ProtocolVersions.NEWEST)));
-
-        awaitBothHold(10);
-    }
-
-    @Test
-    void evenIfItsMapNamesOnlyAMadeUpSuccessorOfTheClock() throws Exception {
-        try (var thief = new Forger(depot, ClockMap.EMPTY)) {
-            var successor = new Clock(77, "train-1", List.of(new Tag(lastSent.clock(), lastSent.tick() + 5)));
-            thief.installSnapshotOf(ClockMap.of(List.of(new Tag(77, 5))), successor);
-        }
-        saveTen();
-
-        restartBothWithARevocation(ProtocolVersions.NEWEST);
-
-        eventually("the depot has the first", () -> depot.get(note("saved-0")).status() == 200);
-    }
-
-    /** An honest source would otherwise go on from it, towards a map that nobody has. */
-    @Test
-    void aSnapshotThatTheThiefLeftHalfSentGoesAtItsRevocationThoughTheDepotHasRestarted() throws Exception {
-        Path staged = dir.resolve("depot-1/log/incoming-snapshot");
-        try (var thief = new Forger(depot, ClockMap.EMPTY)) {
-            thief.plant(new Clock(77, "stolen", List.of()));
-            eventually("it is staged", () -> Files.exists(staged) && Files.size(staged) > 0);
-        }
-
-        restartBothWithARevocation(ProtocolVersions.NEWEST);
-
-        eventually("it is thrown away", () -> !Files.exists(staged));
-    }
-
-    /** No state of its disk ever had such ticks. */
-    @Test
-    void afterACleanStopAClaimBeyondTheLastTickNeedsNoRevocation() throws Exception {
-        try (var thief = new Forger(depot, ClockMap.EMPTY)) {
-            thief.installSnapshotOf(ClockMap.of(List.of(new Tag(lastSent.clock(), 1L << 43))));
-        }
-        saveTen();
-        restartTrain();
-        restartTrain();
-
-        tunnel.leave();
-
-        eventually("the depot has the last", () -> depot.get(note("saved-9")).status() == 200);
     }
 
     @Test
@@ -442,30 +289,6 @@ class DisputedTagsTest {
         assertEquals(600_000, record.at("/body/scan").asText().length());
         assertEquals("open", record.at("/body/status").asText());
         assertEquals(2, record.get("body").size());
-    }
-
-    @Test
-    void aPatchToARecordOfVeryManyFieldsOutlivesAForgedSnapshot() throws Exception {
-        tunnel.leave();
-        for (int part = 0; part < 15; part++) {
-            String fields = IntStream.range(part * 5_000, (part + 1) * 5_000)
-                    .mapToObj("\"sensor-%024d\":1"::formatted)
-                    .collect(Collectors.joining(",", "{", "}"));
-            lastSent = Lineage.parse(train.call("PATCH", note("line") + "?wait_for=peer&timeout=60s", fields)
-                    .tag());
-        }
-        tunnel.enter();
-        eventually("the train is cut off", () -> stateOf(train).equals("offline"));
-        train.call("PATCH", note("line"), "{\"limit\":20,\"status\":\"closed\"}")
-                .expect(200);
-        train.call("PATCH", note("line"), "{\"status\":null}").expect(200);
-        forgeSnapshot(5);
-
-        restartBothWithARevocation(ProtocolVersions.NEWEST);
-
-        awaitBothHold(1);
-        assertEquals(
-                "{\"limit\":20}", depot.get(note("line")).json().get("body").toString());
     }
 
     /** The depot's log has moved on, so only the record can say that it has had the patch. */
@@ -517,140 +340,6 @@ class DisputedTagsTest {
         awaitBothHold(10);
     }
 
-    /** The depot that confirms them has yet to meet the one that the thief spoke to. */
-    @Test
-    void writesThatWereConfirmedBeforeTheForgedSnapshotCameOutliveItToo() throws Exception {
-        try (var thief = new Forger(depot, ClockMap.EMPTY)) {
-            thief.installSnapshotOf(ClockMap.of(List.of(new Tag(lastSent.clock(), 1L << 43))));
-        }
-        saveTen();
-        train.close();
-        depot.close();
-        revokeThief();
-        try (var partition = new Tunnel(restartDepot(ProtocolVersions.NEWEST))) {
-            partition.enter();
-            try (var other = new TestServer(secured("depot-2", Role.DEPOT, partition.address()))) {
-                train = new TestServer(secured("train-1", Role.TRAIN, other.listenAddress()));
-                train.put(note("after") + "?wait_for=peer&timeout=60s", "{}").expect(200);
-
-                partition.leave();
-
-                eventually(
-                        "the first depot has them",
-                        () -> depot.get(note("saved-9")).status() == 200);
-            }
-        }
-    }
-
-    /** Copies of its own writes alone would leave the forged ones on one side of the partition for ever. */
-    @ParameterizedTest
-    @ValueSource(ints = {0, 4})
-    void aWriterThatCrossesThePartitionFetchesTheForgedWritesToo(int carriedWrites) throws Exception {
-        carryToTheDepot(carriedWrites);
-        forge(30);
-        saveTen();
-        train.close();
-        depot.close();
-        revokeThief();
-        try (var partition = new Tunnel(restartDepot(ProtocolVersions.NEWEST));
-                var toFirst = new Tunnel(depot.listenAddress())) {
-            partition.enter();
-            toFirst.enter();
-            try (var other = new TestServer(secured("depot-2", Role.DEPOT, partition.address()));
-                    var toOther = new Tunnel(other.listenAddress())) {
-                train = new TestServer(secured("train-1", Role.TRAIN, toFirst.address(), toOther.address()));
-                train.put(note("after") + "?wait_for=peer&timeout=60s", "{}").expect(200);
-                toOther.enter();
-
-                toFirst.leave();
-
-                eventually(
-                        "the train has the first",
-                        () -> train.get(note("other-1")).status() == 200);
-                partition.leave();
-                awaitBothHold(1 + carriedWrites + 30 + 10 + 1);
-                eventually(
-                        "so has the other depot",
-                        () -> depot.get("/v1/digest")
-                                .json()
-                                .get("digest")
-                                .equals(other.get("/v1/digest").json().get("digest")));
-            }
-        }
-    }
-
-    /** Nothing but the answer to the comparison is large enough to meet the reset. */
-    @Test
-    void evenIfItsLinkIsResetInTheMiddleOfTheComparison() throws Exception {
-        byte[] photo = new byte[300_000];
-        new Random(1).nextBytes(photo);
-        var body = List.of(Field.of("photo", '"' + Base64.getEncoder().encodeToString(photo) + '"'));
-        var tag = new Tag(lastSent.clock(), lastSent.tick() + 1);
-        try (var thief = new Forger(depot, ClockMap.EMPTY)) {
-            var write = new Write(tag, 1, Op.PUT, Merge.LATEST, new Key("notes", "forged"), body, List.of());
-            var beyond = Forger.put(tag.clock(), tag.tick() + 1, 2, "beyond");
-            thief.upload(thief.blockOf(List.of(write, beyond)).bytes());
-        }
-        train.put(note("saved"), "{}").expect(200);
-        train.close();
-        depot.close();
-        revokeThief();
-        try (var partition = new Tunnel(restartDepot(ProtocolVersions.NEWEST));
-                var toFirst = new Tunnel(depot.listenAddress())) {
-            partition.enter();
-            toFirst.enter();
-            try (var other = new TestServer(secured("depot-2", Role.DEPOT, partition.address()));
-                    var toOther = new Tunnel(other.listenAddress())) {
-                train = new TestServer(secured("train-1", Role.TRAIN, toFirst.address(), toOther.address()));
-                train.put(note("after") + "?wait_for=peer&timeout=60s", "{}").expect(200);
-                toOther.enter();
-                toFirst.resetAfter(100_000);
-
-                toFirst.leave();
-
-                eventually("the link is reset", toFirst::hasReset);
-                eventually(
-                        "the train has the forged write",
-                        () -> train.get(note("forged")).status() == 200);
-                partition.leave();
-                awaitBothHold(5);
-            }
-        }
-    }
-
-    /** Its own depot shows it the claim, but has its real writes under those tags. */
-    @Test
-    void andSoDoesOneThatReachesThatSideOnlyOnALaterLink() throws Exception {
-        forge(30);
-        saveTen();
-        train.close();
-        depot.close();
-        revokeThief();
-        try (var partition = new Tunnel(restartDepot(ProtocolVersions.NEWEST));
-                var toFirst = new Tunnel(depot.listenAddress())) {
-            partition.enter();
-            toFirst.enter();
-            try (var other = new TestServer(secured("depot-2", Role.DEPOT, partition.address()));
-                    var toOther = new Tunnel(other.listenAddress())) {
-                train = new TestServer(secured("train-1", Role.TRAIN, toFirst.address(), toOther.address()));
-                train.put(note("after") + "?wait_for=peer&timeout=60s", "{}").expect(200);
-                partition.leave();
-                eventually(
-                        "its writes are copied",
-                        () -> depot.get(note("saved-9")).status() == 200);
-                depot.call("DELETE", note("other-2"), "").expect(200);
-                String copied = depot.get(note("saved-0")).tag();
-                toOther.enter();
-
-                toFirst.leave();
-
-                awaitBothHold(1 + 29 + 10 + 1);
-                eventually("so has the other depot", () -> recordsAt(other) == 1 + 29 + 10 + 1);
-                assertEquals(copied, depot.get(note("saved-0")).tag());
-            }
-        }
-    }
-
     @Test
     void aClientThatWaitsForAPeerIsNotToldOfOneThatHoldsOnlyItsTag() throws Exception {
         forge(100);
@@ -671,65 +360,6 @@ class DisputedTagsTest {
         tunnel.enter();
 
         eventually("the depot has it", () -> depot.get(note("crack")).status() == 200);
-    }
-
-    /** A peer of an older release cannot show its writes, so the copies wait for all that it says that it holds. */
-    @Test
-    void aCleanStopDoesNotLeaveTheCopiesUnmade() throws Exception {
-        Tag saved = Lineage.parse(depot.put(note("crack"), "{}").tag());
-        try (var peer = new Forger(depot, ClockMap.of(List.of(new Tag(saved.clock(), 400))))) {
-            peer.upload(peer.blockOf(List.of(Forger.put(7, 1, 1, "other"))).bytes());
-            depot.close();
-        }
-        depot = TestServer.depot(dir, "depot-1");
-
-        assertNotEquals(
-                saved,
-                Lineage.parse(depot.get(note("crack") + "?allow_partial=true").tag()));
-    }
-
-    @Test
-    void aDisputeThatACrashCutShortIsTakenUpAgain() throws Exception {
-        Tag saved = Lineage.parse(depot.put(note("crack"), "{}").tag());
-        depot.close();
-        var log = new FileDisk(dir.resolve("depot-1/log"));
-        ReplicaMetadata memo = Memo.load(log);
-        var contact = new LastContact(
-                ClockMap.of(List.of(saved)),
-                0,
-                List.of(),
-                new LastContact.Unfinished(List.of(saved), List.of(), false),
-                false);
-        new ReplicaMetadata(
-                        memo.membership(),
-                        memo.contacts(),
-                        memo.confirmed(),
-                        memo.leases(),
-                        memo.doubted(),
-                        memo.confirmer(),
-                        memo.state(),
-                        contact)
-                .save(log);
-
-        depot = TestServer.depot(dir, "depot-1");
-
-        eventually(
-                "it is written again",
-                () -> !Lineage.parse(
-                                depot.get(note("crack") + "?allow_partial=true").tag())
-                        .equals(saved));
-    }
-
-    @Test
-    void aDisputeIsSavedWhileItWaits() throws Exception {
-        Tag saved = Lineage.parse(depot.put(note("crack"), "{}").tag());
-        try (var peer = new Forger(depot, ClockMap.of(List.of(new Tag(saved.clock(), 400))))) {
-            peer.failToCompare();
-            eventually(
-                    "it is saved",
-                    () -> Memo.load(depot.storage().disk()).lastContact() instanceof LastContact contact
-                            && contact.unfinished().firstDisputed().equals(List.of(saved)));
-        }
     }
 
     /** A neighbour's word confirms nothing, so the depot is still asked about the same tags. */
@@ -757,7 +387,7 @@ class DisputedTagsTest {
 
         awaitBothHold(20);
         train.get(note("other-3")).expect(404);
-        // A second dispute brings the record back only if it outruns the delete, but it always ends the clock.
+        // A second reissue brings the record back only if it outruns the delete, but it always ends the clock.
         assertEquals(clock, Lineage.parse(train.put(note("after"), "{}").tag()).clock());
     }
 
@@ -793,7 +423,7 @@ class DisputedTagsTest {
         var claimed = ClockMap.of(List.of(new Tag(clock, 3)));
         try (var thief = new Forger(depot, claimed, Role.TRAIN, ProtocolVersions.NEWEST)) {
             var body = List.of(Field.of("by", '"' + "x".repeat(bytesEach) + '"'));
-            thief.disputeWith(LongStream.rangeClosed(1, copies)
+            thief.showOtherWrites(LongStream.rangeClosed(1, copies)
                     .mapToObj(tick -> new Write(
                             new Tag(7, tick), tick, Op.PUT, Merge.LATEST, new Key("notes", "copy"), body, List.of()))
                     .map(write -> thief.blockOf(List.of(write)).bytes())
@@ -840,21 +470,6 @@ class DisputedTagsTest {
         eventually("the train is cut off", () -> stateOf(train).equals("offline"));
     }
 
-    /** As a neighbour would, unknown to the train. Three of these fill one question of a comparison. */
-    private void carryToTheDepot(int writes) throws Exception {
-        for (int i = 0; i < writes; i++) {
-            var sent = new CausalContext(
-                    train.storage().lineage(), train.storage().log().extent().newest());
-            lastSent = Lineage.parse(train.put(note("carried-" + i), "{\"scan\":\"%s\"}".formatted("x".repeat(900_000)))
-                    .tag());
-            Log log = train.storage().log();
-            var found = (LogRead.Found) log.read(log.find(sent), log.extent().end(), sent, 1 << 20);
-            try (var carrier = new Forger(depot, ClockMap.EMPTY)) {
-                carrier.upload(found.blocks().getLast().bytes());
-            }
-        }
-    }
-
     private void loseStore() throws Exception {
         train.close();
         Files.createFile(dir.resolve("train-1/store/DAMAGED"));
@@ -897,24 +512,6 @@ class DisputedTagsTest {
             }
         }
         train = TestServer.train(dir, "train-1", tunnel.address());
-    }
-
-    private void setLogAside() throws Exception {
-        train.close();
-        Files.move(
-                dir.resolve("train-1/log"),
-                Files.createDirectory(dir.resolve("train-1/salvage")).resolve("0001-log"));
-    }
-
-    private void forgeSnapshot(int ticks) throws Exception {
-        // A whole snapshot is thrown away if the store takes some of its writes meanwhile, and the forger sends only
-        // one.
-        eventually(
-                "the depot shows what it was sent",
-                () -> depot.storage().store().applied().headTick(lastSent.clock()) >= lastSent.tick());
-        try (var thief = new Forger(depot, ClockMap.EMPTY)) {
-            thief.installSnapshotOf(ClockMap.of(List.of(new Tag(lastSent.clock(), lastSent.tick() + ticks))));
-        }
     }
 
     private void forge(int writes) throws Exception {

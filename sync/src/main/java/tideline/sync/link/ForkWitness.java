@@ -15,8 +15,8 @@ import tideline.record.Write;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
 import tideline.store.api.View;
-import tideline.sync.commit.DisputedWrites;
-import tideline.sync.commit.StrandedWrites;
+import tideline.sync.commit.ForkCopies;
+import tideline.sync.commit.RecordProbe;
 import tideline.sync.commit.TickSpan;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
@@ -25,12 +25,9 @@ import tideline.sync.wire.Message.ProbeWrites;
 import tideline.sync.wire.Message.WritesCompared;
 import tideline.sync.wire.Peer;
 
-/** Answers a peer's {@link TagCheck}, one question at a time. */
-final class TagWitness {
+/** Answers a peer's {@link ForkCheck}, one question at a time. */
+final class ForkWitness {
     private static final int MOST_BYTES = 2 << 20;
-
-    /** A frame of this kind holds no more. */
-    static final int MOST_PACKED_BYTES = 7 << 20;
 
     private static final long RETRY_MILLIS = 100;
     private static final WritesCompared CANNOT_TELL = new WritesCompared(0, 0, List.of());
@@ -40,18 +37,17 @@ final class TagWitness {
     private boolean isBusy;
     private boolean isClosed;
 
-    TagWitness(Environment env, Peer peer) {
+    ForkWitness(Environment env, Peer peer) {
         this.env = env;
         this.peer = peer;
     }
 
     /** For one question. Blocks. */
-    static List<Long> hashesOfFirst(TickSpan span, boolean isStranded, Environment env) {
+    static List<Long> hashesOfFirst(TickSpan span, Environment env) {
         MessageDigest sha = Checksums.sha256();
-        List<Write> writes = isStranded
-                ? StrandedWrites.readFirst(span, env, CompareWrites.MOST_HASHES, MOST_BYTES)
-                : span.readFirst(env, CompareWrites.MOST_HASHES, MOST_BYTES);
-        return writes.stream().map(write -> hash(write, sha)).toList();
+        return span.readFirst(env, CompareWrites.MOST_HASHES, MOST_BYTES).stream()
+                .map(write -> hash(write, sha))
+                .toList();
     }
 
     void on(CompareWrites question) {
@@ -130,8 +126,8 @@ final class TagWitness {
             // define.
             var after = new Tag(~question.clock(), 1);
             List<Block> copies = Blocks.encode(
-                    DisputedWrites.copiesOf(different, question.afterTick() + same, after, view, true), env.lineage());
-            boolean fits = Blocks.sizeBytes(copies) <= MOST_PACKED_BYTES;
+                    ForkCopies.copiesOf(different, question.afterTick() + same, after, view), env.lineage());
+            boolean fits = Blocks.sizeBytes(copies) <= RecordProbe.MOST_PACKED_BYTES;
             return Optional.of(new WritesCompared(
                     same,
                     different.size(),

@@ -17,7 +17,7 @@ import tideline.record.large.LargeRecord;
 import tideline.record.merge.RecordState;
 import tideline.store.api.View;
 
-class DisputedWritesTest {
+class ForkCopiesTest {
     /** No client can write while copies are made. */
     @Test
     void writesToTwoLargeRecordsByTurnsReadEachOnceAndAreCopiedInOrder() {
@@ -41,7 +41,7 @@ class DisputedWritesTest {
                             .reduce(RecordState.EMPTY, RecordState::merge));
                 });
 
-        List<Write> copies = DisputedWrites.copiesOf(writes, 0, new Tag(2, 0), view, false);
+        List<Write> copies = ForkCopies.copiesOf(writes, 0, new Tag(2, 0), view);
 
         assertEquals(2, read.size());
         assertEquals(

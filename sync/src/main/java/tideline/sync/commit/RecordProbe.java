@@ -1,4 +1,4 @@
-package tideline.sync.link;
+package tideline.sync.commit;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -10,8 +10,6 @@ import tideline.record.block.Block;
 import tideline.record.block.Blocks;
 import tideline.record.merge.RecordState;
 import tideline.store.api.View;
-import tideline.sync.commit.RecordOutlines;
-import tideline.sync.commit.TickSpan;
 import tideline.sync.host.Environment;
 import tideline.sync.wire.Message.CompareWrites;
 import tideline.sync.wire.Message.WritesCompared;
@@ -20,7 +18,10 @@ import tideline.sync.wire.Message.WritesCompared;
  * Tells from a replica's records whether it has had some writes that its log no longer has. Applying a write again changes
  * nothing, unless the tombstone that did away with it has been reclaimed. Both ends' work blocks.
  */
-final class RecordProbe {
+public final class RecordProbe {
+    /** A frame of a comparison holds no more. */
+    public static final int MOST_PACKED_BYTES = 7 << 20;
+
     private static final int MOST_BYTES = 2 << 20;
 
     private enum Finding {
@@ -34,22 +35,26 @@ final class RecordProbe {
     private RecordProbe() {}
 
     /** The first few writes, without their values. Null if the log cannot give them, or no frame hold them. */
-    static @Nullable Block questionAbout(TickSpan span, Environment env) {
+    public static @Nullable Block questionAbout(TickSpan span, Environment env) {
         List<Write> writes = span.readFirst(env, CompareWrites.MOST_HASHES, MOST_BYTES).stream()
                 .map(RecordProbe::withoutValues)
                 .toList();
         return Blocks.encode(writes, env.lineage()).stream()
                 .findFirst()
-                .filter(block -> block.bytes().length <= TagWitness.MOST_PACKED_BYTES)
+                .filter(block -> block.bytes().length <= MOST_PACKED_BYTES)
                 .orElse(null);
     }
 
     /** @param view it must show the writes' tags */
-    static WritesCompared answer(List<Write> writes, View view, CausalContext reclaimed) {
+    public static WritesCompared answer(List<Write> writes, View view, CausalContext reclaimed) {
         var records = new RecordOutlines(view, writes);
         List<Finding> findings = RecordOutlines.byRecord(writes, write -> find(write, records, reclaimed));
         int same = (int) findings.stream().takeWhile(Finding.HELD::equals).count();
         return new WritesCompared(same, findings.contains(Finding.LACKED) ? writes.size() - same : 0, List.of());
+    }
+
+    static boolean lacks(Write write, RecordOutlines records, CausalContext reclaimed) {
+        return find(write, records, reclaimed) == Finding.LACKED;
     }
 
     private static Finding find(Write write, RecordOutlines records, CausalContext reclaimed) {

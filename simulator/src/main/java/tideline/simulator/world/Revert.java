@@ -1,0 +1,122 @@
+package tideline.simulator.world;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import tideline.record.Edit;
+import tideline.record.Field;
+import tideline.record.Key;
+import tideline.record.Merge;
+import tideline.record.Op;
+import tideline.simulator.model.Ledger;
+import tideline.simulator.model.Violation;
+import tideline.sync.model.ReplicaEvent;
+import tideline.sync.model.WriteOutcome;
+
+/**
+ * A virtual machine that is reverted together with its memory and its wall clock, and so uses tags twice.
+ *
+ * <p>Memory cannot be copied, but a replica is deterministic. So the snapshot is a disk, a seed, a wall time and some
+ * writes, and reverting starts the replica from those again. Each write has a record of its own, in a collection that the
+ * {@link Ledger} does not judge, and every one of those records must reach every replica in the end.
+ */
+public final class Revert {
+    private final Fleet fleet;
+    private final Machine machine;
+    private final String name;
+    private final DiskImage image;
+    private final long seed;
+    private final long wallMillis;
+    private final int writesBefore;
+    private final List<Key> saved = new ArrayList<>();
+    private int unanswered;
+    private long setBackMillis;
+
+    /** Restarts the replica, has it make so many writes, and takes the snapshot before any of them has left it. */
+    public Revert(Fleet fleet, Machine machine, int writesBefore) {
+        this.fleet = fleet;
+        this.machine = machine;
+        this.writesBefore = writesBefore;
+        name = machine + "-at-" + fleet.nowMillis();
+        machine.kill();
+        image = machine.backUp();
+        seed = fleet.random().nextLong();
+        wallMillis = machine.wallMillis();
+        fleet.noteRevert(this);
+        fleet.listen((reporter, event) -> {
+            if (reporter.equals(machine) && event instanceof ReplicaEvent.StoreGivenUp) {
+                fleet.timeline().after(0, this::replaceStore);
+            }
+        });
+        comeToSnapshot();
+    }
+
+    /** Writes that are made under different labels differ. */
+    public void write(String label, int count) {
+        editsOf(label, count).forEach(edit -> request(List.of(edit)));
+    }
+
+    public boolean areAllAnswered() {
+        return unanswered == 0;
+    }
+
+    /** Goes back to the snapshot. */
+    public void revert() {
+        machine.restore(image);
+        setBackMillis = machine.wallMillis() - wallMillis;
+        machine.jumpWallClock(-setBackMillis);
+        comeToSnapshot();
+    }
+
+    public void correctWallClock() {
+        machine.jumpWallClock(setBackMillis);
+    }
+
+    /** Runs the action once the goal has been reached, which is looked for a few times a second. */
+    public void once(BooleanSupplier goal, Runnable action) {
+        fleet.timeline().after(250, () -> (goal.getAsBoolean() ? action : (Runnable) () -> once(goal, action)).run());
+    }
+
+    /** Whether a replica shows the record of every write that was saved on either side of the revert. */
+    boolean isAllShownBy(Machine reader) {
+        return saved.stream().allMatch(key -> reader.process().store().shown().get(key) != null);
+    }
+
+    private void comeToSnapshot() {
+        machine.startWithSeed(seed);
+        Violation.unless(machine.isUp(), "%s did not start", machine);
+        if (writesBefore > 0) {
+            // The stamps of a second commit would depend on how long the disk took over the first.
+            request(editsOf("before", writesBefore));
+        }
+    }
+
+    private List<Edit> editsOf(String label, int count) {
+        return IntStream.range(0, count)
+                .mapToObj(number -> new Edit(
+                        Op.PUT,
+                        number % 3 == 2 ? Merge.LATEST : Merge.KEEP,
+                        new Key(Ledger.FORKED_COLLECTION, "%s-%s-%d".formatted(name, label, number)),
+                        List.of(Field.of("n", Integer.toString(number))),
+                        List.of()))
+                .toList();
+    }
+
+    private void request(List<Edit> edits) {
+        unanswered++;
+        machine.loop()
+                .run(() -> machine.replica().write(edits, outcome -> {
+                    unanswered--;
+                    if (outcome instanceof WriteOutcome.Saved) {
+                        edits.forEach(edit -> saved.add(edit.key()));
+                    }
+                }));
+    }
+
+    /** As a server does. */
+    private void replaceStore() {
+        machine.loseStore();
+        machine.start();
+    }
+}

@@ -1,0 +1,164 @@
+package tideline.simulator.scripted.custody;
+
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.RepeatedTest;
+import tideline.simulator.scripted.Script;
+import tideline.simulator.world.Machine;
+import tideline.simulator.world.Revert;
+import tideline.sync.model.ProtocolVersions;
+import tideline.sync.model.ReplicaEvent;
+
+/** A machine is reverted together with its memory and its old time. Converging requires every write of both branches everywhere. */
+class ForksTest extends Script {
+    private static final int FIRST_WRITES = 5;
+
+    @RepeatedTest(SEEDS)
+    void bothBranchesReachEveryoneWhicheverIsLonger() {
+        for (int secondWrites : new int[] {1, FIRST_WRITES, 12}) {
+            startAfresh();
+            Machine train = addFleet();
+
+            fork(train, Duration.ZERO, secondWrites).run();
+
+            finish();
+            assertTrue(wasReported(ReplicaEvent.ForkFound.class));
+            assertFalse(wasReported(ReplicaEvent.StoreGivenUp.class));
+        }
+    }
+
+    @RepeatedTest(SEEDS)
+    void aMachineThatWritesNothingAfterItsRevertReissuesNothing() {
+        Machine train = addFleet();
+
+        fork(train, BEYOND_RETENTION, 0).run();
+
+        finish();
+        assertFalse(wasReported(ReplicaEvent.ForkFound.class));
+    }
+
+    @RepeatedTest(SEEDS)
+    void aRestartedWriterGetsANewStoreIfTheFirstBranchHasLeftTheDepotsLog() {
+        Machine train = addFleet();
+        Runnable exit = fork(train, BEYOND_RETENTION, 12);
+        train.cutPower();
+        train.start();
+
+        exit.run();
+
+        finish();
+        assertTrue(wasReported(ReplicaEvent.StoreGivenUp.class));
+    }
+
+    @RepeatedTest(SEEDS)
+    void aRunningWriterLosesNothingThoughTheDepotHasReclaimedBeyondTheFirstBranch() {
+        fleet.reclaimAfter(10_000);
+        Machine train = addFleet();
+
+        fork(train, BEYOND_RETENTION.multipliedBy(2), 12).run();
+
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void aDepotOfThePreviousReleaseShowsAForkToo() {
+        fleet.speak(ProtocolVersions.OLDEST);
+        addDepots(2);
+        fleet.speak(ProtocolVersions.NEWEST);
+        Machine train = fleet.addTrain("train-1", "depot-1");
+        fleet.converge();
+
+        fork(train, Duration.ZERO, 12).run();
+
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void aNeighbourThatTookTheSecondBranchGetsTheFirstAndDeliversNeitherInPlaceOfTheOther() {
+        addDepots(2);
+        fleet.neighbours(List.of("train-1", "train-2"));
+        Machine train = fleet.addTrain("train-1", "depot-1");
+        Machine neighbour = fleet.addTrain("train-2", "depot-1");
+        fleet.converge();
+        Runnable neighbourIsBack = fleet.network().isolate(neighbour);
+        Runnable exit = fork(train, Duration.ZERO, 12);
+        Runnable trainReachesDepot = fleet.cutOffFromDepots(List.of(train));
+        Runnable neighbourReachesDepot = fleet.cutOffFromDepots(List.of(neighbour));
+        neighbourIsBack.run();
+        exit.run();
+        fleet.runUntil(() -> neighbour.shown().containsAll(train.shown()));
+
+        neighbourReachesDepot.run();
+        fleet.runFor(ofSeconds(10));
+        trainReachesDepot.run();
+
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void aRevertedDepotAndItsTrainEndUpWithBothBranches() {
+        List<Machine> depots = addDepots(2);
+        fleet.addTrain("train-1", "depot-1");
+        fleet.converge();
+
+        fork(depots.getLast(), Duration.ZERO, 12).run();
+
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void aPowerCutAtAnyPointOfTheReissueLosesNothing() {
+        for (int operations = 0; operations < 40; operations += 3) {
+            startAfresh();
+            Machine train = addFleet();
+            fork(train, Duration.ZERO, 12).run();
+            fleet.runUntil(() -> wasReported(ReplicaEvent.ForkFound.class));
+
+            train.cutPowerAfter(operations);
+            fleet.runFor(ofSeconds(10));
+
+            finish();
+        }
+    }
+
+    @RepeatedTest(SEEDS)
+    void aFullDiskOnlyDelaysTheReissueAndNothingIsSaidToBeSentMeanwhile() {
+        Machine train = addFleet();
+        Runnable exit = fork(train, Duration.ZERO, 3);
+
+        train.leaveRoomFor(0);
+
+        exit.run();
+        fleet.runFor(ofSeconds(20));
+
+        assertTrue(train.status().unsentWrites() >= 3, fleet::toString);
+        finish();
+    }
+
+    private Machine addFleet() {
+        addDepots(2);
+        fleet.addTrain("train-2", "depot-2");
+        Machine train = fleet.addTrain("train-1", "depot-1");
+        fleet.converge();
+        return train;
+    }
+
+    /** Both branches follow two writes that they share. Returns what brings the machine out of its tunnel. */
+    private Runnable fork(Machine machine, Duration revertedBy, int secondWrites) {
+        var revert = new Revert(fleet, machine, 2);
+        revert.write("first", FIRST_WRITES);
+        fleet.runUntil(() -> revert.areAllAnswered() && machine.status().unsentWrites() == 0);
+        keepWriting(fleet.at("depot-1"));
+        fleet.runFor(revertedBy.plusSeconds(2));
+        keepWriting();
+        Runnable exit = fleet.network().isolate(machine);
+        revert.revert();
+        revert.write("second", secondWrites);
+        fleet.runUntil(revert::areAllAnswered);
+        return exit;
+    }
+}

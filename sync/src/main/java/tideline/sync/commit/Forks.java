@@ -1,0 +1,179 @@
+package tideline.sync.commit;
+
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import tideline.base.Invariant;
+import tideline.base.bytes.ByteReader;
+import tideline.base.bytes.ByteWriter;
+import tideline.base.bytes.FieldReader;
+import tideline.base.bytes.FieldWriter;
+import tideline.clock.ClockMap;
+import tideline.clock.Tag;
+import tideline.record.block.Block;
+import tideline.store.api.StoreDamagedException;
+import tideline.sync.host.Environment;
+import tideline.sync.host.Lane;
+import tideline.sync.model.ReplicaEvent;
+
+/**
+ * A machine that is reverted together with its memory uses tags again, and that second set of writes is a <em>fork</em>.
+ * No replica takes two writes with one tag, so the writer {@linkplain ForkCopies reissues} both sets under new clocks. If its
+ * peer can no longer give it the first set, or copies cannot make the two alike, it replaces its store as well. On the loop.
+ *
+ * <pre>
+ * (none)    -> open       a comparison has found other writes under some of this replica's tags
+ * open      -> reissued   the copies are logged. This is saved, since a second copy could undo a delete of the first.
+ * reissued  -> (none)     a peer has confirmed the clock's writes, and the store has been replaced if it had to be</pre>
+ *
+ * <p>An open fork is not saved. Nothing is confirmed meanwhile, so after a crash the next comparison finds it again.
+ */
+public final class Forks {
+    private static final String KEY = "forks";
+    private static final int REISSUED = 1;
+    private static final int LACKED = 2;
+    private static final int MAY_BE_SHADOWED = 3;
+
+    /**
+     * @param differing ticks that name other writes at the peer. All of this replica's from there on are copied.
+     * @param theirs copies of what stands of the peer's writes, under tags that mean nothing
+     * @param lacksTheirs whether the peer could not give all of those
+     * @param mayCostStore false if the peer is a caller, who may be a thief
+     */
+    public record Fork(TickSpan differing, List<Block> theirs, boolean lacksTheirs, boolean mayCostStore) {
+        /** Such a fork names no ticks. The commit lane looks for its writes again, since clients may have replaced some. */
+        boolean isShadowed() {
+            return differing.isEmpty();
+        }
+    }
+
+    private final Environment env;
+    private @Nullable Fork open;
+
+    /** For each forked clock, the last tick whose other write has been dealt with. */
+    private ClockMap reissued = ClockMap.EMPTY;
+
+    /** Likewise, the last whose other write this store lacks. */
+    private ClockMap lacked = ClockMap.EMPTY;
+
+    /** From a start with own writes that only the outbox has, until they are known not to be {@link ShadowedWrites}. */
+    private boolean mayBeShadowed;
+
+    private boolean isSeekingShadowed;
+
+    Forks(Environment env) {
+        this.env = env;
+        mayBeShadowed = env.outbox().lastTags().heads().stream()
+                .anyMatch(last -> env.outbox().mayBeWrittenBy(env.name(), last.clock())
+                        && !env.logged().covers(last));
+        if (env.outbox().root().get(KEY) instanceof byte[] bytes) {
+            var saved = new FieldReader(new ByteReader(bytes));
+            reissued = saved.value(REISSUED, ClockMap::readFrom);
+            // A store that has been replaced starts without either set.
+            lacked = saved.value(LACKED, ClockMap::readFrom)
+                    .headsIn(env.causalContext(env.store().applied()));
+            mayBeShadowed |= saved.value(MAY_BE_SHADOWED, ByteReader::bool);
+        }
+        save(reissued, lacked);
+    }
+
+    /** Null unless one is waiting to be reissued. A peer's writes must wait too, or they could remove what has to be copied. */
+    public @Nullable Fork open() {
+        return open;
+    }
+
+    /** The last tick of a clock that need not be compared again, or 0. */
+    public long reissuedTick(long clock) {
+        return reissued.headTick(clock);
+    }
+
+    /** Whether the outbox must keep this replica's own parcels, though their tags are settled. */
+    public boolean needsOwnParcels() {
+        return mayBeShadowed;
+    }
+
+    /** Whether the store is to be replaced as soon as the outbox has released the fork. */
+    public boolean wantsNewStore() {
+        return !lacked.isEmpty();
+    }
+
+    /** For when a damaged replica shows all that it had shown. */
+    public void seekShadowed() {
+        if (mayBeShadowed && !isSeekingShadowed && open == null) {
+            isSeekingShadowed = true;
+            env.offloadRetryable(Lane.BULK, "checking parked writes", () -> ShadowedWrites.find(env), outcome -> {
+                isSeekingShadowed = false;
+                if (outcome.orElse(null) instanceof ShadowedWrites shadowed && open == null) {
+                    if (shadowed.copies().isEmpty()) {
+                        noteNoneShadowed();
+                    } else {
+                        found(new Fork(new TickSpan(shadowed.clock(), 0, 0), List.of(), false, false));
+                    }
+                }
+            });
+        }
+    }
+
+    public void found(Fork fork) {
+        Invariant.require(open == null, "%s is found while another is open", fork);
+        open = fork;
+        if (reissuedTick(fork.differing().clock()) == 0) {
+            env.report(new ReplicaEvent.ForkFound());
+        }
+        env.changed();
+    }
+
+    /**
+     * For when the replica is current, and a peer has all its writes.
+     *
+     * @param cutLog says whether all that is logged so far has left the log, from which a new store would be filled
+     */
+    public void review(BooleanSupplier cutLog) {
+        if (lacked.isEmpty()) {
+            if (!reissued.isEmpty()) {
+                save(ClockMap.EMPTY, ClockMap.EMPTY);
+            }
+        } else if (!hasParcelsOf(lacked)
+                && cutLog.getAsBoolean()
+                && env.storeHealth().damage() == null) {
+            env.storeHealth().note(new StoreDamagedException("it lacks writes whose tags this replica has used twice"));
+        }
+    }
+
+    /** @param leavesTrace see {@link ForkCopies#leavesTrace} */
+    void noteReissued(Fork fork, boolean leavesTrace) {
+        open = null;
+        if (fork.isShadowed()) {
+            noteNoneShadowed();
+            return;
+        }
+        TickSpan differing = fork.differing();
+        ClockMap last = ClockMap.of(List.of(new Tag(differing.clock(), differing.lastTick())));
+        boolean needsNewStore = fork.mayCostStore() && (fork.lacksTheirs() || leavesTrace);
+        save(reissued.union(last), needsNewStore ? lacked.union(last) : lacked);
+    }
+
+    private void noteNoneShadowed() {
+        mayBeShadowed = false;
+        save(reissued, lacked);
+    }
+
+    private boolean hasParcelsOf(ClockMap clocks) {
+        ClockMap kept = env.outbox().lastTags();
+        return clocks.heads().stream().anyMatch(head -> kept.headTick(head.clock()) > 0);
+    }
+
+    private void save(ClockMap nowReissued, ClockMap nowLacked) {
+        reissued = nowReissued;
+        lacked = nowLacked;
+        var out = new ByteWriter();
+        new FieldWriter(out)
+                .value(REISSUED, reissued::writeTo)
+                .value(LACKED, lacked::writeTo)
+                .value(MAY_BE_SHADOWED, field -> field.bool(mayBeShadowed));
+        boolean isNeeded = !reissued.isEmpty() || mayBeShadowed;
+        if (isNeeded || env.outbox().root().get(KEY) != null) {
+            env.outbox().root().stage(KEY, isNeeded ? out.toBytes() : null);
+        }
+    }
+}

@@ -1,0 +1,205 @@
+package tideline.sync.link;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import tideline.base.bytes.MalformedException;
+import tideline.clock.ClockMap;
+import tideline.clock.Tag;
+import tideline.record.block.Block;
+import tideline.record.block.Blocks;
+import tideline.sync.commit.Confirmations;
+import tideline.sync.commit.Forks;
+import tideline.sync.commit.RecordProbe;
+import tideline.sync.commit.TickSpan;
+import tideline.sync.host.Environment;
+import tideline.sync.host.Lane;
+import tideline.sync.wire.Message;
+import tideline.sync.wire.Message.CompareWrites;
+import tideline.sync.wire.Message.ProbeWrites;
+import tideline.sync.wire.Message.WritesCompared;
+import tideline.sync.wire.Peer;
+
+/**
+ * A map names only tags. So before a peer's map confirms writes that this process has not sent it, this asks whether the
+ * peer holds the same writes under those tags. Nearly always it does: a neighbour has carried them, or this replica has
+ * restarted. If not, they are a {@linkplain Forks fork}. {@link ForkWitness} is the other end.
+ *
+ * <pre>
+ * Ready   -> Working   some ticks are unchecked, and no fork is open
+ * Working -> Asked     the log has given their hashes, or for a peer whose log has moved on, the writes without their values
+ * Asked   -> Working   the answer has come, and is being verified; or the peer cannot tell by its log
+ * Working -> Ready     some are the same, or a fork, or nobody can tell</pre>
+ */
+final class ForkCheck {
+    /** A thief need never answer. */
+    private static final long PATIENCE_MILLIS = 60_000;
+
+    /** Of the peer's writes in one answer, decoded. */
+    private static final long MOST_COPIED_BYTES = 64 << 20;
+
+    private sealed interface Phase {}
+
+    private record Ready() implements Phase {}
+
+    private record Working() implements Phase {}
+
+    /** @param writes how many, from the start of the span */
+    private record Asked(TickSpan span, int writes, boolean isProbe, long atMillis) implements Phase {}
+
+    private record Closed() implements Phase {}
+
+    private final Environment env;
+    private final Peer peer;
+    private final Confirmations confirmations;
+    private final Forks forks;
+    private Phase phase = new Ready();
+
+    /** On this link. */
+    private ClockMap compared = ClockMap.EMPTY;
+
+    ForkCheck(Environment env, Peer peer, Confirmations confirmations) {
+        this.env = env;
+        this.peer = peer;
+        this.confirmations = confirmations;
+        forks = confirmations.forks();
+    }
+
+    void pump() {
+        if (phase instanceof Asked asked && env.nowMillis() - asked.atMillis() >= PATIENCE_MILLIS) {
+            peer.drop("it does not say which writes it holds");
+        } else if (phase instanceof Ready && confirmations.isChecking(peer) && forks.open() == null) {
+            confirmations.uncheckedAt(peer).stream()
+                    .map(this::uncomparedPartOf)
+                    .filter(span -> !span.isEmpty())
+                    .findFirst()
+                    .ifPresentOrElse(this::compare, () -> confirmations.noteChecked(peer));
+        }
+    }
+
+    void on(WritesCompared answer) {
+        if (!(phase instanceof Asked asked) || answer.same() + answer.different() > asked.writes()) {
+            throw new MalformedException("a comparison that nobody asked for");
+        }
+        long writesHere = env.countWrites(env.newest());
+        work(() -> verified(answer, writesHere), copies -> {
+            if (copies.size() < answer.copies().size()) {
+                peer.drop("it broke the protocol: bad copies of its writes");
+            } else if (answer.same() + answer.different() > 0) {
+                take(asked, answer, copies);
+            } else if (asked.isProbe()) {
+                judgeUnseen(asked.span());
+            } else {
+                probe(asked.span());
+            }
+        });
+    }
+
+    void close() {
+        phase = new Closed();
+        confirmations.forgetUnchecked(peer);
+    }
+
+    private TickSpan uncomparedPartOf(TickSpan span) {
+        long doneTick = Math.max(compared.headTick(span.clock()), forks.reissuedTick(span.clock()));
+        return span.after(Math.max(span.afterTick(), doneTick));
+    }
+
+    private void compare(TickSpan span) {
+        work(() -> ForkWitness.hashesOfFirst(span, env), hashes -> {
+            if (hashes.isEmpty()) {
+                judgeUnseen(span);
+            } else {
+                ask(span, hashes.size(), new CompareWrites(span.clock(), span.afterTick(), hashes));
+            }
+        });
+    }
+
+    private void probe(TickSpan span) {
+        work(
+                () -> Optional.ofNullable(RecordProbe.questionAbout(span, env)),
+                question -> question.ifPresentOrElse(
+                        block -> ask(span, block.writeCount(), new ProbeWrites(block.bytes())),
+                        () -> judgeUnseen(span)));
+    }
+
+    private void ask(TickSpan span, int writes, Message question) {
+        phase = new Asked(span, writes, question instanceof ProbeWrites, env.nowMillis());
+        peer.send(question);
+    }
+
+    private void take(Asked asked, WritesCompared answer, List<Block> copies) {
+        TickSpan span = asked.span();
+        long agreedTick = span.afterTick() + answer.same();
+        if (answer.same() > 0) {
+            var last = new Tag(span.clock(), agreedTick);
+            compared = compared.union(ClockMap.of(List.of(last)));
+            confirmations.noteSame(peer, last);
+        }
+        if (answer.different() == 0) {
+            carryOn();
+        } else if (asked.isProbe()) {
+            report(span.after(agreedTick), List.of(), true);
+        } else {
+            report(new TickSpan(span.clock(), agreedTick, agreedTick + answer.different()), copies, false);
+        }
+    }
+
+    /**
+     * The peer has reclaimed all trace of its writes. If this process made ticks that it never sent, they are a fork, though
+     * a copy may bring back a deleted value. Any others look just like those of a disk that was rolled back.
+     */
+    private void judgeUnseen(TickSpan span) {
+        env.reviewRunningClock();
+        TickSpan unsent = span.after(Math.max(span.afterTick(), confirmations.lastSentTick(span.clock())));
+        if (env.runningClock().isOfThisRun(span.clock()) && !unsent.isEmpty()) {
+            report(unsent, List.of(), true);
+        } else {
+            compared = compared.union(ClockMap.of(List.of(new Tag(span.clock(), span.lastTick()))));
+            carryOn();
+        }
+    }
+
+    private void report(TickSpan differing, List<Block> theirs, boolean lacksTheirs) {
+        // If another link has come first, these ticks are looked at again once its fork is reissued.
+        if (forks.open() == null && differing.afterTick() >= forks.reissuedTick(differing.clock())) {
+
+            forks.found(new Forks.Fork(differing, theirs, lacksTheirs, !peer.isCaller()));
+        }
+        carryOn();
+    }
+
+    private void carryOn() {
+        phase = new Ready();
+        env.changed();
+    }
+
+    private <T> void work(Supplier<T> work, Consumer<T> then) {
+        phase = new Working();
+        env.loop().offload(Lane.LIVE, work, result -> {
+            if (!(phase instanceof Closed)) {
+                then.accept(result);
+            }
+        });
+    }
+
+    /** None, if any is bad. */
+    private static List<Block> verified(WritesCompared answer, long writesHere) {
+        try {
+            List<Block> blocks =
+                    answer.copies().stream().map(Block::parseFromPeer).toList();
+            MalformedException.unless(
+                    Blocks.writeCount(blocks) <= answer.different()
+                            && blocks.stream().mapToLong(Block::rawBytes).sum() <= MOST_COPIED_BYTES,
+                    "too many copies");
+            for (Block block : blocks) {
+                block.verify();
+                block.requireReachableStamps(() -> writesHere);
+            }
+            return blocks;
+        } catch (MalformedException _) {
+            return List.of();
+        }
+    }
+}
