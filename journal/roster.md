@@ -28,6 +28,9 @@ that only that train could meet, trains stayed at the empty depot, and if its na
 - **Changes to the roster can be paced.** They can, but not past the map that vouches. A wiped train at a wiped depot got the map first, found its name unknown, and answered with nothing. The roster is now flushed before that map.
 - **Holding a lag's witness is enough under version 6.** Five of 500 seeds with mixed versions said no. Any lag on a stream now counts, as it did before.
 - **A linked holder speaks for itself.** A thief that posed as a depot under a train's name kept its target alive through the real train's link.
+- **An empty depot's map holds nobody up.** Its clients write from its start. On real processes with 300 ms links, those 22 writes made a healthy depot `catching-up` for 1.6 s. The first map of a depot that is not level now has the grace of live writes, if it seems to add no more than a live stream would.
+- **A contact's latest generation is the disk to ask.** A train can know of a depot's disk that died before any other depot heard of it. The latest edition decides.
+- **An answer can carry all its sender's parked writes.** When wipes have destroyed a parcel's needs, it stays parked at every depot, and blocked every answer that they passed on. Only a replica's own answers wait for them now.
 
 ## What it cannot do
 
@@ -35,4 +38,5 @@ that only that train could meet, trains stayed at the empty depot, and if its na
 - An answer that waits for its writes is kept in memory. If the only replica that has it restarts, the contact must link again.
 - A stolen train can answer for another train, and can add 256 made-up trains on each link, which a wiped depot then waits for until they are retired. Entries and answers are not signed.
 - A fleet with members of release 0.3.0 is as it was under that release, or a little weaker: `PreviousMembers` answers for those who are in reach, by the view of the fleet and a wait of 2.5 s. An old train is asked only while it is linked.
+- A contact that holds a parcel whose needs are destroyed holds up a roll call until `accept-loss` frees that parcel.
 - Clones share a name, and so one target. Each outbids the other once in a run, or they would hold roll calls for ever.

@@ -10,6 +10,7 @@ All are in the simulator's `scripted` package unless they say otherwise.
 | `StateAudit`, restoring depots | Nobody is `current` while it streams with a restoring depot. | Others stay `current` while a depot restores. | A train is not `current` at a depot that is restoring and marks its maps. `WireTap` checks that an empty disk never sends an unmarked map. |
 | `StateAudit`, the word | An empty disk must hold a map of a depot that was neither offline nor behind. | It needs a level depot's, and then its roll call. | It must hold an unmarked map. The new `RollCallAudit` demands all that its last disk held and that survives, which nothing demanded before. |
 | `StateAudit`, a depot's backlog | A depot that streams with a late one lacks none of that backlog. | A depot that hears the holder itself is not sent the target. | The same, unless it has had its own link to the holder within 5 s, its first targets are still on their way, or there are clones. `FreshnessAudit` is unchanged. |
+| `StateAudit`, a first map | A depot's map at a handshake is due at once. | An empty depot whose clients had written made every other depot and train `catching-up` for a second or two. | The same, unless a depot has it from one that marks its maps. It is then due in 5 s. A backlog whose holder has since lost its disk binds nobody downstream. |
 | `Operator` | `accept-loss` for any claim that no disk can meet, unless its holder is a depot. | Claims became targets. | Stricter: never for a target, unless there are clones or old releases. |
 
 ## Scripted tests
@@ -35,3 +36,4 @@ All are in the simulator's `scripted` package unless they say otherwise.
 | `ReplicaMetadataTest.anEarlierReleaseFindsAContact...`, in `sync` | A mark for going back to an earlier release. | An upgraded folder cannot go back. | Nothing |
 | `SnapshotChainTest.theUnsentWritesOfDamagedLogs...` | After 15 s two trains' writes are in, and a slower train's are not. | The slower train now finishes within those 15 s too. | The two must be in within the same 15 s, and at that moment the slower is not. |
 | `AbsentFellowTest.aScrappedFellowThatIsStillListedIsForgottenToo` | A damaged train stays `restoring` at an offline depot, though it has all its writes back. | A level depot restores it. | `offline`, with the same check of its writes |
+| `AwaitedUploadsTest`: `aTrainWaitsForANeighbourThatCanDeliverOnlyThroughADepot`, `aTrainWaitsForItsNeighboursWritesThatItsDamagedLogNames` | The train stays `restoring` for 30 s, since those writes cannot reach it. | They now come as parcels, from the neighbour or from its own outbox. | Renamed. At the step at which it stops restoring, it must show all those writes. |

@@ -61,14 +61,16 @@ public final class PeerClaims {
         heardMillis = nowMillis;
     }
 
-    public void heard(TappedMessage tapped, long nowMillis) {
+    /** @param isLive whether it is a map from a depot that is not level to another, whose writes have the grace of live ones */
+    public void heard(TappedMessage tapped, boolean isLive, long nowMillis) {
         Message message = tapped.message();
         WriteSet announced = tapped.announced();
         if (message instanceof MapAnnouncement announcement) {
             boolean vouches = !announcement.restoring();
             isPeersMapMarked = announcement.restoring();
-            owed.add(new Owed(announced, nowMillis + (greeted ? GRACE_MILLIS : 0), false, vouches));
-            backlog = greeted ? backlog : announced;
+            boolean isBacklog = !greeted && !isLive;
+            owed.add(new Owed(announced, nowMillis + (isBacklog ? 0 : GRACE_MILLIS), false, vouches));
+            backlog = isBacklog ? announced : backlog;
             greeted = true;
         } else if (message instanceof Heartbeat heartbeat) {
             peerWantsStream = heartbeat.status().wantsStream();

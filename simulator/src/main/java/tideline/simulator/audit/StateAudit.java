@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import tideline.simulator.audit.TappedMessage.Lacked;
 import tideline.simulator.model.Ledger;
 import tideline.simulator.model.Violation;
@@ -77,7 +78,11 @@ public final class StateAudit {
 
     public Lacked backlogOwedByOthersThan(PeerClaims excepted, WriteSet shown, long nowMillis) {
         for (PeerClaims link : links) {
-            if (link != excepted && link.isToDepot() && link.isUp(nowMillis) && link.isOverdue(nowMillis)) {
+            if (link != excepted
+                    && !link.mayHaveLapsed()
+                    && link.isToDepot()
+                    && link.isUp(nowMillis)
+                    && link.isOverdue(nowMillis)) {
                 link.crossOff(shown);
                 if (!link.backlog().isEmpty()) {
                     return new Lacked(link.peerName(), link.backlog().minus(shown));
@@ -87,17 +92,21 @@ public final class StateAudit {
         return Lacked.NOTHING;
     }
 
-    public void check(ReplicaState state, WriteSet shown, long nowMillis) {
-        for (PeerClaims neighbour : neverRestored ? neighbours : List.<PeerClaims>of()) {
-            neighbour.crossOff(shown);
-            neverRestored &= !neighbour.hasVouched();
+    /** An empty disk is restored once it shows a map that some peer has vouched for. */
+    public void noteShown(WriteSet shown) {
+        if (neverRestored) {
+            List<PeerClaims> all =
+                    Stream.concat(links.stream(), neighbours.stream()).toList();
+            all.forEach(link -> link.crossOff(shown));
+            neverRestored = all.stream().noneMatch(PeerClaims::hasVouched);
         }
+    }
+
+    public void check(ReplicaState state, WriteSet shown, long nowMillis) {
+        noteShown(shown);
         boolean linkedToDepot = false;
         for (PeerClaims link : links) {
-            if (neverRestored) {
-                link.crossOff(shown);
-                neverRestored = !link.hasVouched();
-            }
+
             if (link.isUp(nowMillis)) {
                 linkedToDepot |= link.isToDepot() && (settings.role() == Role.DEPOT || !link.isPeerOffline());
                 lastUpMillis.put(link.peerName(), nowMillis);

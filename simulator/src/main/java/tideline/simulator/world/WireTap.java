@@ -30,6 +30,7 @@ final class WireTap {
     private final boolean isToTrain;
     private final boolean hasEndWithoutDepot;
     private final String name;
+
     private final SimulatedProcess process;
     private final String peerName;
     private final PeerClaims claims;
@@ -48,6 +49,7 @@ final class WireTap {
         this.isOnTrain = machine.settings().role() == Role.TRAIN;
         this.isToTrain = peer.settings().role() == Role.TRAIN;
         this.name = machine.settings().name();
+
         this.process = process;
         this.hasEndWithoutDepot =
                 machine.settings().peers().isEmpty() || peer.settings().peers().isEmpty();
@@ -77,7 +79,7 @@ final class WireTap {
                         upstream);
             case Message.MapAnnouncement map
             when !map.restoring() -> {
-                process.auditState();
+                process.stateAudit().noteShown(process.store().shown().writes());
                 Violation.unless(!process.stateAudit().neverRestored(), "it vouches for an empty disk");
             }
             case Message.Heartbeat heartbeat -> {
@@ -101,7 +103,9 @@ final class WireTap {
         if (tapped.message() instanceof Message.Request) {
             requesterHolds = tapped.announced();
         }
-        claims.heard(tapped, nowMillis);
+        boolean isLive =
+                !isOnTrain && !isToTrain && tapped.message() instanceof Message.MapAnnouncement map && map.restoring();
+        claims.heard(tapped, isLive, nowMillis);
         if (tapped.message() instanceof Message.CommonHeads) {
             process.stateAudit()
                     .onLinkUp(claims, ledger.writtenBy(name, tapped.announced()).minus(process.held()));

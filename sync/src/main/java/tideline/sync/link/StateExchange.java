@@ -1,8 +1,12 @@
 package tideline.sync.link;
 
+import static java.util.stream.Collectors.partitioningBy;
+
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.MalformedException;
 import tideline.clock.ClockMap;
@@ -63,6 +67,9 @@ public final class StateExchange implements StateFeature {
     private long nextRosterMillis = Long.MIN_VALUE;
     private int turn;
 
+    /** Those that had a target here before the peer could be told. */
+    private final Set<String> untoldHolders = new HashSet<>();
+
     /** Until the peer has been sent all of the roster. It would otherwise take its name for new, and hold no roll call. */
     private boolean isWordWithheld;
 
@@ -75,6 +82,13 @@ public final class StateExchange implements StateFeature {
         rollCalls = memory.rollCalls();
         trainsNews = new TrainsNews(roster, session.name());
         isWordWithheld = session.told().isWordWithheld();
+        // A depot on a new disk takes writes from its start. Those few are no backlog, and must not hold up the fleet.
+        if (env.isDepot()
+                && session.isDepot()
+                && !isLevel()
+                && session.heard().missingFromMap() <= env.tuning().liveWrites()) {
+            session.heard().allowGraceForFirstMap();
+        }
     }
 
     @Override
@@ -106,16 +120,27 @@ public final class StateExchange implements StateFeature {
     public void pump() {
         tellStanding();
         if (theirDigest == null) {
+            if (env.isDepot() && session.isDepot()) {
+                memory.backlogs().all().forEach(target -> untoldHolders.add(target.holder()));
+            }
             return;
         }
         if (env.isDepot() && !(memory.backlogs().isEmpty() && toldTargets.isEmpty())) {
             tellTargets();
         }
         if (toldRoster < 0) {
+            if (untoldHolders.stream()
+                    .anyMatch(
+                            holder -> !isFirstHand(holder) && !memory.backlogs().isAnyHeldBy(holder))) {
+                // That backlog is no fresh news, and gets no grace.
+                session.told().sendMap(true);
+            }
             tell(roster.differingFrom(theirDigest));
         } else if (toldRoster < roster.revision()
                 && env.nowMillis() >= nextRosterMillis
-                && session.link().isWritable()) {
+                && session.link().isWritable()
+                // A linked holder is about to renew such a target, and its new entry must not overtake that.
+                && !memory.backlogs().hasAnyLapsed()) {
             tell(roster.changedAfter(toldRoster, this));
         }
         if (toldRoster == roster.revision()
@@ -290,11 +315,18 @@ public final class StateExchange implements StateFeature {
         }
         long after = toldCalls < roster.callsRevision() ? 0 : toldAnswers;
         List<Answer> answers = wantsAnswers() ? rollCalls.takenAfter(after) : List.of();
-        if (!answers.isEmpty()) {
-            ClockMap beyond = memory.heldBeyondTheLog();
-            hasToldOfParked |= !beyond.isEmpty();
-            session.link().send(new Answers(answers, env.newest().union(beyond)));
-        }
+        // A parcel that can never be admitted must not hold up the answers that this replica only passes on.
+        Map<Boolean, List<Answer>> byIsOwn = answers.stream()
+                .collect(partitioningBy(
+                        answer -> answer.by() == memory.own().entry().disk()));
+        byIsOwn.forEach((isOwn, some) -> {
+            if (!some.isEmpty()) {
+                ClockMap beyond =
+                        isOwn ? memory.heldBeyondTheLog() : env.outbox().shown().notPlainlyIn(env.newest());
+                hasToldOfParked |= !beyond.isEmpty();
+                session.link().send(new Answers(some, env.newest().union(beyond)));
+            }
+        });
         toldAnswers = rollCalls.revision();
         toldCalls = roster.callsRevision();
     }

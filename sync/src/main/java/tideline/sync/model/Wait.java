@@ -101,9 +101,8 @@ public record Wait(Reason reason, @Nullable String peer, String message) {
         return new Wait(
                 Reason.LOST_WRITES,
                 null,
-                "damage has cost it writes that no linked replica holds. If its disk is full, make room first, since"
-                        + " intact ones may be waiting for that. If none that is away has them, keep what"
-                        + " 'tideline salvage' prints, and run " + ACCEPT_LOSS + " here");
+                "damage has cost it writes, and it is refilled once it reaches a replica that holds them. If its disk is full,"
+                        + " make room. Only if no replica has them, linked or away, run " + ACCEPT_LOSS + " here");
     }
 
     public static Wait behind(String depot) {
@@ -115,7 +114,7 @@ public record Wait(Reason reason, @Nullable String peer, String message) {
         return new Wait(
                 Reason.ROLL_CALL,
                 contact,
-                "an earlier disk of this name may have given writes to %s, which has yet to say what it holds and deliver that. %s"
+                "an earlier disk of this name may have given writes to %s, which has yet to say what it holds and deliver that. If it is linked, its own status says why. %s"
                         .formatted(contact, waysOut(contact)));
     }
 

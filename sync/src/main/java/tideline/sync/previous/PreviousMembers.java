@@ -205,6 +205,6 @@ public final class PreviousMembers {
     }
 
     private void answer(long call, String name) {
-        roster.disksOf(name).forEach(disk -> memory.rollCalls().take(new Answer(call, disk.disk(), true)));
+        roster.latestDiskOf(name).ifPresent(disk -> memory.rollCalls().take(new Answer(call, disk.disk(), true)));
     }
 }

@@ -100,10 +100,12 @@ public final class RollCalls {
         }
     }
 
-    /** Answers each open call that asks this member. */
+    /** Answers each open call that asks this member. A disk that is joining does not, since it may yet learn of an earlier one. */
     public void answerAs(String name, Member self) {
         for (Listing caller : roster.calling()) {
-            if (!caller.name().equals(name) && isAsked(caller, roster.listingOf(name))) {
+            if ((self.isLevel() || self.isCalling())
+                    && !caller.name().equals(name)
+                    && isAsked(caller, roster.listingOf(name))) {
                 callsOf(caller).forEach(call -> take(new Answer(call, self.disk(), !self.isCalling())));
             }
         }
@@ -164,7 +166,7 @@ public final class RollCalls {
             if (!roster.knows(name)) {
                 missing.add(name);
             }
-            for (Member contact : roster.disksOf(name)) {
+            for (Member contact : roster.latestDiskOf(name).stream().toList()) {
                 // A train of a release without a roster cannot answer. It is waited for only while it is linked.
                 if (taken.contains(new Answer(call, contact.disk(), true))
                         || (contact.isStandIn() && !contact.isDepot())) {

@@ -2,8 +2,10 @@ package tideline.sync.roster;
 
 import static tideline.sync.wire.StateMessage.RosterDigest.BUCKETS;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -86,6 +88,13 @@ public final class Roster {
         return byName.containsKey(name);
     }
 
+    /** A train may have greeted a member whose own entry never arrived. */
+    public boolean isAnybodysContact(String name) {
+        return all().stream()
+                .flatMap(listing -> listing.disks().stream())
+                .anyMatch(disk -> disk.contacts().contains(name));
+    }
+
     public boolean isRetired(String name) {
         return listingOf(name).isRetired();
     }
@@ -95,6 +104,17 @@ public final class Roster {
         return listingOf(name).current().stream()
                 .filter(disk -> !revocations.isRevoked(disk.certificate()))
                 .toList();
+    }
+
+    /**
+     * The disk with the name's latest edition, unless that is retired or revoked. The generation will not do, since a train may
+     * know of a dead disk that its successor has never heard of.
+     */
+    public Optional<Member> latestDiskOf(String name) {
+        Listing listing = listingOf(name);
+        return listing.disks().stream()
+                .max(Comparator.comparingLong(Member::sequence))
+                .filter(disk -> !listing.isRetired(disk) && !revocations.isRevoked(disk.certificate()));
     }
 
     /** The listings of all members that are neither retired nor revoked. */

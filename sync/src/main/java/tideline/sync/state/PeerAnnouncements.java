@@ -28,8 +28,8 @@ public final class PeerAnnouncements {
     private final TrackedMap logged;
     private final TrackedMap readable;
     private final Applier applier;
-    private final CatchUpDeadlines deadlines = new CatchUpDeadlines();
-    private final DueBacklog backlog = new DueBacklog();
+    private CatchUpDeadlines deadlines = new CatchUpDeadlines();
+    private DueBacklog backlog = new DueBacklog();
     private MapAnnouncement announcement;
 
     /** The latest of a depot's maps to have fallen due, and the sequence under which it was last made a target. */
@@ -77,6 +77,13 @@ public final class PeerAnnouncements {
         long dueMillis = latest.urgent() ? nowMillis : leftMillis + GRACE_MILLIS;
         deadlines.announce(latest.newest(), !latest.restoring(), nowMillis, dueMillis);
         keepIfDue(latest.newest(), latest.urgent() ? Long.MIN_VALUE : dueMillis);
+    }
+
+    /** Before anything else is heard: the handshake's map is due only after the grace that live writes have. */
+    public void allowGraceForFirstMap() {
+        deadlines = new CatchUpDeadlines();
+        backlog = new DueBacklog();
+        on(new MapAnnouncement(announcement.newest(), announcement.restoring(), false, announcement.needsSnapshot()));
     }
 
     public void on(MapAtHeartbeat named) {

@@ -86,6 +86,16 @@ class RollCallsTest {
         awaits("depot-2");
     }
 
+    @Test
+    void aDeadDiskThatItsSuccessorNeverHeardOfIsNotWaitedFor() {
+        roster.merge(Listing.of("depot-2", member(Role.DEPOT, 21, 2, 2, true)));
+        roster.merge(Listing.of("depot-2", member(Role.DEPOT, 22, 2, 3, false)));
+
+        calls.take(new Answer(CALL, 22, true));
+
+        awaits("near");
+    }
+
     private void awaits(String... names) {
         assertEquals(List.of(names), List.copyOf(calls.unanswered("depot-1", CALL)));
     }

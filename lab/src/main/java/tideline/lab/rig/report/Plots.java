@@ -80,7 +80,7 @@ final class Plots {
     }
 
     private Chart lag() {
-        Lag lag = new Lag(history);
+        WriteLag lag = new WriteLag(history);
         Chart chart = new Chart("Seconds behind, of replicas that stayed connected", TIME);
         return history.scenario().undisturbed().isEmpty()
                 ? chart

@@ -61,7 +61,7 @@ final class SummaryBuilder {
     Summary summary() {
         List<Finding> findings = Checker.check(history);
         ConvergenceCheck convergence = new ConvergenceCheck(history);
-        Lag lag = new Lag(history);
+        WriteLag lag = new WriteLag(history);
         Fingerprint data =
                 history.all(Settled.class).map(Settled::fingerprint).findFirst().orElse(new Fingerprint("", 0, 0));
         Received received = history.everyone(Sampled.class).stream()

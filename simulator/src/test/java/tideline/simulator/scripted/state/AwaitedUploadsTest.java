@@ -102,7 +102,7 @@ class AwaitedUploadsTest extends StateScript {
 
     /** The snapshot leaves that neighbour below its cutoff, so the two cannot stream. */
     @RepeatedTest(SEEDS)
-    void aTrainWaitsForANeighbourThatCanDeliverOnlyThroughADepot() {
+    void aWipedTrainGetsItsPastFromANeighbourThatItCannotStreamWith() {
         Machine depot = addDepotWithWitness();
         List<Machine> trains = addYard(2, "depot-1");
         Machine wiped = trains.getFirst();
@@ -111,6 +111,7 @@ class AwaitedUploadsTest extends StateScript {
         fleet.runFor(ofSeconds(12));
         save(trains.getLast(), 5);
         runUntilCaughtUp(wiped);
+        once = fleet.clients().saved();
         keepWriting(depot);
         fleet.runFor(BEYOND_RETENTION);
         Runnable couple = fleet.network().separate(wiped, trains.getLast());
@@ -119,9 +120,7 @@ class AwaitedUploadsTest extends StateScript {
         exit.run();
         fleet.timeline().after(1_500, couple);
 
-        stay(RESTORING, ofSeconds(30), wiped);
-        assertTrue(wiped.status().waitingFor().contains(Wait.forAnswer("train-2")), fleet::toString);
-        finish();
+        isRestoredWhole(wiped);
     }
 
     @RepeatedTest(SEEDS)
@@ -340,7 +339,7 @@ class AwaitedUploadsTest extends StateScript {
     }
 
     @RepeatedTest(SEEDS)
-    void aTrainWaitsForItsNeighboursWritesThatItsDamagedLogNames() {
+    void aDamagedTrainAnswersOnlyOnceItHasItsAbsentNeighboursWritesBack() {
         fleet.limitLogs(new LogLimits(Duration.ofHours(6).toMillis(), 1 << 30, 1 << 20));
         fleet.addDepot("depot-1");
         List<Machine> trains = addYard(2, "depot-1");
@@ -361,8 +360,6 @@ class AwaitedUploadsTest extends StateScript {
 
         damaged.start();
 
-        stay(RESTORING, ofSeconds(30), damaged);
-        fleet.network().heal();
         isRestoredWhole(damaged);
     }
 

@@ -42,6 +42,18 @@ class ReplacementTest extends StateScript {
         nobodyElseIsDisturbedBy(replaced);
     }
 
+    @RepeatedTest(SEEDS)
+    void anEmptyDepotTakesWritesBeforeItHasLinked() {
+        Machine replaced = startFleetAndStop(0);
+        Runnable link = fleet.network().isolate(replaced);
+        wipe(replaced);
+        save(replaced, 3);
+
+        link.run();
+
+        nobodyElseIsDisturbedBy(replaced);
+    }
+
     @RepeatedTest(10)
     void theFirstDepotReturnsAfterTheRetention() {
         Machine returning = startFleetAndStop(0);

@@ -12,18 +12,18 @@ import tideline.lab.rig.history.History;
  * How far behind the replicas were that stayed connected: the age of each beacon that they showed. That overstates a
  * write's delay by up to the tenth of a second between beacons, and includes saving it at its writer.
  */
-final class Lag {
+final class WriteLag {
     private final History history;
     private final List<String> connected;
 
-    Lag(History history) {
+    WriteLag(History history) {
         this.history = history;
         this.connected = history.scenario().undisturbed();
     }
 
     Distribution secondsDuring(Period period) {
         return Distribution.of(
-                connected.stream().flatMap(replica -> glances(replica, period)).flatMapToDouble(Lag::ages));
+                connected.stream().flatMap(replica -> glances(replica, period)).flatMapToDouble(WriteLag::ages));
     }
 
     private Stream<Glanced> glances(String replica, Period period) {
