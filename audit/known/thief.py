@@ -19,7 +19,7 @@ def beat(state=CURRENT, stream=True, lags=(), log_end=0, cut_off=False, radius=0
 
 
 class Thief(Rogue):
-    def __init__(self, replica, folder, name="stolen", role="train", announce={}, yours={}, instance=None, **status):
+    def __init__(self, replica, folder, name="stolen", role="train", version=6, announce={}, yours={}, instance=None, **status):
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
         context.load_cert_chain(folder / "cert.pem", folder / "key.pem")
@@ -33,7 +33,7 @@ class Thief(Rogue):
             greeting.var(), greeting.raw(greeting.var()), greeting.raw(1)
             self.their_instance = struct.unpack(">q", greeting.raw(8))[0]
             greeting.raw(1), greeting.raw(greeting.var())
-            self.send(b"H\6" + sized(name) + bytes([role == "train"]) + long(self.instance) + b"\2" + sized("railway") + greeting.data[greeting.at:])
+            self.send(b"H" + bytes([version]) + sized(name) + bytes([role == "train"]) + long(self.instance) + b"\2" + sized("railway") + greeting.data[greeting.at:])
             self.send(b"M" + heads(announce) + b"\0\1\0")
             if theirs := self.next(b"M"):
                 self.their_map = theirs.heads()

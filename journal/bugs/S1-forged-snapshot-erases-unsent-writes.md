@@ -2,7 +2,7 @@
 
 Status: partly mended
 
-Scripts: `forged-snapshot-erases-unsent-writes --early`, `forged-tags-meet-confirmed-writes train-writes`, `forged-tags-meet-confirmed-writes depot-writes-short`, `forged-tags-meet-a-destroyed-log-and-store writes`, `forged-snapshot-erases-writes-after-log-damage unsent`, `forged-snapshot-erases-writes-of-a-lost-store`, `rolled-back-train-brings-back-a-deleted-record`, `disputed-patch-outlives-a-delete-on-its-depot`, `disputed-patch-outlives-a-delete-on-its-writer thief`, `crashed-coach-loses-writes-to-a-forged-snapshot crash`
+Scripts: `forged-tags-meet-confirmed-writes train-writes`, `forged-tags-meet-confirmed-writes depot-writes-short`, `rolled-back-train-brings-back-a-deleted-record`, `disputed-patch-outlives-a-delete-on-its-depot`, `disputed-patch-outlives-a-delete-on-its-writer thief`, `thief-alters-signed-writes-at-a-cut-off-depot`
 
 Found by: the owner's list of bugs, and then the helpers who attacked its mends.
 
@@ -158,3 +158,8 @@ While a dispute waits for a backlog, none of that replica's writes counts as con
 A writer whose tags were forged across a partition compares that span once with each depot that it meets. A dispute reads a record of very many fields twice.
 A coach has one more file, `log/delivered`. If that is missing, as after an upgrade or damage to the log, it does not defend the writes that it had handed out before.
 If writes before a bad sector prove to differ, clients wait for one pass over the store, and a train then replaces its store to get the forged ones. After the loss of both store and `memo`, restoring waits for up to 200,000 reads.
+
+## With roles and signatures
+
+At feature level 1 [a train must prove](../signatures.md) every write but its own. On real processes, each script that forged a tag or a snapshot then ended with "the forged writes were refused" or "the depot took no forged snapshot".
+`StolenTrainTest`, `StolenKeyTest` and the simulator's random thief take their place. Two cases stay open: a fleet below that level, and other contents under a tag that a depot has signed for.

@@ -1,8 +1,8 @@
 # S15. One clock that is defined twice parts two depots for good
 
-Status: partly mended
+Status: mended
 
-Scripts: `one-clock-has-two-names`
+Scripts: none. `StolenTrainTest` and `StolenKeyTest` hold it.
 
 The scripts for the parts that are mended are not kept in the project: `one-clock-defined-twice-parts-two-depots`.
 
@@ -62,3 +62,7 @@ A later attack: Only read, against disputed tags, set-aside logs and snapshots. 
 
 Three messages in version 5. Depots send each other 16 bytes for each head seven times in a link's first ten minutes, and then every ten. The lineage takes 8 more bytes for each clock, and a hash of each at every start.
 A source asks again about unknown clocks on each link. An earlier release cannot open a folder in which a planted clock has lost its parents, and stays parted as before.
+
+## With roles and signatures
+
+At feature level 1 [a train may open a clock only under its own name](../signatures.md), and the script's write was refused. Below that level the case is part of S1.

@@ -41,3 +41,7 @@ The script passes since the mend. Writes that a train saves in a tunnel before i
 ## Cost
 
 One comparison for each tombstone that comes from a peer. Replicas of earlier releases keep the bug for their own writes.
+
+## With roles and signatures
+
+Both scripts still fail, because the delete is the thief's own write. [The journal](../signatures.md#not-done) says why it is not refused.

@@ -1,8 +1,8 @@
 # S19. Made-up clocks end all linking again, after any revocation
 
-Status: partly mended
+Status: mended
 
-Scripts: `false-depot-overfills-the-map`
+Scripts: none. `StolenTrainTest` and `StolenKeyTest` hold it.
 
 The scripts for the parts that are mended are not kept in the project: `made-up-clocks-after-a-revocation`.
 
@@ -42,3 +42,7 @@ The first script passes since the mend, which refuses all the thief's blocks. No
 ## Cost
 
 A link may have to remember maps of 7 MB, where it was 1.6. A depot that first links within the hour after a revocation, and brings over 4,000 of a thief's heads, is refused until the next revocation or until it is listed with `--peer`.
+
+## With roles and signatures
+
+At feature level 1 [a train cannot pass for a depot or make up a writer](../signatures.md), and each replica takes 64 concurrent clocks from it. The script passed. The daily allowance of writers is deleted, so below that level nothing limits them, which is part of S1.

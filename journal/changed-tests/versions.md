@@ -35,3 +35,6 @@ safe, because the refusal cut off the comparison that versions 5 and later make 
 | `FailedSourceTest.aDamagedTrainDoesNotKeepOutOneThatIsFurtherAway` | A depot refills from the sound train within 55 s, while its peer depot is out of reach. | A train's snapshot now waits until every depot is in reach. | The same test and limit, with the peer depot retired; and `aTrainsSnapshotIsNotTakenWhileADepotIsOutOfReach`. |
 | `SecurityTest.aCertificateIsGoodForItsOwnNameOnly` | A refusal that mentions the certificate. | Roles. | The exact refusal, for a name and for a role. |
 | The random runs | | Two in three fleets now have certificates, and there are two more faults, so each seed tells another story. | |
+| The scripts `forged-snapshot-erases-*` (three), `forged-tags-meet-a-destroyed-log-and-store`, `crashed-coach-loses-writes-to-a-forged-snapshot`, `one-clock-has-two-names` and `false-depot-overfills-the-map` | No write is lost, and the depots agree, after a forgery. They were expected to fail. | Run on this build, two passed, and the rest stopped because the forgery was refused. | `StolenTrainTest`, which fails if any forgery is taken at all, and whose control shows that they succeed without certificates; `StolenKeyTest`. |
+| The script `forged-tags-meet-confirmed-writes` | The same. | Its forgery is refused at feature level 1. | It runs below that level, where the bug is still open. `thief-alters-signed-writes-at-a-cut-off-depot` shows what is left above it. |
+| `upgrade.rig` | Replicas also go back to the previous release. | An upgraded folder cannot go back. | The same scenario without those steps, and `upgrade-trains-first.rig`. |
