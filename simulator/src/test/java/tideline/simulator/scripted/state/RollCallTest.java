@@ -35,6 +35,7 @@ class RollCallTest extends StateScript {
         stay(CURRENT, ofSeconds(10), depots.get(1), depots.get(2));
         back.run();
         isRestoredWhole(lost);
+        assertEquals(1, fleet.milestones().of(Milestone.ROLL_CALL_CHECKED));
     }
 
     @RepeatedTest(SEEDS)
@@ -368,7 +369,6 @@ class RollCallTest extends StateScript {
 
     private void isRestoredWhole(Machine caller) {
         endsUpShowingAll(caller);
-        assertTrue(fleet.milestones().of(Milestone.ROLL_CALL_CHECKED) > 0);
     }
 
     private void endsUpShowingAll(Machine caller) {
