@@ -198,7 +198,7 @@ both times that we ran it, with replicas 8 and 40 s behind, so those runs say no
 After the store, the block format and the commit path changed, `power-cuts.rig` ran three more times on 3 machines of 4 cores:
 27 and 22 cuts at `2e3bd5f`, and 26 at `41a29ae`. In the last two runs, 10 and 15 of the cuts hit all nine replicas at once, the
 last of them while the offline trains were catching up. All eleven claims held in every run, and none of the 58,883, 47,555 and
-34,074 acknowledged probes was lost; no run needed a snapshot, so none cut the power during one. [Later runs](../docs/disk-faults.md#the-power-goes-during-a-catch-up) did.
+34,074 acknowledged probes was lost; no run needed a snapshot, so none cut the power during one. [Later runs](power-cuts-in-an-install.md) did.
 
 Lessons are in [journal/fleet-scale.md](fleet-scale.md), and the planted bugs in
 [journal/checking-from-outside.md](checking-from-outside.md).

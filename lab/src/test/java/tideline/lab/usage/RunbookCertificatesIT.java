@@ -6,8 +6,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import tideline.base.disk.FileTrees;
 import tideline.lab.fleet.ReplicaProcess;
@@ -41,9 +39,9 @@ class RunbookCertificatesIT extends BusyFleet {
         assertNothingLostAt(other);
     }
 
-    /** The suite has no program of 0.1.0. This one stands in for it, without the lists that it has learnt or could learn. */
+    /** As in "Replacing a depot", it has lost the lists that it had learnt. Here it has no peer to learn them from, either. */
     @Test
-    void aDepotThatGoesBackStillRefusesATrainThatWasRevokedElsewhere() throws Exception {
+    void aDepotWithANewTlsFolderStillRefusesATrainThatWasRevokedElsewhere() throws Exception {
         tideline("certs", "init", "--dir", authority, "--fleet", "railway");
         ReplicaSpec first = certified("depot-1", Role.DEPOT);
         ReplicaSpec second = certified("depot-2", Role.DEPOT);
@@ -59,11 +57,7 @@ class RunbookCertificatesIT extends BusyFleet {
         }
 
         assertEquals(0, depot.stop());
-        Matcher step = Pattern.compile("copy the authority's `(.*?)` into its `tls` folder")
-                .matcher(ruleOf("**Going back**"));
-        while (step.find()) {
-            copy(authority.resolve(step.group(1)), tlsOf("depot-2"));
-        }
+        issue("depot-2");
         other.kill();
         Files.delete(depot.spec().data().resolve("revoked.pem"));
         depot.start();

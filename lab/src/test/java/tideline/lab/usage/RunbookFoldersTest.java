@@ -32,11 +32,12 @@ class RunbookFoldersTest {
         assertTrue(rule.matches(".*`journalctl -u tideline -f -n 0`.*then stop the replica.*"), rule);
     }
 
+    /** An empty data folder has forgotten every revocation, and a new tls folder gets the list as it stands. */
     @Test
-    void aReplicaGoesBackOnlyWithTheRevocationsInItsTlsFolder() throws IOException {
-        String rule = paragraph("**Going back**");
+    void aReplacedDepotGetsItsTlsFolderOnlyAfterTheOldKeyIsRevoked() throws IOException {
+        String rule = paragraph("2. Run `tideline certs revoke depot-1`");
 
-        assertTrue(rule.matches(".*First copy .*`revoked.pem` into its `tls` folder.*"), rule);
+        assertTrue(rule.matches(".*copy `revoked.pem` to another depot.*Only then run `tideline certs issue .*"), rule);
     }
 
     private static String paragraph(String start) throws IOException {
