@@ -14,7 +14,7 @@
 The long forms are those of [limits](limits-at-0.3.0.md), [long gaps](long-gaps-at-0.3.0.md), [a depot's link](depot-link-at-0.3.0.md), [reclaiming](reclaiming-at-0.3.0.md), [neighbours](neighbours-at-0.3.0.md), [the fleet view](fleet-view-at-0.3.0.md), [indexes](indexes-at-0.3.0.md) and [the promises' tests](promises-at-0.3.0.md).
 [Runs of whole fleets](fleet-runs.md) and [YCSB](ycsb.md) moved here unchanged.
 
-The pages that describe custody followed once it was built. Their long forms are those of [the architecture](architecture-in-detail.md) and [the runbook](runbook-in-detail.md).
+The pages that describe custody followed once it was built. Their long forms are those of [the architecture](architecture-in-detail.md), [the runbook](runbook-in-detail.md), [the protocol](protocol-in-detail.md), [the formats](formats-in-detail.md) and [security](security-in-detail.md).
 
 **Known issues** were grouped by effect, so one bug appeared up to three times, and a reader could not tell whether any applied to them. They are now grouped by cause, which is what an operator knows, and each begins with its effect.
 
