@@ -4,7 +4,7 @@ Status: partly mended
 
 Found by: the tester of the operator's tools.
 
-Scripts: `salvage-printed-from-a-copy-is-applied-twice`
+Scripts: none. The last one passes, as the last section says.
 
 ## How it showed
 
@@ -71,4 +71,4 @@ An operator who prints writes and gives them up must import them: the replica no
 
 ## Since the outbox
 
-A bad sector in the log no longer strands a write, so the script now deletes the outbox too. `accept-loss` reissues intact writes that it does not know to be printed, so importing a print from a copy saves those values twice.
+`salvage-printed-from-a-copy-is-applied-twice` passed, also with the outbox deleted and with a train that held the originals, and was deleted. The originals now come back at `accept-loss`, so a later delete removes them too. No script shows an absent peer that brings them after a *store* was printed, but nothing was done about it. `accept-loss` reissues intact writes that it does not know to be printed, so importing a print from a copy saves those values twice.

@@ -96,3 +96,5 @@ No rule at the train can do both. The deleted record and the erased ones look al
 ## Since the outbox
 
 Nothing is sent from `salvage/` any more. Unsent writes leave as parcels, and a new write is [blind](../refill.md#blind-writes), so it cannot overtake them. Two scripts passed, a third could no longer get its new write shown first, and all three were deleted.
+
+The fourth no longer reaches its case. Its 140 MB took 34 s as parcels, on a busy machine and with a snapshot on the way down, and it allows 22 s. So it is not shown that the loss is gone, though it needs a forged snapshot, which only a fleet below feature level 1 takes.

@@ -28,6 +28,7 @@
 | `slow-clocks-write-loses-to-a-destroyed-one` | passed | `StoreFaultTest.aLatestWriteOutranks…` |
 | `new-write-overtakes-at-a-depot-that-lacks-their-past` | missed its case, since the depot parks the new write | `SalvageTest.aDepotThatLacksWhatADamagedTrainHadRead…` |
 | `restart-after-sending-keeps-salvage-in-the-way` | passed | `UnsentAfterDamageTest`, but not with a restart on a full disk |
+| `salvage-printed-from-a-copy-is-applied-twice` | passed | `RecoveryFromDamageTest.acceptingTheLossBringsBackTheIntactWrites…` |
 | `acked-salvage-comes-back-after-a-forged-snapshot` | passed | Nothing. The file `sent`, which caused it, is gone. |
 
 ## Only the set-up changed
@@ -35,7 +36,7 @@
 - Four tests of `RecoveryFromDamageTest` that write during a refill now run `accept-loss` before they read, as the runbook says. `evenIfTheNewerReading…` no longer deletes the outbox that has its blind write, and `andOneThatADepotLogged…` deletes the depot's.
 - In `SalvageTest.aWriteWaitsForOne…` two depots settle the closure, or the train would have its parcel.
 - `SalvagedLogTest.nothingIsDeletedBefore…` asks only that the writes be held again, since the outbox is the second copy.
-- A test of `DiskFaultsIT`, and the scripts of L29 and W33, delete the outbox as well, or no write would be destroyed. `RunbookIT` damages it too, for the same reason.
+- A test of `DiskFaultsIT`, and the script of L29, delete the outbox as well, or no write would be destroyed. `RunbookIT` damages it too, for the same reason.
 - `BoundsTest` allows four files of the outbox, under 20,000 bytes each.
 
 ## The simulator's audits

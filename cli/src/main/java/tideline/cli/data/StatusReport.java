@@ -88,7 +88,7 @@ final class StatusReport {
             warnings.add(line("WARNING", "the disk is full, so writes are refused"));
         }
         if (status.path("salvage_waiting").asBoolean()) {
-            warnings.add(line("WARNING", "intact writes wait in salvage/; see 'tideline salvage'"));
+            warnings.add(line("WARNING", "intact writes wait in salvage/ for earlier ones; keep this disk"));
         }
         if (status.path("depot_cut_off").asBoolean()) {
             warnings.add(line("WARNING", "the depot is itself cut off from the other depots"));

@@ -53,7 +53,7 @@ public final class LossAcceptance {
         }
         long parkedWrites = confirmations.parked().writes().writeCount();
         if (parkedWrites > 0) {
-            givenUp.add("the writes that %d parked writes were waiting for".formatted(parkedWrites));
+            givenUp.add("what %d saved writes were waiting for, so that those can be shown".formatted(parkedWrites));
         }
         givenUp.forEach(what -> env.report(new ReplicaEvent.LossAccepted(what)));
         if (!givenUp.isEmpty()) {
