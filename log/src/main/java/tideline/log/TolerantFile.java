@@ -37,7 +37,7 @@ public final class TolerantFile implements Disk.File {
     }
 
     /** Whether some of the zeros that it gave may stand for bytes that are still there. */
-    boolean wasRefused() {
+    public boolean wasRefused() {
         return !refusedSectors.isEmpty();
     }
 

@@ -340,9 +340,9 @@ public final class Replica {
         return stateTracker.state();
     }
 
-    /** See {@link StateMemory#restoreId}. From any thread. */
+    /** See {@link StateMemory#restoreId}. It is 0 while writes are blind, since none can be read back. From any thread. */
     public long restoringSpell() {
-        return memory.restoreId();
+        return lost.areAllBack() ? memory.restoreId() : 0;
     }
 
     /** All that keeps it from being current. From any thread. */

@@ -162,7 +162,10 @@ final class Journal implements AutoCloseable {
             close();
         }
         MirroredFile.Contents contents = MirroredFile.readAll(disk, number).upTo(segments.endOf(number));
-        MirroredFile.mend(disk, number, contents);
+        // New files would lack for good what the disk may yet give.
+        if (contents.refused().isEmpty() || contents.isWholeUpTo(segments.endOf(number))) {
+            MirroredFile.mend(disk, number, contents);
+        }
         unmended.remove(number);
         return contents;
     }

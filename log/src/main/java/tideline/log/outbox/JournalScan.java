@@ -42,6 +42,9 @@ final class JournalScan {
                 continue;
             }
             MirroredFile.Contents contents = MirroredFile.readAll(disk, number);
+            if (contents.mayHideFrames()) {
+                throw new OutboxUnreadableException(MirroredFile.nameOf(number));
+            }
             if (!catalog.containsKey(number) && contents.frames().size() <= 1) {
                 leftovers.add(number);
                 continue;

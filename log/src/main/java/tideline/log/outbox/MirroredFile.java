@@ -36,8 +36,9 @@ final class MirroredFile implements AutoCloseable {
      * @param frames those that are sound in either copy
      * @param damaged the copies that lack one of them
      * @param damagedBeforeTheEnd those that lack one other than the last
+     * @param refused those of which the disk would not give some sector
      */
-    record Contents(List<Frame> frames, Set<Copy> damaged, Set<Copy> damagedBeforeTheEnd) {
+    record Contents(List<Frame> frames, Set<Copy> damaged, Set<Copy> damagedBeforeTheEnd, Set<Copy> refused) {
         long end() {
             return frames.isEmpty() ? 0 : frames.getLast().end();
         }
@@ -45,7 +46,17 @@ final class MirroredFile implements AutoCloseable {
         /** Without any frame beyond the known end, which was refused. */
         Contents upTo(long knownEnd) {
             return new Contents(
-                    frames.stream().filter(frame -> frame.end() <= knownEnd).toList(), damaged, damagedBeforeTheEnd);
+                    frames.stream().filter(frame -> frame.end() <= knownEnd).toList(), damaged, damagedBeforeTheEnd, refused);
+        }
+
+        /** Whether a refused sector may have frames that were found in neither copy. */
+        boolean mayHideFrames() {
+            return refused.stream()
+                    .map(Copy::other)
+                    .anyMatch(other -> refused.contains(other)
+                            || damagedBeforeTheEnd.contains(other)
+                            || frames.isEmpty()
+                            || !isWholeUpTo(end()));
         }
 
         boolean isWholeUpTo(long knownEnd) {
@@ -126,7 +137,11 @@ final class MirroredFile implements AutoCloseable {
             List<Frame> frames = merge(inA, inB);
             Set<Copy> damaged = EnumSet.noneOf(Copy.class);
             Set<Copy> damagedEarlier = EnumSet.noneOf(Copy.class);
+            Set<Copy> refused = EnumSet.noneOf(Copy.class);
             for (Copy copy : Copy.values()) {
+                if ((copy == Copy.A ? a : b).wasRefused()) {
+                    refused.add(copy);
+                }
                 int same = countSame(frames, copy == Copy.A ? inA : inB);
                 if (same < frames.size()) {
                     damaged.add(copy);
@@ -135,7 +150,7 @@ final class MirroredFile implements AutoCloseable {
                     damagedEarlier.add(copy);
                 }
             }
-            return new Contents(frames, damaged, damagedEarlier);
+            return new Contents(frames, damaged, damagedEarlier, refused);
         }
     }
 

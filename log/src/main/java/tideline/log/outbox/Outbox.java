@@ -76,6 +76,7 @@ public final class Outbox implements AutoCloseable {
      *
      * @param segmentBytes at most how much is deleted at a time. A small log wants a small outbox.
      * @throws UnknownFormatException if a later release wrote it
+     * @throws OutboxUnreadableException if the disk refuses what neither copy gives
      */
     public static Outbox open(Disk disk, Lineage lineage, int segmentBytes) {
         return new Outbox(disk, lineage, segmentBytes);

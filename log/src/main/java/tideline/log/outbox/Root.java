@@ -41,7 +41,7 @@ public final class Root {
     private static final long SALT = -4;
     private static final int LEAST_SPARE_BYTES = 4 << 10;
 
-    private record Contents(long sequence, Copy writtenLast, SortedMap<String, byte[]> values) {}
+    private record Contents(long sequence, Copy writtenLast, SortedMap<String, byte[]> values, boolean wasRefused) {}
 
     private final Disk disk;
     private final IntSupplier spareBytes;
@@ -76,6 +76,9 @@ public final class Root {
         Contents a = read(Copy.A);
         Contents b = read(Copy.B);
         sequence = Math.max(a.sequence, b.sequence);
+        if (sequence == 0 && (a.wasRefused || b.wasRefused)) {
+            throw new OutboxUnreadableException(NAME);
+        }
         values = a.sequence == sequence ? a.values : b.values;
         needsMending = a.sequence != b.sequence;
         // Two copies look alike even if the second one's fsync failed.
@@ -255,7 +258,7 @@ public final class Root {
         SortedMap<String, byte[]> found = new TreeMap<>();
         try (var file = new TolerantFile(disk, copy.of(NAME))) {
             if (!(new LogFrameReader(file, SALT, 0).next() instanceof LogFrame frame)) {
-                return new Contents(0, Copy.B, found);
+                return new Contents(0, Copy.B, found, file.wasRefused());
             }
             var in = new ByteReader(frame.payload());
             int version = in.oneByte();
@@ -267,7 +270,7 @@ public final class Root {
             while (in.remaining() > 0) {
                 found.put(in.string(), in.sized());
             }
-            return new Contents(number, writtenLast, found);
+            return new Contents(number, writtenLast, found, false);
         }
     }
 }

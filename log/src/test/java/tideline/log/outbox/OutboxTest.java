@@ -124,6 +124,35 @@ class OutboxTest {
     }
 
     @Test
+    void whatTheDiskRefusesInBothCopiesStopsAStartAndIsThereWhenItAnswers() {
+        List<Parcel> kept = save(30);
+        for (String first : disk.list().stream().filter(name -> name.endsWith(".a")).toList()) {
+            disk.refuseReadsAt(first, 0);
+            assertEquals(kept, parcelsIn(open(disk)), "one copy is enough");
+            disk.refuseReadsAt(first.replace(".a", ".b"), 0);
+
+            assertThrows(OutboxUnreadableException.class, () -> open(disk), first);
+
+            disk.stopRefusingReads();
+            assertEquals(kept, parcelsIn(open(disk)));
+        }
+    }
+
+    @Test
+    void norDoesARunningOutboxMendItAway() {
+        List<Parcel> kept = save(30);
+        disk.refuseReadsAt("000000000001.a", 0);
+        disk.flipBit("000000000001.b", 100);
+        parcelsIn(outbox);
+        outbox.checkNext();
+        outbox.mend();
+
+        disk.stopRefusingReads();
+
+        assertEquals(kept, parcelsIn(open(disk)));
+    }
+
+    @Test
     void aLossInBothCopiesIsReportedAndCostsNoOtherSegment() {
         List<Parcel> kept = save(60);
         Stream.of("000000000002.a", "000000000002.b").forEach(disk::delete);

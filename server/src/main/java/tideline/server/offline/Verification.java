@@ -1,5 +1,7 @@
 package tideline.server.offline;
 
+import tideline.log.outbox.OutboxUnreadableException;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
@@ -68,6 +70,8 @@ public record Verification(long loggedWrites, long storedRecords, List<String> p
             outbox.damaged()
                     .forEach(file ->
                             problems.add("outbox/" + file + " is damaged, and will be mended from its other copy"));
+        } catch (OutboxUnreadableException refusal) {
+            problems.add(String.valueOf(refusal.getMessage()));
         }
     }
 
