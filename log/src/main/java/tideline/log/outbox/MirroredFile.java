@@ -46,7 +46,10 @@ final class MirroredFile implements AutoCloseable {
         /** Without any frame beyond the known end, which was refused. */
         Contents upTo(long knownEnd) {
             return new Contents(
-                    frames.stream().filter(frame -> frame.end() <= knownEnd).toList(), damaged, damagedBeforeTheEnd, refused);
+                    frames.stream().filter(frame -> frame.end() <= knownEnd).toList(),
+                    damaged,
+                    damagedBeforeTheEnd,
+                    refused);
         }
 
         /** Whether a refused sector may have frames that were found in neither copy. */

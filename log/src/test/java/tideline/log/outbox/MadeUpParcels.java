@@ -47,8 +47,10 @@ final class MadeUpParcels {
             var key = new Key("wheels", "w" + random.nextInt(1000));
             writes.add(new Write(tag, ++stamp, Op.PATCH, Merge.LATEST, key, List.of(field), List.of()));
         }
-        boolean hasOneClock = writes.stream().map(write -> write.tag().clock()).distinct().count() == 1;
-        return Parcel.ofCommit(needs, Blocks.encode(writes, lineage), random.nextLong(), random.nextInt(5) == 0 && hasOneClock);
+        boolean hasOneClock =
+                writes.stream().map(write -> write.tag().clock()).distinct().count() == 1;
+        return Parcel.ofCommit(
+                needs, Blocks.encode(writes, lineage), random.nextLong(), random.nextInt(5) == 0 && hasOneClock);
     }
 
     private static long clockOf(int writer) {

@@ -126,7 +126,8 @@ class OutboxTest {
     @Test
     void whatTheDiskRefusesInBothCopiesStopsAStartAndIsThereWhenItAnswers() {
         List<Parcel> kept = save(30);
-        for (String first : disk.list().stream().filter(name -> name.endsWith(".a")).toList()) {
+        for (String first :
+                disk.list().stream().filter(name -> name.endsWith(".a")).toList()) {
             disk.refuseReadsAt(first, 0);
             assertEquals(kept, parcelsIn(open(disk)), "one copy is enough");
             disk.refuseReadsAt(first.replace(".a", ".b"), 0);

@@ -1,7 +1,5 @@
 package tideline.server.offline;
 
-import tideline.log.outbox.OutboxUnreadableException;
-
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
@@ -18,6 +16,7 @@ import tideline.log.LineageCopy;
 import tideline.log.LogDamagedException;
 import tideline.log.LogInspection;
 import tideline.log.outbox.Outbox;
+import tideline.log.outbox.OutboxUnreadableException;
 import tideline.server.DataFolder;
 import tideline.server.disk.Quarantine;
 import tideline.store.StoreInspection;

@@ -8,22 +8,21 @@ import static org.junit.jupiter.api.Assertions.assertNotNull;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import tideline.clock.Lineage;
-import tideline.clock.Clock;
-import tideline.clock.ClockMap;
-import tideline.clock.Tag;
-import tideline.record.Write;
-import tideline.record.Op;
-import tideline.record.Merge;
-import tideline.record.Key;
-import tideline.log.outbox.Outbox;
-import tideline.log.outbox.Parcel;
-import tideline.base.disk.FileDisk;
-import tideline.record.block.Blocks;
-import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tideline.base.disk.FileDisk;
+import tideline.clock.Clock;
+import tideline.clock.ClockMap;
+import tideline.clock.Lineage;
+import tideline.clock.Tag;
+import tideline.log.outbox.Outbox;
+import tideline.log.outbox.Parcel;
+import tideline.record.Key;
+import tideline.record.Merge;
+import tideline.record.Op;
+import tideline.record.Write;
+import tideline.record.block.Blocks;
 import tideline.server.TestServer;
 import tideline.server.TestServer.Answer;
 
@@ -161,9 +160,11 @@ class RestoringTest {
         var lineage = new Lineage();
         var clock = new Clock(Clock.idFor("train-1", 7), "train-1", List.of());
         lineage.add(clock);
-        var write = new Write(new Tag(clock.id(), 1), 1, Op.PUT, Merge.LATEST, new Key("work", "1"), List.of(), List.of());
+        var write =
+                new Write(new Tag(clock.id(), 1), 1, Op.PUT, Merge.LATEST, new Key("work", "1"), List.of(), List.of());
         try (var outbox = Outbox.open(new FileDisk(dir.resolve("train-1/outbox")), lineage, 1 << 20)) {
-            outbox.keep(List.of(Parcel.of(ClockMap.of(List.of(new Tag(8, 1))), Blocks.encode(List.of(write), lineage))));
+            outbox.keep(
+                    List.of(Parcel.of(ClockMap.of(List.of(new Tag(8, 1))), Blocks.encode(List.of(write), lineage))));
         }
 
         try (var train = TestServer.train(dir, "train-1", NOBODY)) {

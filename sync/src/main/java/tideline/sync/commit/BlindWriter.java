@@ -45,14 +45,13 @@ final class BlindWriter {
     /**
      * @param requests none of them salvaged
      * @throws DiskFullException if nothing was saved
-     * @throws LogWriter.RequestFault likewise
+     * @throws RequestFault likewise
      */
-    List<WriteOutcome> commit(List<ClientRequest> requests, long wallMillis, long chance)
-            throws LogWriter.RequestFault {
+    List<WriteOutcome> commit(List<ClientRequest> requests, long wallMillis, long chance) throws RequestFault {
         if (requests.stream()
                 .flatMap(request -> request.edits().stream())
                 .anyMatch(edit -> !(edit.precondition() instanceof Precondition.None))) {
-            throw new LogWriter.RequestFault(new BlindConditionException());
+            throw new RequestFault(new BlindConditionException());
         }
         Tag first = nextTag(chance);
         ClockMap needs = lost.needs().where(head -> head.clock() != first.clock());
@@ -64,7 +63,7 @@ final class BlindWriter {
         } catch (DiskFullException | StoreFailedException notTheRequests) {
             throw notTheRequests;
         } catch (RuntimeException e) {
-            throw new LogWriter.RequestFault(e);
+            throw new RequestFault(e);
         }
         List<WriteOutcome> answers = new ArrayList<>();
         int from = 0;

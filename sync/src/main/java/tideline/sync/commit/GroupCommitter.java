@@ -253,7 +253,7 @@ public final class GroupCommitter {
             commit = logWriter.commit(drafted, now);
         } catch (DiskFullException _) {
             return new NoRoom(env.storage().disk().usableBytes());
-        } catch (LogWriter.RequestFault fault) {
+        } catch (RequestFault fault) {
             return new Faulted(fault.reason);
         } finally {
             if (commit == null) {
@@ -370,7 +370,7 @@ public final class GroupCommitter {
             return new Committed(new LogWriter.Commit(List.of(), List.of(), answers, List.of()));
         } catch (DiskFullException _) {
             return new NoRoom(env.storage().disk().usableBytes());
-        } catch (LogWriter.RequestFault fault) {
+        } catch (RequestFault fault) {
             return new Faulted(fault.reason);
         }
     }
@@ -438,7 +438,7 @@ public final class GroupCommitter {
             commit = logWriter.commit(group, slice, now);
         } catch (DiskFullException _) {
             return new NoRoom(env.storage().disk().usableBytes());
-        } catch (LogWriter.RequestFault fault) {
+        } catch (RequestFault fault) {
             return new Faulted(fault.reason);
         }
         return show(commit);

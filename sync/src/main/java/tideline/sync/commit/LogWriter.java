@@ -57,16 +57,6 @@ final class LogWriter {
         }
     }
 
-    /** One of the requests could not be made into writes. */
-    static final class RequestFault extends Exception {
-        final RuntimeException reason;
-
-        RequestFault(RuntimeException reason) {
-            super(reason);
-            this.reason = reason;
-        }
-    }
-
     /** Showing a draft may take a small file, and once it is logged it can only wait for room. */
     private static final long ROOM_TO_SHOW_BYTES = 1 << 20;
 
