@@ -13,7 +13,7 @@ A model that wrote none of Tideline used it from the README and `docs/` alone, o
 | backups through links, dangling links, FIFOs, `/dev/stdout`, `/dev/full`; a cut backup | All were right. |
 | `HEAD` on ten paths, nine conditional and range headers on a read | All were right. |
 | `--http-cert` with swapped, mismatched, encrypted, EdDSA and PKCS 12 files, and a renewal through links | All were right. |
-| roles and reissue of certificates, and an expiring certificate in the fleet view | All were right. A train's low disk and damage were not seen in the fleet view. |
+| roles and reissue of certificates, and a train's expiring certificate, low disk and full disk in the fleet view | All were right, and each warning went when its cause did. The warning for damage was not tried. |
 | idempotency keys, live counts and `skippingMistyped` in the clients | They worked. The guide did not say on which object `withIdempotencyKey` is. |
 
 ## The runbook
@@ -28,7 +28,9 @@ The first fleet was upgraded depots first, and the second with a train first. Be
 - damaging a log, a store, and both, and copying an old folder into place;
 - `accept-loss`, `salvage` and the import of its output, on a lone depot that had lost its outbox too.
 
-No write that a peer had confirmed was lost, apart from the case in which every disk was destroyed. Five of about 35,000 writes were lost. Each had been saved only on a disk that was then wiped without a hand-over, as the runbook warns.
+No write that a peer had confirmed was lost, apart from the case in which every disk was destroyed. Five of the 35,000 that were compared were lost. Each had been saved only on a disk that was then wiped without a hand-over, as the runbook warns.
+
+A third fleet, founded at feature level 1 on `70ae9362`, went through the destroyed depot and the damaged train again. It lost one such write, and its five digests agreed.
 
 One false alarm: a depot flapped with `unknown family of messages`. Its peers ran a build from ten minutes earlier, with the same unreleased link version.
 
@@ -51,10 +53,11 @@ The reminder after a minute need not help, since it draws the same answer and re
 
 **Two errors named the wrong cause.** A zip or tar file was blamed on its encoding, and a request body with a byte-order mark on its braces.
 
+**A damaged train with no link was steered to `accept-loss`,** when a link was all that it needed. Its status now says that first.
+
 ## Seen and left
 
 - Under steady writes, the status estimates times such as `2 writes, about 1 min 12 s left` for a backlog that lasts milliseconds.
-- A damaged train with no link is told about `accept-loss` before it is told that no depot is answering. A link is all that it needs.
 - `fleet` says that the feature level waits for a train that is already upgraded, while that train's depot is not.
 - `verify` calls a backup that was packed with gzip damaged, and `export x.gz` writes plain text.
 - A data folder that is a file, and an unknown `--encoding`, are refused with the name of a Java exception.
