@@ -79,6 +79,7 @@ final class ParcelSender {
     private long seenRevision = -1;
     private long offerMillis = Long.MIN_VALUE;
     private long restUntilMillis = Long.MIN_VALUE;
+private long reviewMillis = Long.MIN_VALUE;
 
     ParcelSender(Environment env, Session session, Confirmations confirmations) {
         this.env = env;
@@ -93,7 +94,12 @@ final class ParcelSender {
     }
 
     void pump() {
-        if (!(phase instanceof Ready) || (offered.isEmpty() && !route.isOpen()) || confirmations.isChecking(peer)) {
+if (env.isDepot() && session.isDepot() && unsettled.isSettlingLate() && env.nowMillis() >= reviewMillis) {
+// A train may bring writes that the peer announced long ago. This needs no offer to get through.
+reviewMillis = env.nowMillis() + INTERVAL_MILLIS;
+confirmations.noteLoggedByPeerDepot(session.heldByPeer());
+}
+if (!(phase instanceof Ready) || (offered.isEmpty() && !route.isOpen()) || confirmations.isChecking(peer)) {
             return;
         }
         boolean isDue = env.nowMillis() >= offerMillis;
@@ -193,8 +199,11 @@ final class ParcelSender {
             restUntilMillis = env.nowMillis() + INTERVAL_MILLIS;
         }
         seenRevision = -1;
-        pump();
-    }
+if (env.nowMillis() >= offerMillis) {
+// However long the search takes, the receipts must go on saying what is settled and what is still wanted.
+offer(route.writesToOffer(), List.of(), base);
+}
+pump(); }
 
     private void offer(TickSet writes, List<byte[]> parcels, ClockMap nextBase) {
         long intervalMillis =

@@ -1,0 +1,46 @@
+package tideline.sync.parcel;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import tideline.clock.ClockMap;
+import tideline.clock.Lineage;
+import tideline.clock.Tag;
+import tideline.clock.TickSet;
+import tideline.log.outbox.Outbox;
+import tideline.log.outbox.Parcel;
+import tideline.record.Field;
+import tideline.record.Key;
+import tideline.record.Merge;
+import tideline.record.Op;
+import tideline.record.Write;
+import tideline.record.block.Blocks;
+import tideline.testkit.MemoryDisk;
+
+class ParcelPackerTest {
+    private static final long CLOCK = 7;
+
+    private final Lineage lineage = new Lineage();
+
+    /** A stream brings that about when a write settles between two messages of one commit. */
+    @Test
+    void aParcelThatNeedsLaterTicksOfItsOwnClockIsNotJoinedAcrossThem() {
+        var outbox = Outbox.open(new MemoryDisk(), lineage, 1 << 16);
+        outbox.keep(List.of(parcelOf(5, 10), parcelOf(11, 10)));
+        var wanted = new TickSet();
+        wanted.add(CLOCK, 5, 5);
+        wanted.add(CLOCK, 11, 11);
+
+        var packed = new ParcelPacker(wanted, ClockMap.EMPTY, 1 << 20, UnaryOperator.identity()).pack(outbox, 0, 1 << 20);
+
+        assertEquals(wanted, packed.writes());
+        assertEquals(2, packed.parcels().size());
+    }
+
+    private Parcel parcelOf(long tick, long neededTick) {
+        var write = new Write(new Tag(CLOCK, tick), tick, Op.PUT, Merge.KEEP, new Key("notes", "1"), List.of(Field.of("n", "1")), List.of());
+        return Parcel.of(ClockMap.of(List.of(new Tag(CLOCK, neededTick))), Blocks.encode(List.of(write), lineage));
+    }
+}
