@@ -79,7 +79,7 @@ final class ParcelSender {
     private long seenRevision = -1;
     private long offerMillis = Long.MIN_VALUE;
     private long restUntilMillis = Long.MIN_VALUE;
-private long reviewMillis = Long.MIN_VALUE;
+    private long reviewMillis = Long.MIN_VALUE;
 
     ParcelSender(Environment env, Session session, Confirmations confirmations) {
         this.env = env;
@@ -94,12 +94,12 @@ private long reviewMillis = Long.MIN_VALUE;
     }
 
     void pump() {
-if (env.isDepot() && session.isDepot() && unsettled.isSettlingLate() && env.nowMillis() >= reviewMillis) {
-// A train may bring writes that the peer announced long ago. This needs no offer to get through.
-reviewMillis = env.nowMillis() + INTERVAL_MILLIS;
-confirmations.noteLoggedByPeerDepot(session.heldByPeer());
-}
-if (!(phase instanceof Ready) || (offered.isEmpty() && !route.isOpen()) || confirmations.isChecking(peer)) {
+        if (env.isDepot() && session.isDepot() && unsettled.isSettlingLate() && env.nowMillis() >= reviewMillis) {
+            // A train may bring writes that the peer announced long ago. This needs no offer to get through.
+            reviewMillis = env.nowMillis() + INTERVAL_MILLIS;
+            confirmations.noteLoggedByPeerDepot(session.heldByPeer());
+        }
+        if (!(phase instanceof Ready) || (offered.isEmpty() && !route.isOpen()) || confirmations.isChecking(peer)) {
             return;
         }
         boolean isDue = env.nowMillis() >= offerMillis;
@@ -199,11 +199,12 @@ if (!(phase instanceof Ready) || (offered.isEmpty() && !route.isOpen()) || confi
             restUntilMillis = env.nowMillis() + INTERVAL_MILLIS;
         }
         seenRevision = -1;
-if (env.nowMillis() >= offerMillis) {
-// However long the search takes, the receipts must go on saying what is settled and what is still wanted.
-offer(route.writesToOffer(), List.of(), base);
-}
-pump(); }
+        if (env.nowMillis() >= offerMillis) {
+            // However long the search takes, the receipts must go on saying what is settled and what is still wanted.
+            offer(route.writesToOffer(), List.of(), base);
+        }
+        pump();
+    }
 
     private void offer(TickSet writes, List<byte[]> parcels, ClockMap nextBase) {
         long intervalMillis =

@@ -33,14 +33,22 @@ class ParcelPackerTest {
         wanted.add(CLOCK, 5, 5);
         wanted.add(CLOCK, 11, 11);
 
-        var packed = new ParcelPacker(wanted, ClockMap.EMPTY, 1 << 20, UnaryOperator.identity()).pack(outbox, 0, 1 << 20);
+        var packed =
+                new ParcelPacker(wanted, ClockMap.EMPTY, 1 << 20, UnaryOperator.identity()).pack(outbox, 0, 1 << 20);
 
         assertEquals(wanted, packed.writes());
         assertEquals(2, packed.parcels().size());
     }
 
     private Parcel parcelOf(long tick, long neededTick) {
-        var write = new Write(new Tag(CLOCK, tick), tick, Op.PUT, Merge.KEEP, new Key("notes", "1"), List.of(Field.of("n", "1")), List.of());
+        var write = new Write(
+                new Tag(CLOCK, tick),
+                tick,
+                Op.PUT,
+                Merge.KEEP,
+                new Key("notes", "1"),
+                List.of(Field.of("n", "1")),
+                List.of());
         return Parcel.of(ClockMap.of(List.of(new Tag(CLOCK, neededTick))), Blocks.encode(List.of(write), lineage));
     }
 }
