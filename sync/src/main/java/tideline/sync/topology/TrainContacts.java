@@ -1,4 +1,5 @@
 package tideline.sync.topology;
+import tideline.sync.model.ReplicaSettings;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -61,6 +62,9 @@ final class TrainContacts {
             greeted.put(address, link.name());
             memory.own().addContact(link.name());
         }
+if (link.isNeighbour() && link.address() instanceof String address && listedNeighbours().contains(address)) {
+greeted.put(address, link.name());
+}
         if (calls.remove(link)) {
             link.drop("it has been greeted");
         }
@@ -105,12 +109,18 @@ final class TrainContacts {
             leaving.clear();
         }
         if (leaving.isEmpty()) {
-            boolean knowsItsDepots = greeted.keySet().containsAll(env.settings().peers());
+            // Until an address has answered in this run, any contact may be the one that is listed there.
+boolean knowsItsDepots = greeted.keySet().containsAll(env.settings().peers());
+boolean knowsItsNeighbours = greeted.keySet().containsAll(listedNeighbours());
             memory.own().entry().contacts().stream()
                     .filter(name -> !links.isUp(name) && !greeted.containsValue(name))
-                    .filter(name -> knowsItsDepots || memory.roster().isNoLongerDepot(name))
+                    .filter(name -> memory.roster().isRetired(name) || (memory.roster().isNoLongerDepot(name) ? knowsItsNeighbours : knowsItsDepots))
                     .forEach(leaving::add);
             heldAsTheyLeft = leaving.isEmpty() ? ClockMap.EMPTY : env.newest().union(memory.heldBeyondTheLog());
         }
     }
+
+private List<String> listedNeighbours() {
+return env.settings().neighbours().stream().filter(address -> !address.equals(ReplicaSettings.AUTO)).toList();
+}
 }

@@ -121,17 +121,45 @@ class RollCallTest extends StateScript {
     }
 
     @RepeatedTest(SEEDS)
-    void aNeighbourIsNoLongerAskedOnceADepotHoldsAllThatTheTwoShared() {
+    void aNeighbourThatIsNotListedIsNoLongerAskedOnceADepotHoldsAllThatTheTwoShared() {
         fleet.addDepot("depot-1");
-        List<Machine> yard = addYard(2, "depot-1");
-        save(yard.getFirst(), 5);
+        fleet.neighbours(List.of(ReplicaSettings.AUTO));
+        Machine train = fleet.addTrain("train-1", "depot-1");
+        fleet.neighbours(List.of("train-1"));
+        Machine passing = fleet.addTrain("train-2", "depot-1");
+        fleet.converge();
+        save(train, 5);
         settle();
-        fleet.network().isolate(yard.getLast());
+        fleet.network().isolate(passing);
         fleet.runFor(ofSeconds(25));
 
-        wipe(yard.getFirst());
+        wipe(train);
 
-        become(CURRENT, yard.getFirst());
+        become(CURRENT, train);
+    }
+
+    @RepeatedTest(SEEDS)
+    void aListedNeighbourIsAskedThoughTheTwoMetAgainOnlyInATunnel() {
+        fleet.addDepot("depot-1");
+        List<Machine> yard = addYard(2, "depot-1");
+        Machine writer = yard.getFirst();
+        settle();
+        Runnable couple = fleet.network().separate(writer, yard.getLast());
+        writer.kill();
+        writer.start();
+        fleet.runFor(ofSeconds(30));
+        Runnable exit = fleet.cutOffFromDepots(yard);
+        couple.run();
+        save(writer, 5);
+        runUntilCaughtUp(yard.getLast());
+        Runnable back = fleet.network().isolate(yard.getLast());
+
+        wipe(writer);
+        exit.run();
+
+        waitsFor(writer, "train-2");
+        back.run();
+        isRestoredWhole(writer);
     }
 
     /** The train's writes went to depot-1, and from there only to a train that the first has never met. */
