@@ -31,6 +31,7 @@ that only that train could meet, trains stayed at the empty depot, and if its na
 - **An empty depot's map holds nobody up.** Its clients write from its start. On real processes with 300 ms links, those 22 writes made a healthy depot `catching-up` for 1.6 s. The first map of a depot that is not level now has the grace of live writes, if it seems to add no more than a live stream would.
 - **A contact's latest generation is the disk to ask.** A train can know of a depot's disk that died before any other depot heard of it. The latest edition decides.
 - **An answer can carry all its sender's parked writes.** When wipes have destroyed a parcel's needs, it stays parked at every depot, and blocked every answer that they passed on. Only a replica's own answers wait for them now.
+- **Any neighbour that is out of reach can be dropped.** An independent check wiped a train whose listed neighbour it had met again only in a tunnel. A listed neighbour now stays a contact. A caller that never sends an entry, as a thief need not, is no contact at all.
 
 ## What it cannot do
 

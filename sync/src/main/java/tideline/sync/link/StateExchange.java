@@ -234,10 +234,10 @@ public final class StateExchange implements StateFeature {
             // Whatever the holder still has of those writes is in this depot's map, or in one of its targets.
             session.heard().makeLatestMapDue();
         }
-// A neighbour's entry comes before it has confirmed any write. One that never sends it could never answer.
-if (!hasTheirRoster && roster.knows(session.name())) {
-memory.own().addContact(session.name());
-}
+        // A neighbour's entry comes before it has confirmed any write. One that never sends it could never answer.
+        if (!hasTheirRoster && roster.knows(session.name())) {
+            memory.own().addContact(session.name());
+        }
         hasTheirRoster = true;
         memory.own().review();
     }

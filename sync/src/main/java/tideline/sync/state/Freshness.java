@@ -95,7 +95,9 @@ final class Freshness {
         offlineMillis = isAlone(around) ? CatchUpDeadlines.NEVER : Pending.ALREADY;
         for (LinkedPeer depot : around.depots()) {
             // A train that moves to another depot is not offline while it waits to hear how that one stands.
-            if (depot.state().isBriefed() ? endsIsolation(depot) : !wasCutOff && (env.isDepot() || endsIsolation(depot))) {
+            if (depot.state().isBriefed()
+                    ? endsIsolation(depot)
+                    : !wasCutOff && (env.isDepot() || endsIsolation(depot))) {
                 offlineMillis = Math.max(offlineMillis, depot.heardMillis() + Heartbeat.SILENCE_MILLIS);
             }
         }

@@ -174,9 +174,9 @@ public final class StateMemory {
 
     /** @param heldOwn the writes of this replica's name that the peer holds */
     public void onLinkUp(LinkedPeer peer, ClockMap heldOwn) {
-if (peer.isDepot() || roster.knows(peer.name())) {
-own.addContact(peer.name());
-}
+        if (peer.isDepot() || roster.knows(peer.name())) {
+            own.addContact(peer.name());
+        }
         if (env.isDepot() && peer.isDepot() && lastHeardMillis <= env.nowMillis() - Heartbeat.REPORTED_SILENCE_MILLIS) {
             own.renew();
         }

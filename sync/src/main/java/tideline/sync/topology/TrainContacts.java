@@ -1,5 +1,4 @@
 package tideline.sync.topology;
-import tideline.sync.model.ReplicaSettings;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -13,6 +12,7 @@ import tideline.clock.ClockMap;
 import tideline.sync.host.Environment;
 import tideline.sync.link.Link;
 import tideline.sync.link.Session;
+import tideline.sync.model.ReplicaSettings;
 import tideline.sync.state.StateMemory;
 
 /**
@@ -62,9 +62,11 @@ final class TrainContacts {
             greeted.put(address, link.name());
             memory.own().addContact(link.name());
         }
-if (link.isNeighbour() && link.address() instanceof String address && listedNeighbours().contains(address)) {
-greeted.put(address, link.name());
-}
+        if (link.isNeighbour()
+                && link.address() instanceof String address
+                && listedNeighbours().contains(address)) {
+            greeted.put(address, link.name());
+        }
         if (calls.remove(link)) {
             link.drop("it has been greeted");
         }
@@ -110,17 +112,20 @@ greeted.put(address, link.name());
         }
         if (leaving.isEmpty()) {
             // Until an address has answered in this run, any contact may be the one that is listed there.
-boolean knowsItsDepots = greeted.keySet().containsAll(env.settings().peers());
-boolean knowsItsNeighbours = greeted.keySet().containsAll(listedNeighbours());
+            boolean knowsItsDepots = greeted.keySet().containsAll(env.settings().peers());
+            boolean knowsItsNeighbours = greeted.keySet().containsAll(listedNeighbours());
             memory.own().entry().contacts().stream()
                     .filter(name -> !links.isUp(name) && !greeted.containsValue(name))
-                    .filter(name -> memory.roster().isRetired(name) || (memory.roster().isNoLongerDepot(name) ? knowsItsNeighbours : knowsItsDepots))
+                    .filter(name -> memory.roster().isRetired(name)
+                            || (memory.roster().isNoLongerDepot(name) ? knowsItsNeighbours : knowsItsDepots))
                     .forEach(leaving::add);
             heldAsTheyLeft = leaving.isEmpty() ? ClockMap.EMPTY : env.newest().union(memory.heldBeyondTheLog());
         }
     }
 
-private List<String> listedNeighbours() {
-return env.settings().neighbours().stream().filter(address -> !address.equals(ReplicaSettings.AUTO)).toList();
-}
+    private List<String> listedNeighbours() {
+        return env.settings().neighbours().stream()
+                .filter(address -> !address.equals(ReplicaSettings.AUTO))
+                .toList();
+    }
 }
