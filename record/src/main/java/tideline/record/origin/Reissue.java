@@ -4,10 +4,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Optional;
-import java.util.TreeMap;
-import java.util.function.LongUnaryOperator;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.clock.Tag;
@@ -18,93 +16,112 @@ import tideline.record.Replaced;
 import tideline.record.Write;
 
 /**
- * Copies writes that can never be applied under their own tags to new clocks, one for each old clock. A copy keeps its
- * original's stamp, and replaces what the original did among the writes that are held and the copies before it.
+ * Copies writes that can never be applied under their own tags to new clocks, one for each run of consecutive ticks. So a
+ * new clock's tick says exactly which originals have their copies. A copy keeps its original's stamp, and replaces what
+ * the original did among the writes that are held and the copies before it.
  */
 public final class Reissue {
-    private static final class Line {
+    private static final class Run {
         final long clock;
+        final long firstOldTick;
+        long length;
 
-        /** The new tick of each old one. */
-        final NavigableMap<Long, Long> ticks = new TreeMap<>();
-
-        Line(long clock) {
+        Run(long clock, long firstOldTick) {
             this.clock = clock;
+            this.firstOldTick = firstOldTick;
+        }
+
+        long nextOldTick() {
+            return firstOldTick + length;
         }
     }
 
     private final CausalContext held;
-    private final LongUnaryOperator newClock;
-    private final Map<Long, Line> lines = new LinkedHashMap<>();
+    private final ToLongFunction<Tag> newClock;
 
-    /** @param newClock gives the clock for an old one's copies */
-    public Reissue(CausalContext held, LongUnaryOperator newClock) {
+    /** By the old clock. */
+    private final Map<Long, List<Run>> runs = new LinkedHashMap<>();
+
+    /** @param newClock gives the clock for the run that begins with an original */
+    public Reissue(CausalContext held, ToLongFunction<Tag> newClock) {
         this.held = held;
         this.newClock = newClock;
     }
 
-    /** Whether this write, or a later one of its clock, has its copy already. */
-    public boolean hasPassed(Tag original) {
-        return lines.get(original.clock()) instanceof Line line && line.ticks.lastKey() >= original.tick();
+    public boolean hasCopyOf(Tag original) {
+        return runsOf(original)
+                .anyMatch(run -> run.firstOldTick <= original.tick() && original.tick() < run.nextOldTick());
     }
 
-    /** Each clock's writes must come in order. */
     public Write copy(Write original) {
         Tag old = original.tag();
-        Line line = lines.computeIfAbsent(old.clock(), clock -> new Line(newClock.applyAsLong(clock)));
-        var tag = new Tag(line.clock, line.ticks.size() + 1L);
-        line.ticks.put(old.tick(), tag.tick());
+        Tag tag = nextTagFor(old);
         List<Replaced> named = new ArrayList<>(original.replaces());
+        List<Replaced> replaces = new ArrayList<>();
         if (original.merge() == Merge.KEEP && !original.fields().isEmpty()) {
             // The original replaced its own clock's earlier values without saying so.
-            named.add(new Replaced(
-                    new Tag(old.clock(), held.tickOf(old.clock())),
-                    original.fields().stream().map(Field::name).toList(),
-                    false));
+            List<String> fields = original.fields().stream().map(Field::name).toList();
+            named.add(new Replaced(new Tag(old.clock(), held.tickOf(old.clock())), fields, false));
+            copiesUpTo(old)
+                    .filter(last -> last.clock() != tag.clock())
+                    .forEach(last -> replaces.add(new Replaced(last, fields, false)));
         }
-        List<Replaced> replaces = SalvagedCopies.heldPartOf(named, held);
+        replaces.addAll(SalvagedCopies.heldPartOf(named, held));
         for (Replaced entry : original.replaces()) {
-            copyOfLastUpTo(entry.tag())
-                    .ifPresent(last -> replaces.add(new Replaced(last, entry.fields(), entry.presence())));
+            copiesUpTo(entry.tag()).forEach(last -> replaces.add(new Replaced(last, entry.fields(), entry.presence())));
         }
         return new Write(
                 tag, original.stamp(), original.op(), original.merge(), original.key(), original.fields(), replaces);
     }
 
-    /** In place of the copies, for a clock whose writes are saved in another way: one write that changes nothing. */
-    public Optional<Write> markOnce(Write original) {
-        if (lines.containsKey(original.tag().clock())) {
-            return Optional.empty();
-        }
-        Tag tag = copy(original).tag();
-        return Optional.of(new Write(
+    /** In place of a copy, for a write that is saved in another way: one that changes nothing. */
+    public Write mark(Write original) {
+        Tag tag = nextTagFor(original.tag());
+        return new Write(
                 tag,
                 original.stamp(),
                 Op.PATCH,
                 Merge.KEEP,
                 original.key(),
                 List.of(),
-                List.of(new Replaced(tag, List.of(), true))));
+                List.of(new Replaced(tag, List.of(), true)));
     }
 
     /** All the copies so far. */
     public ClockMap copies() {
-        return ClockMap.of(lines.values().stream()
-                .map(line -> new Tag(line.clock, line.ticks.size()))
+        return ClockMap.of(runs.values().stream()
+                .flatMap(List::stream)
+                .map(run -> new Tag(run.clock, run.length))
                 .toList());
     }
 
     /** The copies so far of those originals that are among some writes. */
     public ClockMap copiesAmong(CausalContext originals) {
-        return ClockMap.of(lines.keySet().stream()
-                .flatMap(clock -> copyOfLastUpTo(new Tag(clock, originals.tickOf(clock))).stream())
+        return ClockMap.of(runs.keySet().stream()
+                .flatMap(clock -> copiesUpTo(new Tag(clock, originals.tickOf(clock))))
                 .toList());
     }
 
-    private Optional<Tag> copyOfLastUpTo(Tag original) {
-        return lines.get(original.clock()) instanceof Line line
-                ? Optional.ofNullable(line.ticks.floorEntry(original.tick()))
-                        .map(last -> new Tag(line.clock, last.getValue()))
-                : Optional.empty();
+    private Tag nextTagFor(Tag original) {
+        Run run = runsOf(original)
+                .filter(each -> each.nextOldTick() == original.tick())
+                .findFirst()
+                .orElse(null);
+        if (run == null) {
+            run = new Run(newClock.applyAsLong(original), original.tick());
+            runs.computeIfAbsent(original.clock(), _ -> new ArrayList<>()).add(run);
+        }
+        return new Tag(run.clock, ++run.length);
+    }
+
+    /** The last in each run. */
+    private Stream<Tag> copiesUpTo(Tag original) {
+        return runsOf(original)
+                .filter(run -> run.firstOldTick <= original.tick())
+                .map(run -> new Tag(run.clock, Math.min(run.length, original.tick() - run.firstOldTick + 1)));
+    }
+
+    private Stream<Run> runsOf(Tag original) {
+        return runs.getOrDefault(original.clock(), List.of()).stream();
     }
 }

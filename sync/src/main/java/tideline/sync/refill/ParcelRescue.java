@@ -9,7 +9,6 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import tideline.base.disk.DiskFullException;
 import tideline.clock.CausalContext;
 import tideline.clock.Clock;
@@ -149,11 +148,9 @@ final class ParcelRescue {
         }
         Function<View, List<Write>> copy = _ -> stranded.stream()
                 .flatMap(block -> block.writes().stream())
-                .filter(write -> !reachable.covers(write.tag()) && !reissue.hasPassed(write.tag()))
+                .filter(write -> !reachable.covers(write.tag()) && !reissue.hasCopyOf(write.tag()))
                 .filter(write -> isForced || mayBeOwn(write.tag()))
-                .flatMap(write -> arePrinted && mayBeOwn(write.tag())
-                        ? reissue.markOnce(write).stream()
-                        : Stream.of(reissue.copy(write)))
+                .map(write -> arePrinted && mayBeOwn(write.tag()) ? reissue.mark(write) : reissue.copy(write))
                 .toList();
         stranded.forEach(block -> reissued.add(block.ranges()));
         return Blocks.encode(env.store().prepareAsGiven(copy, env.name()), env.lineage());
