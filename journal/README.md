@@ -14,6 +14,18 @@ What older pages call a *removal* is now a tombstone.
 - [The depot tree, and saying "current" down a chain](depot-tree.md)
 - [Agreeing on a version with a release that cannot](link-versions.md)
 
+## Custody
+
+- [The outbox](outbox.md)
+- [Parcels beside the streams](parcel-exchange.md)
+- [The roster, targets and roll calls](roster.md). It **supersedes** [the account of known gaps](known-gaps.md).
+- [Refilling after damage, blind writes, and accepting a loss](refill.md)
+- [What a train must prove](signatures.md)
+- [Forks in place of disputes](forks.md). It **supersedes** [disputed tags](disputed-tags.md).
+- [A release to upgrade from, and messages that can grow](link-features.md)
+- [What custody costs](cost-of-custody.md)
+- [The tests that it changed, and the verdicts on them](changed-tests)
+
 ## Records
 
 - [The merge rules](merge-rules.md)
@@ -53,6 +65,7 @@ What older pages call a *removal* is now a tombstone.
 - [Links that lose packets, and come and go](radio-links.md)
 - [What a depot pays for in a storm](storm.md). **Partly superseded:** its admission by slots gave way to [scheduling](depot-link.md).
 - [From 24 replicas to 2,400](fleet-scale.md). Its figures for 2,400 replicas are **superseded** by [a later run](fleet-runs.md).
+- [Measuring the storm and the evening under real conditions](storm-benchmark.md)
 - [Scheduling a depot's link](depot-link.md)
 - [Trains that serve trains](neighbours.md)
 - [Seeing the whole fleet from any depot](fleet-view.md)
@@ -62,6 +75,16 @@ What older pages call a *removal* is now a tombstone.
 - [Queries and indexes](indexes.md). **Superseded** by the next, but for its decisions on order and sorting.
 - [An index that keeps its own merge state](index-merge-state.md)
 - [Regular expressions, and a page that hides no danger](selectors-and-conflicts.md)
+- [Numbers in a selector's path](numbered-paths.md)
+
+## Using it
+
+- [Faults of the first hour](everyday-faults.md), and [a newcomer's first hour afterwards](first-hour.md)
+- [Importing other programs' files](import-formats.md)
+- [Keeping the clients level with the API](clients-and-the-api.md)
+- [Turning the docs into a manual](manual.md), which links to the detail that was moved here
+- [Sources of the README's comparison](comparison.md)
+- [Switches that are off by default](off-by-default.md)
 
 ## The process
 
@@ -83,6 +106,8 @@ What older pages call a *removal* is now a tombstone.
 - [The simulator](simulator.md)
 - [The shipped store under seeded faults](store-simulation.md)
 - [Checking five promises from outside, for 2,400 replicas](checking-from-outside.md)
+- [One launcher and one proxy for each language](one-launcher-one-proxy.md)
+- [Cutting the power during an install](power-cuts-in-an-install.md)
 - [The independent check](independent-check.md)
 - [The benchmarks' history](benchmark-history.md). **Partly superseded** by [BENCHMARKS.md](../BENCHMARKS.md).
 - [Bugs, and what found them](bugs.md)
