@@ -1,8 +1,8 @@
 # C39. A dead address keeps depots that have all lost their disks `restoring`
 
-Status: open
+Status: mended
 
-Scripts: `dead-address-keeps-all-depots-restoring`
+Scripts: none. `RollCallTest.anAddressThatHasNeverAnsweredHoldsUpNeitherAWipedHubNorItsFleet` holds it.
 
 Found by: the author of the history check.
 
@@ -43,3 +43,7 @@ There is no mend to attack.
 ## Cost
 
 None yet.
+
+## Since the roster
+
+A replica now waits for [members, and never for addresses](../roster.md). `dead-address-keeps-all-depots-restoring` passed, and was deleted. The price is the `listed` case of [W24](W24-replaced-depot-takes-the-word-of-an-offline-fellow.md).

@@ -1,8 +1,8 @@
 # W22. A replica that has lost its disk denies writes that only trains out of reach hold
 
-Status: partly mended
+Status: mended, but for a contact that nobody in reach has recorded, which W24 keeps open
 
-Scripts: `wiped-depot-denies-what-only-an-absent-train-holds`, `wiped-depot-forgets-a-train-that-leaves-its-fellow`, `flapping-fellow-keeps-a-replaced-depot-restoring`, `wiped-train-denies-what-waits-in-a-neighbours-salvage`
+Scripts: none. `RollCallTest` holds it, and `RollCallAudit` in every simulated run.
 
 Found by: the author of the history check, and for a damaged log the tester of the core.
 
@@ -132,3 +132,7 @@ A train, new or not, waits for the writes that a neighbour has announced, even a
 A new train that is restarted while it restores waits as a wiped one does. A late follower sends its depot a map each second, and that depot says `catching-up` meanwhile, as it does for any other late train.
 A train that lists no depot waits for uploads even if it is new. Version 6 of the links has two messages for that.
 A stolen train that announces writes and never sends them can keep those replicas `restoring` until it is revoked. The status names the depot, and `accept-loss` ends the wait. A depot of an earlier release waits for no train, and marks none in its report.
+
+## Since the roster
+
+A wiped replica [asks its contacts](../roster.md), in reach or not. This file's four scripts passed, and were deleted. Two neighbours that first meet in a tunnel are still unrecorded until one of them reaches a depot.

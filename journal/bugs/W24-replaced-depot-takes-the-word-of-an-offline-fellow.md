@@ -86,3 +86,8 @@ A depot on a new or restored disk stays `restoring` until every other depot is b
 Version 6 of the links has `EarlierRun`.
 A depot that a thief has made up must be retired by name, if the asker is a hub, or if the thief put it in the asker's own earlier report. So must a revoked one that only the lost disk had met.
 A depot whose sound fellows have no link to each other also waits for any address that it lists and that does not answer, which widens [C39](C39-dead-address-keeps-all-depots-restoring.md).
+
+## Since the roster
+
+A wiped depot asks every depot in [the roster](../roster.md), and the waits and reports above are gone. What is left is a depot that joined beyond a partition which still lasts. Nothing in reach differs from a fleet in which it never joined.
+Release 0.3.0 waited if the wiped depot listed that depot's address. That cannot be told from a mistyped address ([C39](C39-dead-address-keeps-all-depots-restoring.md)), and it no longer waits.

@@ -85,3 +85,7 @@ A depot that dies while it sends a backlog that nobody else has keeps its taker,
 A save that changes the claims of depots also replaces or deletes `owed-backlogs`. On a disk that refuses even to delete it, a claim that had ended can return after an earlier release, and must be ended again.
 Two empty files for each depot, and 26 more. A replica that restarts with a mark waits for that depot even if its writes have come by another way, and a depot that does so holds up its fellows.
 If it had met two new depots meanwhile, that takes `accept-loss`. A mark outlasts the revocation of a depot whose certificate the memo does not have, and then the name must be retired. It never keeps a replica from answering.
+
+## Since the roster
+
+A backlog is now [a target](../roster.md), saved in room that is reserved for the metadata. The marks that were made by deleting files are gone, so a full ZFS, or a full Btrfs with a snapshot, is again among the disks that can record nothing. Such a disk cannot be told from one that never linked.
