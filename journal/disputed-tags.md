@@ -1,5 +1,7 @@
 # One tag, two writes
 
+This describes release 0.3.0. [Forks](forks.md) have replaced it.
+
 **The problem.** A map names tags, and no replica takes a second write with a tag that it holds. Two things break the rule that a tag names one write. A thief forges ticks that a train has yet to use
 ([S1](bugs/S1-forged-snapshot-erases-unsent-writes.md)), or a machine that was reverted with its memory uses its ticks again ([L17](bugs/L17-reverted-machine-reuses-tags.md)). The train's real writes then count as sent, and are never taken.
 But a disk that was merely rolled back hears the very same map from honest peers, and there the writes are the same. Writing them again would bring back values that have since been deleted.

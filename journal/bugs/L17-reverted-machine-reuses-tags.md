@@ -2,7 +2,7 @@
 
 Status: partly mended
 
-Scripts: `reverted-machine-with-its-old-time reclaimed`
+Scripts: `reverted-machine-with-its-old-time restarted`
 
 ## How it showed
 
@@ -57,3 +57,8 @@ A later attack: Only its script was run, with `control`, at 85565ec, and it pass
 ## Cost
 
 One more clock in the lineage for each jump of a wall clock that is followed by a write. The rest is as in [S1](S1-forged-snapshot-erases-unsent-writes.md). A machine that must replace its store is `restoring` meanwhile.
+
+## With forks
+
+The sections above describe release 0.3.0, and [forks](../forks.md) have replaced its disputes. A writer that is still running now knows which ticks it never sent, so the mode `reclaimed` passes.
+If it restarts before it links, it cannot be told from a disk that was rolled back. In the mode `restarted` 20 of its 30 new writes are lost, and the train also lacks the 20 earlier ones.

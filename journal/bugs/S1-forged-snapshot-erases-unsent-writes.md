@@ -2,7 +2,7 @@
 
 Status: partly mended
 
-Scripts: `forged-tags-meet-confirmed-writes train-writes`, `forged-tags-meet-confirmed-writes depot-writes-short`, `rolled-back-train-brings-back-a-deleted-record`, `disputed-patch-outlives-a-delete-on-its-depot`, `disputed-patch-outlives-a-delete-on-its-writer thief`, `thief-alters-signed-writes-at-a-cut-off-depot`
+Scripts: `forged-tags-meet-confirmed-writes train-writes`, `forged-tags-meet-confirmed-writes depot-writes-short`, `thief-alters-signed-writes-at-a-cut-off-depot`
 
 Found by: the owner's list of bugs, and then the helpers who attacked its mends.
 
@@ -163,3 +163,6 @@ If writes before a bad sector prove to differ, clients wait for one pass over th
 
 At feature level 1 [a train must prove](../signatures.md) every write but its own. On real processes, each script that forged a tag or a snapshot then ended with "the forged writes were refused" or "the depot took no forged snapshot".
 `StolenTrainTest`, `StolenKeyTest` and the simulator's random thief take their place. Two cases stay open: a fleet below that level, and other contents under a tag that a depot has signed for.
+
+[Forks](../forks.md) then replaced the disputes that "Mend" describes, so below level 1 a writer no longer defends itself against a forged snapshot.
+The script of a rollback across a revocation passed, and so did that of a patch that stays as `{}` after a revert. Both were removed.

@@ -1,8 +1,6 @@
 # W28. A crash and a routine revocation bring back a deleted record
 
-Status: partly mended
-
-Scripts: `disk-that-takes-no-change-brings-back-deleted-records`
+Status: mended
 
 Found by: the tester of the operator's tools, and the tester of the core.
 
@@ -64,3 +62,8 @@ A tester reran that script, and saw 0.1.0 start and read with the new `memo` on 
 
 An earlier release now forgets the account of gaps as it starts, and not at its first write ([W3](W3-current-after-half-a-catch-up.md)). The backlogs in it are therefore kept in a file of their own too.
 One more empty file. An account that an earlier build saved has no seal, and is taken to have had links. Three more bytes in `memo`, which is saved once more when the last link ends and when the first comes up. An upload after a tunnel waits for that fsync. A train that crashes while any link is up no longer defends its writes against a forged snapshot whose claim stops short of its last tick.
+
+## With forks
+
+The sections above describe release 0.3.0. A writer no longer keeps that account, and a revocation never makes it write anything again ([forks](../forks.md)).
+The last script, without its lines about the seal, passed on real processes and was removed. `HandedOutWritesTest` holds the cases.
