@@ -19,7 +19,7 @@ import tideline.sync.wire.TrustMessage.SignatureWanted;
 import tideline.sync.wire.TrustMessage.Signed;
 
 /** One link's part in {@link Trust}: it passes the feature level and signed maps on, and checks what a train sends. */
-public final class SignatureExchange implements LinkFeature {
+public final class SignatureExchange implements LinkFeature, Trust.Exchange {
     private static final long ASK_INTERVAL_MILLIS = 500;
     private static final long REVIEW_INTERVAL_MILLIS = 10_000;
     private static final long REPORT_AFTER_MILLIS = 15_000;
@@ -148,12 +148,11 @@ public final class SignatureExchange implements LinkFeature {
         }
     }
 
-    Session session() {
+    @Override public Session session() {
         return session;
     }
 
-    /** Returns whether the peer's writes were waiting for a signature, as they no longer will on this link. */
-    boolean waiveIfWaiting() {
+    @Override public boolean waiveIfWaiting() {
         boolean wasWaiting = isChecked() && !unsigned().isEmpty();
         isWaived |= wasWaiting;
         return wasWaiting;

@@ -12,18 +12,26 @@ import tideline.sync.link.Session;
 import tideline.sync.roster.OwnEntry;
 import tideline.sync.roster.Roster;
 
-/** What a replica's {@link SignatureExchange}s share. On the loop. */
+/** What all of a replica's links share about signatures. On the loop. */
 public final class Trust {
     private static final long REVIEW_INTERVAL_MILLIS = 1_000;
 
-    private final Environment env;
+    /** One link's part. */
+interface Exchange {
+Session session();
+
+/** Returns whether the peer's writes were waiting for a signature, as they no longer will on this link. */
+boolean waiveIfWaiting();
+}
+
+private final Environment env;
     private final UnsettledWrites unsettled;
     private final LevelReview review;
     private final CarriedSignatures carried;
     private final DepotsSignedMap depotsMap;
     private final ConcurrentClocks concurrentClocks;
     private final SignedMapCoder.Changes changes = new SignedMapCoder.Changes();
-    private final Set<SignatureExchange> withTrains = new LinkedHashSet<>();
+    private final Set<Exchange> withTrains = new LinkedHashSet<>();
 
     /** The links that may bring the fleet's writes: on a depot those to depots, and on a train all. */
     private final List<Session> sources = new ArrayList<>();
@@ -65,7 +73,7 @@ public final class Trust {
     public List<String> waiveSignatures() {
         env.changed();
         return withTrains.stream()
-                .filter(SignatureExchange::waiveIfWaiting)
+                .filter(Exchange::waiveIfWaiting)
                 .map(exchange -> exchange.session().link().name())
                 .toList();
     }
@@ -85,7 +93,7 @@ public final class Trust {
         return isLevelKnown;
     }
 
-    void add(SignatureExchange exchange) {
+    void add(Exchange exchange) {
         if (exchange.session().isDepot() || !env.isDepot()) {
             sources.add(exchange.session());
         }
@@ -94,7 +102,7 @@ public final class Trust {
         }
     }
 
-    void remove(SignatureExchange exchange) {
+    void remove(Exchange exchange) {
         sources.remove(exchange.session());
         withTrains.remove(exchange);
     }
