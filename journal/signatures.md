@@ -59,6 +59,6 @@ A write that removes a tag outside its needs is not refused, so S16 stays open. 
 
 Writes that nobody can sign for wait until `accept-loss` is run on the receiver, which logs that after 15 s. That takes a train with the only copies, and one of these:
 
-- it has lost its signed maps, as with a damaged log, and has met no depot that holds those writes since;
+- it has lost its signed maps, as by a restore from a backup, and has met no depot that holds those writes since;
 - it runs 0.3.0, and every depot has both lost its disk and been given a role;
 - it was retired while the level rose, took them unsigned from a neighbour, and that neighbour is gone.

@@ -98,6 +98,11 @@ public final class Outbox implements AutoCloseable {
                 .toList();
     }
 
+    /** For small files that must outlast a damaged log. The outbox ignores them. */
+    public Disk folder() {
+        return disk;
+    }
+
     public Root root() {
         return root;
     }

@@ -26,7 +26,7 @@ final class CarriedSignatures {
 
     CarriedSignatures(Environment env) {
         this.env = env;
-        file = new SignedMapFile(env.storage().disk());
+        file = new SignedMapFile(env.outbox().folder());
         file.load().forEach(maps::replaceWith);
     }
 

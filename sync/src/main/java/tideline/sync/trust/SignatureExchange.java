@@ -148,11 +148,13 @@ public final class SignatureExchange implements LinkFeature, Trust.Exchange {
         }
     }
 
-    @Override public Session session() {
+    @Override
+    public Session session() {
         return session;
     }
 
-    @Override public boolean waiveIfWaiting() {
+    @Override
+    public boolean waiveIfWaiting() {
         boolean wasWaiting = isChecked() && !unsigned().isEmpty();
         isWaived |= wasWaiting;
         return wasWaiting;

@@ -17,14 +17,14 @@ public final class Trust {
     private static final long REVIEW_INTERVAL_MILLIS = 1_000;
 
     /** One link's part. */
-interface Exchange {
-Session session();
+    interface Exchange {
+        Session session();
 
-/** Returns whether the peer's writes were waiting for a signature, as they no longer will on this link. */
-boolean waiveIfWaiting();
-}
+        /** Returns whether the peer's writes were waiting for a signature, as they no longer will on this link. */
+        boolean waiveIfWaiting();
+    }
 
-private final Environment env;
+    private final Environment env;
     private final UnsettledWrites unsettled;
     private final LevelReview review;
     private final CarriedSignatures carried;

@@ -15,7 +15,7 @@ import tideline.sync.model.ReplicaState;
 
 /** Honest trains still carry everybody's writes, in a fleet that demands signatures. */
 class SignedRelayTest extends Script {
-    private static final String SIGNED_MAPS = "signed-maps";
+    private static final String SIGNED_MAPS = DiskImage.OUTBOX + "signed-maps";
 
     private Machine near;
     private Machine far;
@@ -47,6 +47,23 @@ class SignedRelayTest extends Script {
 
         fleet.runUntil(() -> far.shown().containsAll(near.held()));
         finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void aTrainWhoseLogWasSetAsideStillHasItsSignedMaps() {
+        fleet.issueCertificates();
+        near = fleet.addDepot("depot-1");
+        train = fleet.addTrain("train-1", "depot-1");
+        fleet.converge();
+        save(near, 5);
+        fleet.converge();
+        train.process().store().flush();
+        train.damageLog(_ -> {});
+        near.restore(DiskImage.blank());
+
+        fleet.endFaults();
+
+        fleet.runUntil(() -> near.held().size() == 5);
     }
 
     @RepeatedTest(SEEDS)
