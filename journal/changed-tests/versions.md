@@ -38,3 +38,4 @@ safe, because the refusal cut off the comparison that versions 5 and later make 
 | The scripts `forged-snapshot-erases-*` (three), `forged-tags-meet-a-destroyed-log-and-store`, `crashed-coach-loses-writes-to-a-forged-snapshot`, `one-clock-has-two-names` and `false-depot-overfills-the-map` | No write is lost, and the depots agree, after a forgery. They were expected to fail. | Run on this build, two passed, and the rest stopped because the forgery was refused. | `StolenTrainTest`, which fails if any forgery is taken at all, and whose control shows that they succeed without certificates; `StolenKeyTest`. |
 | The script `forged-tags-meet-confirmed-writes` | The same. | Its forgery is refused at feature level 1. | It runs below that level, where the bug is still open. `thief-alters-signed-writes-at-a-cut-off-depot` shows what is left above it. |
 | `upgrade.rig` | Replicas also go back to the previous release. | An upgraded folder cannot go back. | The same scenario without those steps, and `upgrade-trains-first.rig`. |
+| `DefinedTwiceTest.anHonestClockKeepsItsNameWhereItWasKnownFirst` | The writer still shows its two writes under the very same tags. | The thief has used one of those tags, so the writer now reissues them as a fork. | Both depots, and no longer only the writer, must show both writes under the writer's name. |

@@ -66,16 +66,21 @@ class DefinedTwiceTest {
     void anHonestClockKeepsItsNameWhereItWasKnownFirst(String forgedName) throws Exception {
         String honest = one.put(note("honest"), "{}").tag();
         give(two, new Clock(Lineage.parse(honest).clock(), forgedName, List.of()));
-        String later = one.put(note("later"), "{}").tag();
+        one.put(note("later"), "{}").expect(200);
 
         tunnel.leave();
 
         eventually("they link", () -> two.get(note("later")).status() == 200 && isCurrent(one) && isCurrent(two));
         one.get("/v1/status?timeout=60s&wait_for=" + two.put(note("last"), "{}").tag())
                 .expect(200);
-        assertEquals(
-                List.of(honest, later),
-                List.of(one.get(note("honest")).tag(), one.get(note("later")).tag()));
+        // The writer finds other writes under its tags, and may reissue its own under a new clock.
+        for (TestServer depot : List.of(one, two)) {
+            for (String id : List.of("honest", "later")) {
+                eventually(
+                        id + " is shown under its writer's name",
+                        () -> depot.get(note(id)).json().path("tag").asText().startsWith("depot-1:"));
+            }
+        }
     }
 
     /** No later write needs the ones that the second seems to hold, so nothing but the fingerprints shows it. */

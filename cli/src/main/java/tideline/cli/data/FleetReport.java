@@ -77,7 +77,7 @@ final class FleetReport {
 
     private static String awaitedByLevel(FleetStatus fleet, int mostNames) {
         List<String> names = fleet.featureLevelAwaits();
-        return "Feature level %d waits for %s%s. Upgrade or retire each, let it link, and give each depot a certificate with its role."
+        return "Feature level %d waits for %s%s. Upgrade or retire each, let it link with an upgraded depot, and give each depot a certificate with its role."
                 .formatted(
                         fleet.featureLevel() + 1,
                         names.stream().limit(mostNames).collect(joining(", ")),

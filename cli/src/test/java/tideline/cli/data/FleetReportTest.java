@@ -26,7 +26,7 @@ class FleetReportTest {
                 As depot-1 sees the fleet: 3 silent, 1 behind, 1 current
                 Releases: 3 on 0.1.0, 2 on 0.2.0
                 WARNING: there is no news from depot-2, so any trains there may be missing or shown as last heard.
-                Feature level 1 waits for train-3, train-4. Upgrade or retire each, let it link, and give each depot a certificate with its role.
+                Feature level 1 waits for train-3, train-4. Upgrade or retire each, let it link with an upgraded depot, and give each depot a certificate with its role.
                 WARNING: certificate expiring on train-1
                 WARNING: disk low on train-1, train-2
 

@@ -38,7 +38,11 @@ public final class SignatureExchange implements LinkFeature, Trust.Exchange {
     private final StreamGuard stream;
     private int toldLevel = -1;
     private long nextAskMillis = Long.MIN_VALUE;
+
+    // The first unsigned writes that have yet to arrive, and since when. A stream may begin again many times meanwhile.
+    private ClockMap watched = ClockMap.EMPTY;
     private long waitingSinceMillis;
+
     private boolean hasReportedWait;
 
     // The unsigned writes of the last parcel or snapshot that was declined, and until when they count as waiting.
@@ -59,7 +63,6 @@ public final class SignatureExchange implements LinkFeature, Trust.Exchange {
         shown = new ShownMaps(env, session, trust.sources());
         check = new WriteCheck(env, session.link().name(), shown.counted(), trust.concurrentClocks());
         stream = new StreamGuard(env, check, shown.counted(), directAuthor());
-        waitingSinceMillis = env.nowMillis();
         trust.add(this);
     }
 
@@ -97,9 +100,11 @@ public final class SignatureExchange implements LinkFeature, Trust.Exchange {
         shown.review();
         ClockMap unsigned = unsigned();
         ask(unsigned);
-        waitingSinceMillis =
-                unsigned.isEmpty() || stream.hasMovedSince(waitingSinceMillis) ? env.nowMillis() : waitingSinceMillis;
-        if (!hasReportedWait && env.nowMillis() - waitingSinceMillis >= REPORT_AFTER_MILLIS) {
+        if (watched.isEmpty() || env.logged().covers(watched)) {
+            watched = unsigned;
+            waitingSinceMillis = env.nowMillis();
+        }
+        if (!hasReportedWait && !unsigned.isEmpty() && env.nowMillis() - waitingSinceMillis >= REPORT_AFTER_MILLIS) {
             hasReportedWait = true;
             env.report(new ReplicaEvent.WritesUnsigned(session.link().name()));
         }

@@ -24,13 +24,7 @@ final class StreamGuard {
      * @param index of the first block that has unsigned writes
      * @param loggedUpTo those ticks of its clocks that were signed or held when a part of it was last logged
      */
-    private record Wait(
-            List<Block> blocks,
-            int index,
-            ClockMap unsigned,
-            ClockMap loggedUpTo,
-            long sinceMillis,
-            long checkedMillis) {}
+    private record Wait(List<Block> blocks, int index, ClockMap unsigned, ClockMap loggedUpTo, long checkedMillis) {}
 
     private final Environment env;
     private final WriteCheck check;
@@ -59,13 +53,7 @@ final class StreamGuard {
             if (!unsigned.isEmpty()) {
                 ClockMap upTo = signedOrHeldOf(unsigned);
                 boolean isStill = last != null && last.index() == index && upTo.equals(last.loggedUpTo());
-                wait = new Wait(
-                        blocks,
-                        index,
-                        unsigned,
-                        upTo,
-                        last != null && isStill ? last.sinceMillis() : nowMillis,
-                        nowMillis);
+                wait = new Wait(blocks, index, unsigned, upTo, nowMillis);
                 if (!isStill) {
                     logBefore(wait, upTo, logPart);
                 }
@@ -82,11 +70,6 @@ final class StreamGuard {
         return wait != null && env.nowMillis() - wait.checkedMillis() <= 10 * RECHECK_MILLIS
                 ? wait.unsigned()
                 : ClockMap.EMPTY;
-    }
-
-    /** Whether it has come to wait at other writes since then. */
-    boolean hasMovedSince(long millis) {
-        return wait != null && wait.sinceMillis() > millis;
     }
 
     private ClockMap signedOrHeldOf(ClockMap unsigned) {
