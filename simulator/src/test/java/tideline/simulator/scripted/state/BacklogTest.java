@@ -41,6 +41,20 @@ class BacklogTest extends StateScript {
     }
 
     @RepeatedTest(SEEDS)
+    void halfABacklogFromADepotThatIsNotLevelKeepsItsReceiverCatchingUp() {
+        List<Machine> depots = addDepots(3);
+        fleet.converge();
+        fleet.runFor(ofSeconds(10));
+        wipe(depots.getFirst());
+
+        cutShort(depots.getFirst(), depots.get(1));
+
+        fleet.runFor(ofSeconds(6));
+        stay(CATCHING_UP, ofSeconds(30), depots.get(1));
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
     void norDoesATrainForgetOneThatItHeardOfWithItsDiskFull() {
         List<Machine> depots = addDepots(3);
         Machine source = depots.getFirst();

@@ -13,6 +13,7 @@ import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
 import tideline.simulator.world.Machine;
 import tideline.sync.metadata.Memo;
+import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.ReplicaEvent;
 import tideline.sync.model.Wait;
 
@@ -65,6 +66,45 @@ class WaysOutTest extends StateScript {
         assertEquals(RESTORING, hub.state());
 
         finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void threeWipedDepotsOfARingNeedNoOperatorThoughOneRunsThePreviousRelease() {
+        Machine sound = fleet.addDepot("depot-1", "depot-2");
+        Machine second = fleet.addDepot("depot-2", "depot-3");
+        fleet.speak(ProtocolVersions.OLDEST);
+        Machine old = fleet.addDepot("depot-3", "depot-4");
+        fleet.speak(ProtocolVersions.NEWEST);
+        Machine hidden = fleet.addDepot("depot-4", "depot-1");
+        fleet.converge();
+        save(sound, 5);
+        fleet.converge();
+        fleet.network().separate(sound, hidden);
+        fleet.runFor(ofSeconds(12));
+
+        List.of(second, old, hidden).forEach(this::wipe);
+
+        become(CURRENT, sound, second, old, hidden);
+        assertTrue(hidden.shown().containsAll(fleet.clients().saved()), fleet::toString);
+    }
+
+    /** Revoking a depot is the first step in replacing it. */
+    @RepeatedTest(SEEDS)
+    void whatADepotRetiredStaysRetiredOnceThatDepotIsRevoked() {
+        List<Machine> depots = addDepots(3);
+        fleet.converge();
+        fleet.scrap(depots.get(0));
+        fleet.runFor(ofSeconds(15));
+        fleet.retire("depot-1", depots.get(1));
+        fleet.runFor(ofSeconds(5));
+        fleet.scrap(depots.get(1));
+        fleet.runFor(ofSeconds(15));
+
+        fleet.revoke(depots.get(1).certificate());
+        fleet.retire("depot-2", depots.get(2));
+
+        become(CURRENT, depots.get(2));
+        stay(CURRENT, ofSeconds(30), depots.get(2));
     }
 
     @RepeatedTest(SEEDS)

@@ -350,6 +350,24 @@ class NeighboursTest extends Yard {
         assertNotNull(read(depot, "crack"));
     }
 
+    /** Such a caller may be a thief, whose snapshot could erase what only the parent has. */
+    @RepeatedTest(SEEDS)
+    void aParentTakesTheSnapshotOfAChildOfThePreviousReleaseOnlyOnceItIsWithItsDepot() {
+        fleet.loseOutboxesWithLogs();
+        fleet.speak(ProtocolVersions.OLDEST);
+        Runnable couple = loseUnsentWriteOfUnnamedCoach();
+        fleet.at("engine").restartSpeaking(ProtocolVersions.NEWEST);
+        Runnable exit = fleet.network().separate(fleet.at("engine"), depot);
+        couple.run();
+        fleet.runFor(ofSeconds(60));
+        assertNull(read(fleet.at("engine"), "crack"));
+
+        exit.run();
+        fleet.runFor(ofSeconds(60));
+
+        assertNotNull(read(depot, "crack"));
+    }
+
     /** The coach then always has some of the parent's writes before they are confirmed. */
     @RepeatedTest(SEEDS)
     void soABusyParentWaitsForItsDepotsWord() {
