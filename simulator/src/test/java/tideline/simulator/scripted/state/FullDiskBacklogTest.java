@@ -160,7 +160,8 @@ class FullDiskBacklogTest extends StateScript {
 
     /** The other depots are kept from the taker meanwhile, so that they cannot remind it. */
     private void restartAfterBacklogsOf(Machine... sources) {
-        List<Runnable> meetings = List.of(sources).stream().map(this::saveBacklogInATunnel).toList();
+        List<Runnable> meetings =
+                List.of(sources).stream().map(this::saveBacklogInATunnel).toList();
         List<Runnable> rejoins = depots.stream()
                 .filter(other -> other != taker && !List.of(sources).contains(other))
                 .map(other -> fleet.network().separate(taker, other))

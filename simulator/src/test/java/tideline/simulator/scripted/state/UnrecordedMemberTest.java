@@ -76,7 +76,8 @@ class UnrecordedMemberTest extends StateScript {
 
     /** Its new writes may not reuse the tags of those that it has forgotten. */
     private void isServedAndLosesNothing(Machine wiped) {
-        assertTrue(fleet.timeline().runUntil(() -> wiped.isUp() && wiped.state() != RESTORING, 60_000), fleet::toString);
+        assertTrue(
+                fleet.timeline().runUntil(() -> wiped.isUp() && wiped.state() != RESTORING, 60_000), fleet::toString);
         assertFalse(wiped.shown().containsAll(fleet.clients().saved()), "the set-up has missed its case");
         save(wiped, 5);
         fleet.runFor(BEYOND_RETENTION);
