@@ -151,9 +151,10 @@ public final class UnsettledWrites {
         if (isOnlyDepot) {
             settle(env.logged());
         }
-        samples.add(new Sample(env.nowMillis(), ticks.copy()));
+        long nowMillis = env.nowMillis();
+        samples.add(new Sample(nowMillis, ticks.copy()));
         TickSet before = overdue;
-        while (samples.element().atMillis() <= env.nowMillis() - OVERDUE_MILLIS) {
+        while (samples.element().atMillis() <= nowMillis - OVERDUE_MILLIS) {
             overdue = samples.remove().ticks().within(ticks);
         }
         revision += overdue.equals(before) ? 0 : 1;
