@@ -23,12 +23,15 @@ One thing got worse. A blind write outranks the highest stamp that its replica h
 
 The first design admitted parked parcels directly, ignoring their needs. That needs a durable note of which parcels are excused, and a second way into the log. Rewriting the outbox needs neither: parcels get lower needs, or new tags if their clock has a hole, and ordinary admission does the rest.
 
-Random runs with damage (`simulate --damage`) found two faults in it:
+Random runs with damage (`simulate --damage`) found these faults in it:
 
 - Seeds 10, 77 and 138 ended with roll calls that never closed. A parcel behind a hole had spread to other replicas, which kept it for ever and answered for its tags. No message was added. The clock of the copies is named after the old clock, so a replica that holds a copy drops the originals.
 - Seed 156 showed a write without its cause. A parcel with one block that followed on and one behind a hole was discarded whole.
+- That rule lost writes (seeds 8200051, 8200146, 8200210 and 8200280 at 62b3ac68): a peer dropped *all* of the old clock, also parcels that the reissuer had never had. Now each run of consecutive ticks has its own clock, named after its first tag, so the copies' ticks say exactly what may go.
+- A writer whose own parked parcel was dropped stayed restoring until its next start (seed 8200062).
+- A copy was shown without a write that only the lost clock's definition had named. Lowered needs now include the whole log, except in a blind parcel, which would replace those values.
 
-If the operator has printed the stranded writes, they are not reissued, or the import would save them twice. One write that changes nothing still tells the peers to drop the originals. A print from a *copy* of the folder leaves no note, so its lines then duplicate the reissued values.
+If the operator has printed the stranded writes, they are not reissued, or the import would save them twice. Writes that change nothing still tell the peers to drop the originals. A print from a *copy* of the folder leaves no note, so its lines then duplicate the reissued values.
 
 ## What was kept against the plan
 

@@ -37,6 +37,7 @@
 - In `SalvageTest.aWriteWaitsForOne…` two depots settle the closure, or the train would have its parcel.
 - `SalvagedLogTest.nothingIsDeletedBefore…` asks only that the writes be held again, since the outbox is the second copy.
 - A test of `DiskFaultsIT`, and the script of L29, delete the outbox as well, or no write would be destroyed. `RunbookIT` damages it too, for the same reason.
+- `MadeUpParcels` marks a parcel blind only if it has one clock, since any other is now malformed. Its random draws are the same.
 - `BoundsTest` allows four files of the outbox, under 20,000 bytes each.
 
 ## The simulator's audits

@@ -156,7 +156,31 @@ class RestoringTest {
         try (var train = TestServer.train(dir, "train-1", NOBODY)) {
             train.put(DEFECT, "{\"kind\":\"crack\"}").tag();
         }
-        // A neighbour has given back a write of this name's earlier disk, but not the one that it followed.
+        parkAnEarlierWrite();
+
+        try (var train = TestServer.train(dir, "train-1", NOBODY)) {
+            train.call("DELETE", DEFECT, "").tag();
+
+            assertWithheld(train.get(DEFECT));
+        }
+    }
+
+    @Test
+    void writesStopBeingBlindOnceTheParkedOneHasBeenDropped() throws Exception {
+        TestServer.train(dir, "train-1", NOBODY).close();
+        parkAnEarlierWrite();
+        try (var train = TestServer.train(dir, "train-1", NOBODY)) {
+            train.storage().outbox().discard(_ -> true);
+            train.put(DEFECT, "{}").tag();
+
+            train.get(DEFECT + PARTIAL + "&timeout=30s&wait_for="
+                            + train.put(DEFECT, "{}").tag())
+                    .expect(200);
+        }
+    }
+
+    /** As if a neighbour had given back a write of this name's earlier disk, but not the one that it followed. */
+    private void parkAnEarlierWrite() {
         var lineage = new Lineage();
         var clock = new Clock(Clock.idFor("train-1", 7), "train-1", List.of());
         lineage.add(clock);
@@ -165,12 +189,6 @@ class RestoringTest {
         try (var outbox = Outbox.open(new FileDisk(dir.resolve("train-1/outbox")), lineage, 1 << 20)) {
             outbox.keep(
                     List.of(Parcel.of(ClockMap.of(List.of(new Tag(8, 1))), Blocks.encode(List.of(write), lineage))));
-        }
-
-        try (var train = TestServer.train(dir, "train-1", NOBODY)) {
-            train.call("DELETE", DEFECT, "").tag();
-
-            assertWithheld(train.get(DEFECT));
         }
     }
 

@@ -75,7 +75,7 @@ public final class LostWrites {
 
     /** All that a blind write must follow. */
     public ClockMap needs() {
-        return env.outbox().shown().union(lost()).union(own);
+        return env.outbox().shown().union(lost()).union(ownStillKept());
     }
 
     /** The shown map has been lowered, and own parked writes may have other tags now. On the commit lane. */
@@ -110,9 +110,18 @@ public final class LostWrites {
             ClockMap lost = lost().where(head -> !readable.covers(head));
             phase = lost.isEmpty() ? new Draining(env.nowMillis()) : new Refilling(lost);
         }
-        if (phase instanceof Draining && readable.covers(own)) {
+        if (phase instanceof Draining && readable.covers(ownStillKept())) {
             phase = new Whole();
             env.changed();
         }
+    }
+
+    /** A parcel that has left the outbox is either logged or dropped for good, as when another replica has reissued it. */
+    private ClockMap ownStillKept() {
+        ClockMap kept = env.outbox().lastTags();
+        return ClockMap.of(own.heads().stream()
+                .filter(head -> kept.headTick(head.clock()) > 0)
+                .map(head -> new Tag(head.clock(), Math.min(head.tick(), kept.headTick(head.clock()))))
+                .toList());
     }
 }

@@ -117,12 +117,12 @@ final class ParcelRescue {
             Parcel part = stranded.isEmpty()
                     ? parcel
                     : Parcel.ofCommit(parcel.needs(), following, Parcel.NO_HASH, parcel.isBlind());
-            batch.add(part.withLoweredNeeds(whatIsLeftOf(parcel.needs())));
+            batch.add(part.withLoweredNeeds(whatIsLeftOf(parcel.needs(), parcel)));
         }
         if (isForced || stranded.isEmpty() || parcel.lastTags().heads().stream().anyMatch(this::mayBeOwn)) {
             ClockMap needs = stranded.isEmpty()
                     ? ClockMap.EMPTY
-                    : whatIsLeftOf(parcel.needs().union(parcel.lastTags()));
+                    : whatIsLeftOf(parcel.needs().union(parcel.lastTags()), parcel);
             if (copiesOf(stranded) instanceof List<Block> copies && !copies.isEmpty()) {
                 batch.add(Parcel.ofCommit(needs, copies, Parcel.NO_HASH, parcel.isBlind())
                         .withLoweredNeeds(needs));
@@ -137,9 +137,11 @@ final class ParcelRescue {
         }
     }
 
-    private ClockMap whatIsLeftOf(ClockMap needs) {
+    private ClockMap whatIsLeftOf(ClockMap needs, Parcel parcel) {
         CausalContext past = env.causalContext(needs);
-        return reachableMap.meet(past).union(reissue.copiesAmong(past));
+        ClockMap left = reachableMap.meet(past).union(reissue.copiesAmong(past));
+        // What a lost clock followed may be unknown now. But a blind write would replace any needs that were added.
+        return parcel.isBlind() ? left : left.union(env.newest());
     }
 
     private List<Block> copiesOf(List<Block> stranded) {
