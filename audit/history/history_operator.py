@@ -4,7 +4,7 @@ import shutil
 import subprocess
 import time
 
-from common import holds, log_of
+from common import attempt, holds, log_of
 from fleet import FAULTS, HOST, LAUNCHER, until
 from history_oracle import DESTROYING, REPLACED, join, split
 
@@ -75,10 +75,14 @@ class Operator:
         depots = linked_depots(train.ok("GET", "/v1/status", timeout=3))
         if self.replace(train, stop_applications=True) and depots:
             depot = self.rig.fleet.named[min(depots)]
-            with contextlib.suppress(*FAULTS):
-                depot.call("DELETE", f"/v1/fleet/{train.name}", timeout=3)
-            self.rig.note("retired", train)
+            self.try_to_retire(train, depot)
             return depot
+
+    def try_to_retire(self, node, depot):
+        """Among other faults. A call that got no answer may have taken effect."""
+        answer = attempt(depot.call, "DELETE", f"/v1/fleet/{node.name}", timeout=3)
+        if isinstance(answer, Exception) or answer.status < 300:
+            self.rig.note("retired", node)
 
     def other_depot(self, node):
         return next(other for other in self.rig.in_service() if other.role == "depot" and other is not node)

@@ -21,13 +21,14 @@ LAYOUT = [("depot-1", "depot", ["depot-2", "depot-3"]), ("depot-2", "depot", ["d
 
 
 @contextlib.contextmanager
-def undisturbed(rig: Rig, during: str, *others: Replica) -> Iterator[None]:
-    """All but those are bystanders meanwhile."""
+def undisturbed(rig: Rig, during: str, *others: Replica) -> Iterator[dict]:
+    """All but those are bystanders meanwhile. The caller may put off `current_from`, if a partition has left them behind."""
     start, names = rig.history.now(), [node.name for node in rig.in_service() if node not in others]
+    window = {"kind": "bystanders", "what": during, "nodes": names, "start": start, "current_from": start}
     print(f"{start:4.0f} s: {during}")
-    yield
+    yield window
     time.sleep(4)
-    rig.history.add({"kind": "bystanders", "what": during, "nodes": names, "start": start})
+    rig.history.add(window)
 
 
 def bring_in(rig: Rig, node: Replica) -> None:
@@ -50,9 +51,12 @@ def replace(rig: Rig, name: str, *, dies: bool, retired: bool, successor: str | 
             rig.note("handed-over", old, ok=rig.operator.replace(old, stop_applications=old.role == "train"))
         if old.process is None and not old.data.exists():
             old.in_service = False
-            rig.operator.revoke(old)
             if retired:
                 rig.operator.retire(old)
+            rig.operator.revoke(old)
+            if successor:
+                rig.note("harmed", new, how="runbook", copied=None)  # its disk is as empty as a wiped one
+                rig.note("added", new)
             bring_in(rig, new)
 
 
@@ -87,7 +91,7 @@ def lose_a_cut_off_depot(rig: Rig) -> Iterator[None]:
         reach(lambda: any(link["up"] and link["peer"] == depot.name for link in train.status()["links"]), 30, "the train did not link to its depot")
         rig.set_links(rig.links_of(depot, train), "reset")
         time.sleep(15)
-        with undisturbed(rig, f"a cut-off depot is destroyed, and is {'' if retired else 'not '}retired", depot, train):
+        with undisturbed(rig, f"a cut-off depot is destroyed, and is {'' if retired else 'not '}retired", depot, train) as window:
             with rig.holding(depot, train, patience=10):
                 with rig.operator.applications_stopped(depot):
                     last = next(event["lines"][-1]["tag"] for event in reversed(rig.history[:])
@@ -96,10 +100,12 @@ def lose_a_cut_off_depot(rig: Rig) -> Iterator[None]:
                     rig.set_links(between, "reset")
                     rig.destroy(depot)
                 rig.fault_power(random.Random(0), train)
-                rig.operator.revoke(depot)
                 if retired:
                     rig.operator.retire(depot)
+                rig.operator.revoke(depot)
                 rig.set_links([relay for relay in rig.links_of(depot) if relay not in between], "up")
+                rig.revive(depot)
+                window["current_from"] = rig.history.now()  # until now they may rightly await what it announced just before the cut
             time.sleep(3 * RETENTION)
             rig.set_links(rig.links_of(train), "up")
             rig.operator.see_synced(train)

@@ -15,3 +15,13 @@ These were added, and replace nothing:
 - At rest, no replica may have unsettled or parked writes after half a minute (D58).
 - `--story`, with its bystanders (D59, D61, D62), `--tls` and `--previous`. Before the roster was built, `--story cut-off-depot` failed on B19, B20 and D61, as it should.
 - `audit/run` prints `SKIPPED` and the reason for `wall_clocks_years_apart` without libfaketime, and for `mixed_fleet` without a previous release. Both printed `ok`.
+
+## Corrected after a failed run
+
+Each run still counts as failed in [the record](../checks/2027-01-08.md).
+
+| rule | what was wrong | what replaces it |
+|---|---|---|
+| `Node.unsure` (run 16022) | It took damage to be found within its round, and a replica's map to bound what its writes replace. A blind write replaces all that its writer had shown, which is more than its map. | A replica is also unsure for as long as its status waits for `lost-writes`. In return, two new bounds hold through every such span, and through the whole round after damage, where little was demanded before. An answer that is not marked `restoring` must have all that this disk has ever answered or shown (D44, D57, B16). One that is marked so must have every write that was answered while restoring (D65). The corrected oracle still finds the wrong answer in 16021. |
+| `--story replace-*` (runs 16010, 16013) | A new machine was not recorded as having an empty disk, so it was not allowed to be `restoring`. | It is recorded, and is held to B19 like a retired name. |
+| `--story cut-off-depot` (run 16024) | Bystanders had to be `current` from the moment of the destruction, although the partition may have left them knowing of writes that they lack. Promise 3 forbids that. | They must be `current` once the new machine serves. They may take no snapshot, and must exchange their own writes, throughout. |
