@@ -32,6 +32,7 @@ that only that train could meet, trains stayed at the empty depot, and if its na
 - **A contact's latest generation is the disk to ask.** A train can know of a depot's disk that died before any other depot heard of it. The latest edition decides.
 - **An answer can carry all its sender's parked writes.** When wipes have destroyed a parcel's needs, it stays parked at every depot, and blocked every answer that they passed on. Only a replica's own answers wait for them now.
 - **Any neighbour that is out of reach can be dropped.** An independent check wiped a train whose listed neighbour it had met again only in a tunnel. A listed neighbour now stays a contact. A caller that never sends an entry, as a thief need not, is no contact at all.
+- **Any level depot will do for a wiped train.** W4's script came back: the train's depot had stopped before the train greeted its other one, and so named too few contacts. A train that lists more depots than it is known to have met now also needs a depot that is not cut off.
 
 ## What it cannot do
 

@@ -66,6 +66,7 @@ public final class StateExchange implements StateFeature {
     private long nextTargetMillis = Long.MIN_VALUE;
     private long nextRosterMillis = Long.MIN_VALUE;
     private int turn;
+    private boolean wasCutOff;
 
     /** Those that had a target here before the peer could be told. */
     private final Set<String> untoldHolders = new HashSet<>();
@@ -169,6 +170,11 @@ public final class StateExchange implements StateFeature {
             // A train must hold all that its depot has caught up on before it is current. A depot has had the targets.
             session.told().sendMap(!session.isDepot());
         }
+        if (wasCutOff && !report.cutOff() && toldRoster >= 0) {
+            // A train that is calling must first hear what the other depots know of its contacts.
+            tell(roster.changedAfter(toldRoster, this));
+        }
+        wasCutOff = report.cutOff();
         pump();
         List<UpstreamLag> lags = report.lags().stream()
                 .filter(lag -> !session.isDepot() || isNewsToDepot(lag))

@@ -118,6 +118,14 @@ public record Wait(Reason reason, @Nullable String peer, String message) {
                         .formatted(contact, waysOut(contact)));
     }
 
+    public static Wait forConnectedDepot() {
+        return new Wait(
+                Reason.ROLL_CALL,
+                null,
+                "an earlier disk of this name may have used a depot that is out of reach, so it needs a depot that is not cut off. To do without, run "
+                        + ACCEPT_LOSS + " here");
+    }
+
     public static Wait forUploads() {
         return new Wait(
                 Reason.ROLL_CALL,

@@ -95,7 +95,7 @@ final class Joining {
         if (own.isCalling()) {
             unanswered.forEach(name -> waits.add(Pending.restoring(() -> Wait.forAnswer(name))));
             if (own.isLevel() && unanswered.isEmpty()) {
-                waits.add(Pending.restoring(Wait::forUploads));
+                waits.add(Pending.restoring(env.isDepot() ? Wait::forUploads : Wait::forConnectedDepot));
             }
         }
     }
@@ -124,7 +124,7 @@ final class Joining {
         if (open.isEmpty() || awaitsUploads(around, lastCallMillis)) {
             return;
         }
-        if (own.isCalling() && own.isLevel() && unanswered.isEmpty()) {
+        if (own.isCalling() && own.isLevel() && unanswered.isEmpty() && knowsWhomToAsk(around)) {
             own.endRestoring();
         }
         rollCalls.answerAs(env.name(), own.entry());
@@ -169,5 +169,22 @@ final class Joining {
         return roster.depotNames().stream()
                 .flatMap(name -> roster.disksOf(name).stream())
                 .noneMatch(disk -> disk.awaitsPeers() || (disk.isLevel() && !disk.isStandIn()));
+    }
+
+    /**
+     * A train that lists more depots than its earlier disks are known to have met may have used the others since. A depot
+     * that is cut off would not have heard of that.
+     */
+    private boolean knowsWhomToAsk(Surroundings around) {
+        if (env.isDepot()) {
+            return true;
+        }
+        long met = rollCalls.askedBy(roster.listingOf(env.name())).stream()
+                .filter(name -> !roster.isNoLongerDepot(name))
+                .count();
+        return met >= env.settings().peers().size()
+                || around.depots().stream()
+                        .anyMatch(depot ->
+                                depot.state().hasGivenWord() && !depot.heard().isCutOff());
     }
 }

@@ -103,6 +103,30 @@ class RollCallTest extends StateScript {
     }
 
     @RepeatedTest(SEEDS)
+    void aWipedTrainWaitsAtACutOffDepotThatNeverHeardOfItsOtherDepot() {
+        List<Machine> depots = addDepots(2);
+        Machine train = fleet.addTrain("train-1", "depot-2", "depot-1");
+        Runnable meet = fleet.network().separate(train, depots.getFirst());
+        become(CURRENT, train);
+        fleet.runFor(ofSeconds(2));
+        Runnable back = fleet.network().isolate(depots.getLast());
+        meet.run();
+        save(train, 5);
+        runUntilCaughtUp(depots.getFirst());
+        train.kill();
+        back.run();
+        Runnable rejoin = fleet.network().isolate(depots.getFirst());
+
+        wipe(train);
+
+        stay(RESTORING, ofSeconds(40), train);
+        assertTrue(train.status().waitingFor().contains(Wait.forConnectedDepot()), fleet::toString);
+        fleet.network().separate(train, depots.getFirst());
+        rejoin.run();
+        isRestoredWhole(train);
+    }
+
+    @RepeatedTest(SEEDS)
     void aWipedTrainWaitsForANeighbourThatHasLeft() {
         fleet.addDepot("depot-1");
         List<Machine> yard = addYard(2, "depot-1");
