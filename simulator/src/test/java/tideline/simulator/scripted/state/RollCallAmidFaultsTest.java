@@ -1,0 +1,99 @@
+package tideline.simulator.scripted.state;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static tideline.sync.model.ReplicaState.CURRENT;
+import static tideline.sync.model.ReplicaState.RESTORING;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.RepeatedTest;
+import tideline.simulator.model.WriteSet;
+import tideline.simulator.world.DiskImage;
+import tideline.simulator.world.Machine;
+import tideline.simulator.world.NetworkRoute;
+import tideline.sync.model.ReplicaSettings;
+
+/** A roll call neither ends early nor lasts for ever because something else in the fleet is failing too. */
+class RollCallAmidFaultsTest extends StateScript {
+    @RepeatedTest(SEEDS)
+    void aWipedTrainWaitsForItsWritesThoughTheNeighbourThatHasThemHasLostItsStore() {
+        Machine depot = addDepotWithWitness();
+        List<Machine> yard = addYard(2, "depot-1");
+        Machine writer = yard.getFirst();
+        Machine holder = yard.getLast();
+        saveBacklog(depot);
+        keepWriting(depot);
+        fleet.runFor(BEYOND_RETENTION);
+        finish();
+        Runnable exit = fleet.cutOffFromDepots(yard);
+        save(writer, 5);
+        runUntilCaughtUp(holder);
+        WriteSet past = writer.held();
+        fleet.network().separate(writer, holder);
+        holder.loseStore();
+        holder.start();
+        fleet.network().setRoute(holder, depot, NetworkRoute.slow(1));
+
+        wipe(writer);
+        exit.run();
+
+        fleet.runUntil(() -> writer.isUp() && writer.state() != RESTORING);
+        assertTrue(writer.shown().containsAll(past), fleet::toString);
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void aWipedDepotIsRestoredThoughAnotherKeepsDroppingOutAndTrainsKeepUploading() {
+        Machine hub = fleet.addDepot("depot-1");
+        List<Machine> spokes = IntStream.rangeClosed(2, 4)
+                .mapToObj(i -> fleet.addDepot("depot-" + i, "depot-1"))
+                .toList();
+        List<Machine> trains = List.of(fleet.addTrain("train-1", "depot-2"), fleet.addTrain("train-2", "depot-2"));
+        fleet.converge();
+        save(spokes.getLast(), 5);
+        fleet.converge();
+        WriteSet past = spokes.getLast().held();
+        writeEvery(ofMillis(50));
+        keepWriting(trains.toArray(Machine[]::new));
+        for (Machine train : trains) {
+            fleet.network().setRoute(train, spokes.getFirst(), NetworkRoute.slow(2));
+            fleet.network().flap(train, spokes.getFirst(), ofSeconds(9), ofSeconds(2));
+            fleet.runFor(ofSeconds(5));
+        }
+        fleet.network().flap(hub, spokes.get(1), ofSeconds(6), ofSeconds(6));
+        Machine replaced = spokes.getLast();
+
+        wipe(replaced);
+
+        assertTrue(
+                fleet.timeline().runUntil(() -> replaced.isUp() && replaced.state() != RESTORING, 60_000),
+                fleet::toString);
+        assertTrue(replaced.shown().containsAll(past), fleet::toString);
+    }
+
+    @RepeatedTest(SEEDS)
+    void aTrainRefillsEveryDepotThoughOneListsAnAddressThatNeverAnswers() {
+        Machine nobody = fleet.addDepot("mistyped");
+        fleet.runFor(ofSeconds(1));
+        fleet.scrap(nobody);
+        Machine first = fleet.addDepot("depot-1");
+        Machine second = fleet.addDepot("depot-2", "depot-1");
+        Machine train = fleet.addTrain("train-1", "depot-1");
+        fleet.foundAt(first);
+        fleet.converge();
+        save(first, 5);
+        fleet.converge();
+        ReplicaSettings was = second.settings();
+        second.restore(DiskImage.blank());
+
+        wipe(first);
+        second.restartWith(
+                new ReplicaSettings(was.name(), was.role(), was.address(), List.of("depot-1", "mistyped"), was.fleet())
+                        .withTuning(was.tuning()));
+
+        become(CURRENT, first, second, train);
+        finish();
+    }
+}
