@@ -78,6 +78,9 @@ public final class Outbound {
 
     private ClockMap superseded = ClockMap.EMPTY;
 
+    /** The peer may have admitted parcels of this replica's since its last announcement, and before this replica has. */
+    private ClockMap ownAtLastRequest = ClockMap.EMPTY;
+
     private final MapFootnotes footnotes;
     private final PeerCustody custody;
     private Runnable beforeSnapshot = () -> {};
@@ -163,7 +166,8 @@ public final class Outbound {
     /** All that the peer is known to hold, given its newest map. */
     public CausalContext heldBy(ClockMap newest) {
         CausalContext held = env.causalContext(footnotes.safePartOf(newest));
-        for (ClockMap more : List.of(common.heads(), common.yours(), superseded, footnotes.alsoHeld())) {
+        for (ClockMap more :
+                List.of(common.heads(), common.yours(), ownAtLastRequest, superseded, footnotes.alsoHeld())) {
             held.add(footnotes.safePartOf(more));
         }
         return held;
@@ -367,6 +371,7 @@ public final class Outbound {
         }
         phase = new Idle();
         frontier.moveToEndOfLog();
+        ownAtLastRequest = request.yours();
         confirmations.confirm(peer, held);
         if (confirmations.isChecking(peer)) {
             // Its ancestry has shown that it holds tags which never left this disk.
