@@ -28,6 +28,7 @@ train that follows the thief. The real writes are then still on the depots that 
 Details that each cost a wrong guess:
 
 - **Heads are not enough.** A head stands for its ancestors only by the lineage, and the receiver would have that only from the train that it is checking. A train that is cut in the middle of a backlog does not even know it. So a signed map is flat, and the depot also signs the clocks that have closed.
+- **The outbox reaches further back than the log.** In seed 7266 a train carried parcels of clocks that had left every log, so no map named them, and both depots lost their disks. Those clocks are now signed and kept too.
 - **The map must come first, every time.** With a map each second, a train leaves with an unsigned tail, and its own later writes depend on that tail.
 - **Holding back a whole message deadlocks.** A neighbour's signed parcel may need a write that is earlier in the same block. The writes before the first unsigned one are therefore logged at once.
 - **A neighbour's word for its own writes will not do.** The carrier could not prove them later, and a thief could block it for good with one write.

@@ -59,7 +59,7 @@ final class CarriedSignatures {
 
     /** Sheds what it can. Returns the writes that a depot should sign in one map, which are usually none. */
     ClockMap review() {
-        ClockMap needed = inLog();
+        ClockMap needed = inLog().union(env.outbox().lastTags());
         maps.retainFor(tag -> needed.headTick(tag.clock()) > 0 || !env.logged().covers(tag));
         List<SignedMap> all = maps.all();
         boolean lacksAny = needed.notPlainlyIn(maps.byDepots()).heads().stream()

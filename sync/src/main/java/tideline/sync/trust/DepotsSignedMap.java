@@ -2,7 +2,6 @@ package tideline.sync.trust;
 
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.log.LogExtent;
 import tideline.sync.host.Environment;
@@ -35,15 +34,16 @@ final class DepotsSignedMap {
         long number = last == null ? 1 : last.number() + 1;
         Optional<SignedMap> ancestors = last == null
                 ? Optional.empty()
-                : signAncestors(env.causalContext(last.heads().writes()), log.newest(), signatures);
+                : signIfAny(
+                        CarriedSignatures.ancestorsBeyond(
+                                env.causalContext(last.heads().writes()), log.newest()),
+                        signatures);
         long lastWithAncestors = ancestors.isPresent() ? number : last == null ? 0 : last.lastWithAncestors();
         latest = new Edition(number, log, SignedMap.sign(log.newest(), signatures), ancestors, lastWithAncestors);
         return latest;
     }
 
-    static Optional<SignedMap> signAncestors(CausalContext held, ClockMap heads, Signatures signatures) {
-        return Optional.of(CarriedSignatures.ancestorsBeyond(held, heads))
-                .filter(ancestors -> !ancestors.isEmpty())
-                .map(ancestors -> SignedMap.sign(ancestors, signatures));
+    static Optional<SignedMap> signIfAny(ClockMap writes, Signatures signatures) {
+        return writes.isEmpty() ? Optional.empty() : Optional.of(SignedMap.sign(writes, signatures));
     }
 }

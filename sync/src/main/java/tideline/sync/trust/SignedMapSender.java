@@ -81,11 +81,13 @@ final class SignedMapSender {
         }
     }
 
-    /** Those that the log can still bring the peer. It asks for any that a snapshot does. */
+    /** Those that the log or the outbox, which may reach further back, can bring the peer. It asks for any others. */
     private Optional<SignedMap> signAncestorsOf(ClockMap heads, Signatures signatures) {
         CausalContext held = sentEdition == 0 ? session.heldByPeer() : env.causalContext(sentHeads);
         held.add(env.log().extent().oldest());
-        return DepotsSignedMap.signAncestors(held, heads, signatures);
+        ClockMap inParcels = heldAmong(env.outbox().lastTags().notPlainlyIn(heads));
+        return DepotsSignedMap.signIfAny(
+                CarriedSignatures.ancestorsBeyond(held, heads).union(inParcels), signatures);
     }
 
     private ClockMap heldAmong(ClockMap wanted) {

@@ -121,6 +121,27 @@ class SignedRelayTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
+    void aTrainCarriesTheParcelsOfClocksThatHaveLeftItsDepotsLog() {
+        fleet.issueCertificates();
+        List<Machine> depots = addDepots(2);
+        near = depots.getFirst();
+        far = depots.getLast();
+        train = fleet.addTrain("train-1", "depot-1", "depot-2");
+        fleet.converge();
+        fleet.network().isolate(far);
+        Runnable back = fleet.network().isolate(train);
+        writeUnderSeveralClocks(near);
+        fleet.runFor(BEYOND_RETENTION);
+        back.run();
+        runUntilCaughtUp(train);
+        fleet.runFor(BEYOND_RETENTION);
+
+        goToTheFarDepot();
+
+        fleet.runUntil(() -> far.shown().containsAll(near.held()));
+    }
+
+    @RepeatedTest(SEEDS)
     void aTrainRefillsTheOnlyDepotFromItsLog() {
         refillTheOnlyDepot(false);
     }
