@@ -31,6 +31,11 @@ public final class PeerCustody {
         hasOutbox = false;
     }
 
+    /** It may have kept them before, and have dropped them since for their copies. */
+    public void noteLacking(TickSet writes) {
+        kept = kept.minus(writes);
+    }
+
     /** Goes before a message of writes. A depot settles another depot's by logging them, and so need not be told. */
     public void warnOf(Unsettled writes) {
         if (hasOutbox && !writes.isNone() && !(env.isDepot() && peer.role() == Role.DEPOT)) {

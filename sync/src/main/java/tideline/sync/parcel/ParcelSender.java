@@ -145,6 +145,7 @@ final class ParcelSender {
         offerBytes = Math.clamp(offerBytes, leastBytes, Math.max(leastBytes, receipt.creditBytes()));
         TickSet kept = receipt.kept().within(last.writes());
         custody.noteKept(kept);
+        custody.noteLacking(last.writes().minus(kept));
         isAnyPassedOver |= last.hasParcels() && !lastSent.minus(kept).isEmpty();
         if (isAnyPassedOver && position >= env.outbox().end()) {
             isAnyPassedOver = false;
