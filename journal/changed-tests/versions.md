@@ -39,3 +39,4 @@ safe, because the refusal cut off the comparison that versions 5 and later make 
 | The script `forged-tags-meet-confirmed-writes` | The same. | Its forgery is refused at feature level 1. | It runs below that level, where the bug is still open. `thief-alters-signed-writes-at-a-cut-off-depot` shows what is left above it. |
 | `upgrade.rig` | Replicas also go back to the previous release. | An upgraded folder cannot go back. | The same scenario without those steps, and `upgrade-trains-first.rig`. |
 | `DefinedTwiceTest.anHonestClockKeepsItsNameWhereItWasKnownFirst` | The writer still shows its two writes under the very same tags. | The thief has used one of those tags, so the writer now reissues them as a fork. | Both depots, and no longer only the writer, must show both writes under the writer's name. |
+| The random runs with `--revocations`, seeds 34, 54 and 73 | A revert is seen through, with no other fault at that train. | The run was wrong. Its own loop of crashes turned off the train that was being reverted, and nothing turned it on again. | That train is never the one that is reverted. The crashes, the seeds and the limits are the same, and other trains are still reverted. |

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import tideline.simulator.model.WriteSet;
 import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Fleet;
@@ -31,6 +32,10 @@ final class Nemesis {
     private int clones;
     private int thieves;
     private boolean isReverting;
+
+    /** It has faults of its own, so it is never reverted. */
+    private @Nullable Machine crashing;
+
     private boolean stopped;
 
     Nemesis(Fleet fleet, List<Fault> faults) {
@@ -138,6 +143,7 @@ final class Nemesis {
 
     /** Also has a train write where only its neighbours hear it, crash, and stay off until the logs have moved on. */
     void keepCrashingAwayFromDepots(Machine train) {
+        crashing = train;
         later(random.nextInt(15_000), () -> {
             Runnable back = fleet.cutOffFromDepots(List.of(train));
             train.sockets().stream()
@@ -351,6 +357,7 @@ final class Nemesis {
     private Runnable revert(Machine train, int millis) {
         boolean isSafe = !mayDestroyData()
                 && !faults.contains(Fault.CLONE_DISK)
+                && !train.equals(crashing)
                 && !train.settings().hasNeighbours()
                 && train.settings().role() == Role.TRAIN;
         if (isSafe

@@ -121,19 +121,22 @@ class SignedRelayTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
-    void aTrainCarriesTheParcelsOfClocksThatHaveLeftItsDepotsLog() {
+    void aTrainCarriesParcelsThatASnapshotHasPutBelowItsCutoff() {
         fleet.issueCertificates();
         List<Machine> depots = addDepots(2);
         near = depots.getFirst();
         far = depots.getLast();
         train = fleet.addTrain("train-1", "depot-1", "depot-2");
         fleet.converge();
-        fleet.network().isolate(far);
         Runnable back = fleet.network().isolate(train);
-        writeUnderSeveralClocks(near);
+        save(near, 20);
         fleet.runFor(BEYOND_RETENTION);
+        fleet.network().isolate(far);
+        writeUnderSeveralClocks(near);
         back.run();
         runUntilCaughtUp(train);
+        fleet.runFor(ofSeconds(1));
+        assertEquals(1, snapshotsInstalled());
         fleet.runFor(BEYOND_RETENTION);
 
         goToTheFarDepot();
