@@ -169,6 +169,7 @@ public final class RollCalls {
             for (Member contact : roster.latestDiskOf(name).stream().toList()) {
                 // A train of a release without a roster cannot answer. It is waited for only while it is linked.
                 if (taken.contains(new Answer(call, contact.disk(), true))
+                        || hasSuccessorAnswered(name, contact, call)
                         || (contact.isStandIn() && !contact.isDepot())) {
                     continue;
                 }
@@ -179,6 +180,14 @@ public final class RollCalls {
                 }
             }
         }
+    }
+
+    /** A disk that died before it was level may seem the latest, if its successor never heard of it and has a slow clock. */
+    private boolean hasSuccessorAnswered(String name, Member latest, long call) {
+        return !latest.isLevel()
+                && roster.disksOf(name).stream()
+                        .anyMatch(disk -> disk.generation() >= latest.generation()
+                                && taken.contains(new Answer(call, disk.disk(), true)));
     }
 
     private boolean takeIfHeld(Offer offer) {

@@ -14,6 +14,7 @@ import tideline.sync.host.Revocations;
 import tideline.sync.model.Role;
 import tideline.sync.wire.Answer;
 import tideline.sync.wire.Listing;
+import tideline.sync.wire.Member;
 import tideline.sync.wire.StateMessage.Answers;
 
 class RollCallsTest {
@@ -90,6 +91,17 @@ class RollCallsTest {
     void aDeadDiskThatItsSuccessorNeverHeardOfIsNotWaitedFor() {
         roster.merge(Listing.of("depot-2", member(Role.DEPOT, 21, 2, 2, true)));
         roster.merge(Listing.of("depot-2", member(Role.DEPOT, 22, 2, 3, false)));
+
+        calls.take(new Answer(CALL, 22, true));
+
+        awaits("near");
+    }
+
+    @Test
+    void norIsItIfTheSuccessorsClockIsSlow() {
+        roster.merge(Listing.of("depot-2", new Member(Role.DEPOT, 21, 2, 9, 0, false, true, true, 1, "", List.of())));
+        roster.merge(Listing.of("depot-2", member(Role.DEPOT, 22, 2, 3, false)));
+        awaits("depot-2", "near");
 
         calls.take(new Answer(CALL, 22, true));
 
