@@ -170,6 +170,7 @@ public final class RollCalls {
                 // A train of a release without a roster cannot answer. It is waited for only while it is linked.
                 if (taken.contains(new Answer(call, contact.disk(), true))
                         || hasSuccessorAnswered(name, contact, call)
+                        || isAnsweredFor(name, call)
                         || (contact.isStandIn() && !contact.isDepot())) {
                     continue;
                 }
@@ -188,6 +189,11 @@ public final class RollCalls {
                 && roster.disksOf(name).stream()
                         .anyMatch(disk -> disk.generation() >= latest.generation()
                                 && taken.contains(new Answer(call, disk.disk(), true)));
+    }
+
+    /** A depot answers for those beyond a depot without a roster, and may know them by name only. */
+    private boolean isAnsweredFor(String name, long call) {
+        return taken.contains(new Answer(call, Member.standInDisk(name), true));
     }
 
     private boolean takeIfHeld(Offer offer) {

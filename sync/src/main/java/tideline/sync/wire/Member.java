@@ -46,8 +46,11 @@ public record Member(
 
     /** The entry that others write for a member which runs a release without a roster. */
     public static Member standIn(String name, Role role, long sequence, long run, String certificate) {
-        long disk = UUID.nameUUIDFromBytes(name.getBytes(UTF_8)).getLeastSignificantBits();
-        return new Member(role, disk, 0, sequence, run, true, false, false, 0, certificate, List.of());
+        return new Member(role, standInDisk(name), 0, sequence, run, true, false, false, 0, certificate, List.of());
+    }
+
+    public static long standInDisk(String name) {
+        return UUID.nameUUIDFromBytes(name.getBytes(UTF_8)).getLeastSignificantBits();
     }
 
     public boolean isStandIn() {

@@ -15,6 +15,7 @@ import tideline.sync.model.Role;
 import tideline.sync.wire.Answer;
 import tideline.sync.wire.Listing;
 import tideline.sync.wire.Member;
+import tideline.sync.wire.Member;
 import tideline.sync.wire.StateMessage.Answers;
 
 class RollCallsTest {
@@ -104,6 +105,13 @@ class RollCallsTest {
         awaits("depot-2", "near");
 
         calls.take(new Answer(CALL, 22, true));
+
+        awaits("near");
+    }
+
+    @Test
+    void anAnswerThatADepotGaveForAContactWhoseDiskItDoesNotKnowCounts() {
+        calls.take(new Answer(CALL, Member.standInDisk("depot-2"), true));
 
         awaits("near");
     }
