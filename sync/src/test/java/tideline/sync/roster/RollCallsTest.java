@@ -15,7 +15,6 @@ import tideline.sync.model.Role;
 import tideline.sync.wire.Answer;
 import tideline.sync.wire.Listing;
 import tideline.sync.wire.Member;
-import tideline.sync.wire.Member;
 import tideline.sync.wire.StateMessage.Answers;
 
 class RollCallsTest {
