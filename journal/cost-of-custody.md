@@ -11,6 +11,20 @@ Two commits ran alternately, three times each, on a quiet 32-core AMD EPYC virtu
 
 Each table is one sitting. Compare within a table, since the machine differed between sittings.
 
+## The whole redesign
+
+| figure | `2329f324` | `23c6e13f` |
+|---|---|---|
+| ten minutes missed, seconds to current | 14.5, 7.08, 6.85 | 9.04, 7.73, 8.16 |
+| the train's CPU-seconds | 49.0, 26.5, 26.4 | 34.0, 29.6, 30.7 |
+| the depot's CPU-seconds | 22.5, 10.5, 10.0 | 15.8, 13.4, 13.7 |
+| the train's write p99 meanwhile, ms | 82, 33, 36 | 50, 51, 42 |
+| link bytes for a missed write | 9.26, 9.28, 9.27 | 9.31, 9.31, 9.30 |
+| thousand writes a second, singly | 20.9, 19.8, 23.5 | 5.2, 18.6, 17.7 |
+| thousand writes a second, in batches | 228, 258, 284 | 89, 246, 256 |
+
+The host withheld about 180 CPU-seconds from the first run of each commit. By the medians, a catch-up takes 15% longer and a depot 30% more CPU. Single writes are 15% slower, and batches 5%, which is within the noise.
+
 ## The outbox, parcels, the roster and the refill together
 
 | figure | `2329f324` | `2b70ce92` |
