@@ -1,6 +1,6 @@
 # Verdicts on the changed fault tests
 
-These are by a model that wrote none of the code or of its tests. They cover 2329f324 to 100b3068.
+These are by a model that wrote none of the code or of its tests. They cover 2329f324 to e1264485.
 
 **Most replacements are as strict, or differ as the design intends. Some are not.** One hid a lost write, which is now mended. Two hide wrong
 answers that 2329f324 did not give, one hides a stall, and the simulated operator can hide others.
@@ -16,9 +16,9 @@ the case again. Those that pass are in the suite. Those that fail are in [Failin
 | old test | promise | what happens now | status |
 |---|---|---|---|
 | `FollowUpTest.restoringWaitsForOutlinesThatTheDiskRefusesForAWhile`, replaced by a test in which only one copy is refused | **No lost write** | A start that could not read both copies of an outbox segment deleted them. An acknowledged write was gone, though the disk answered again. | Mended in fb23e695, with tests in `OutboxTest`. I confirmed that such a start now stops. |
-| The second assertion of `StoreFaultTest.aLatestWriteOutranks…`, which was cut | **No wrong answer** | One record was written under a clock ten hours ahead. A damaged train's `latest` write to *another* record takes that stamp, and hides what the depot writes five minutes later (`stampDamaged`). It passes on 2329f324, and without the damage. | **Rejected.** The design does not ask for this. It is in `limits.md`, and not among the known issues. |
+| The second assertion of `StoreFaultTest.aLatestWriteOutranks…`, which was cut | **No wrong answer** | One record was written under a clock ten hours ahead. A damaged train's `latest` write to *another* record takes that stamp, and hides what the depot writes five minutes later (`stampDamaged`). It passes on 2329f324, and without the damage. | **Rejected**, since the design does not ask for this. Its author keeps it, because a capped stamp could hide a write behind a value that its writer had seen. It is now listed under W34. |
 | `FollowUpTest.aTrainRestoresAgainWhile…`, whose replacement never runs `accept-loss` | **An acknowledged delete holds** | A damaged train deletes a record, and the operator accepts the loss in the tunnel. The record is back everywhere afterwards (`acceptLossInTunnel…`). It passes on 2329f324. | Weaker. It follows from the design's `accept-loss`, and is listed under W34. |
-| `NeighboursTest.butOnlyOnceThatParentIsWithItsDepot`, whose replacement asserts the stall | **No stall** | A write that only the live store holds, with the log and outbox lost, never leaves a coach. Its later writes stay parked at the depot (`coachOnlyInStore`). With certificates the same write never leaves a train at its depot either, which says `current` (`trainOnlyInStoreTls`). No wait is named. | **Rejected.** The design refuses the snapshot, but sends such writes through `salvage`. No test shows a way out. |
+| `NeighboursTest.butOnlyOnceThatParentIsWithItsDepot`, whose replacement asserts the stall | **No stall** | A write that only the live store holds, with the log and outbox lost, never leaves a coach. Its later writes stay parked at the depot (`coachOnlyInStore`). With certificates the same write never leaves a train at its depot either, which says `current` (`trainOnlyInStoreTls`). No wait is named. | **Rejected**, and not among the known issues. The design refuses the snapshot, but sends such writes through `salvage`. I later found that `accept-loss` *on the depot* frees the train. On the coach's parent it frees the later writes, and the first still never leaves. |
 | `Operator`, which now accepts a loss wherever something is parked and some replica is restoring | **No stall** | It does not show that the needs are gone, it may run for ever, and each run restarts the 60 s. On 62b3ac68 the damage seeds 140 and 153 *passed* after 13 and 20 runs. Seed 153 wiped no disk and was stuck for over seven minutes. Each run also turns off the check for lost writes. | **Rejected.** It should run once for each replica, and only if no outbox can supply the needs. Only 2 of 104 runs with damage alone needed an operator, so the new check for lost writes does bite. |
 
 ## Weaker on purpose
@@ -47,6 +47,7 @@ All of these pass on the new code, and are in the suite again.
 | `whatAListedPeerRetiredStaysRetired`, which has no thief in it. | `WaysOutTest.whatADepotRetiredStaysRetired…` |
 | The ring with a depot of the oldest version. | `WaysOutTest.threeWipedDepotsOfARing…`, which now allows no operator. |
 | A parent takes an old child's snapshot only once it is with its depot. | `NeighboursTest.aParentTakesTheSnapshotOfAChildOfThePreviousRelease…` |
+| The scripts of three closed bugs: a holder that has lost its store, a depot that keeps dropping out, and a dead address with every depot wiped. | `RollCallAmidFaultsTest`. |
 | `StateAudit` now gives 5 s to the first map of a depot that is not level. | `BacklogTest.halfABacklogFromADepotThatIsNotLevel…` shows that the backlog still binds. |
 
 ## As strict
@@ -56,6 +57,18 @@ All of these pass on the new code, and are in the suite again.
 - The rest of `AwaitedUploadsTest`, `RestoringTest`, `TrainWithoutDepotTest`, `AbsentFellowTest` and `SnapshotChainTest`.
 - `RandomRunTest` with `CI` set, as `.ci/run` sets it. A developer's run has a sixth of the seeds, and does not check the milestones.
 - The scenarios of `audit/run`, and the history oracle's rules for survival.
+
+## Changed after a failed run
+
+| change | verdict |
+|---|---|
+| `Nemesis` never reverts the train that it keeps crashing. | Accepted. The test was wrong: that loop's restart is dropped at healing, and a train that is being reverted is outside the list that healing starts. |
+| The history oracle's `unsure` lasts while the status says `lost-writes`. | Accepted. The product now chooses when it is excused, but the new bounds on all that a disk has vouched for hold throughout. |
+| The story of the cut-off depot lets bystanders be behind until the new machine serves. | Accepted, though weaker. A target lasts until its depot is retired or has a new disk. For a retired name it could have ended sooner. |
+| The stories retire before they revoke, and record a new machine's disk as empty. | Accepted. That is the runbook's order. |
+| `DefinedTwiceTest.anHonestClockKeepsItsName…` asks for the writer's name and not the same tags. | Accepted, since a fork is reissued. |
+| The two runbook tests about going back now follow the replacement of a depot. | Accepted. The faults and assertions are the same. |
+| `upgrade.rig` no longer goes back. | Accepted. It also lost the cut and the kills that went with those steps. |
 
 ## Smaller points
 
@@ -71,7 +84,8 @@ All of these pass on the new code, and are in the suite again.
 
 ## Not judged
 
-- I ran nothing on real processes. Changes to the server's tests, the `*IT` classes and `audit/` were judged by reading.
-- I did not run the scripts that left `audit/known`, and take their authors' word that they passed. `restart-after-sending-keeps-salvage-in-the-way` and `salvage-printed-from-a-copy-is-applied-twice` have no successor with the same faults. Nor did I read the seven about forged snapshots and false depots.
+- Changes to the server's tests, the `*IT` classes and `audit/` were judged by reading. I did not run them.
+- Of the scripts that left `audit/known` I ran three on real processes, and they pass: `disputed-patch-outlives-a-delete-on-its-writer reverted`, `rolled-back-train-brings-back-a-deleted-record` and `salvage-printed-from-a-copy-is-applied-twice`. For the rest I take their authors' word, and I did not read the seven about forged snapshots and false depots.
+- I found no successor with the same faults for the first and last of those three, nor for `restart-after-sending-keeps-salvage-in-the-way` and `disk-that-takes-no-change-brings-back-deleted-records`. I wrote none.
 - I did not plant the bugs of `lab/planted`, so I do not know that the ported ones are caught.
-- I did not read the changes to the tests of `store`, `query`, `base`, the clients and the command line, to the benchmarks, to `audit/mongodb`, to `PROMISES.md` or to `upgrade.rig`.
+- In the tests of `store`, `query`, `base`, the Java client and the benchmarks I only skimmed the removed lines. I did not read those of the TypeScript client, `audit/mongodb` or `PROMISES.md`.
