@@ -38,3 +38,4 @@ and so is every case of a rollback that must bring nothing back. These were remo
 | `HandedOutWritesTest`, `BoundsTest.afterASoak…` | One assertion each is gone, about `LastContact` and `memo-seal`. | Neither exists. |
 | `RollCallTest.aCallerWhoseContactWasWipedToo…` | That the audit has run is asserted once both callers are restored, and not after the first too. | The audit covers only the depot, which may leave `restoring` a moment after the train. |
 | `RandomRun` | Forgeries and revocations are no longer kept out of runs that restore or clone disks. Every seed's faults differ, since there is a new one. | Stricter. |
+| `Nemesis.revert` | A reverted train rejoins the clients only once it holds the first branch's tags, and is repaired like any other when the faults end. No audit changed. | With no second branch it rejoined at once, and a client's write then reused a tag in a collection where the ledger allows none. A train that had been paused was never resumed. |

@@ -521,7 +521,7 @@ public final class Replica {
             boolean needsRoom = committer.isDiskFull() || applier.foundDiskFull() || outboxUpkeep.lacksRoom();
             Forks forks = confirmations.forks();
             outboxRelease.tick(needsRoom || forks.wantsNewStore(), forks.needsOwnParcels() && !needsRoom);
-            if (lost.areAllBack()) {
+            if (lost.areAllBack() && !confirmations.areInDoubt()) {
                 forks.seekShadowed();
             }
             reissuedParcels.tick();
@@ -538,10 +538,15 @@ public final class Replica {
             if (state() == ReplicaState.CURRENT && confirmations.unsentWrites() == 0) {
                 forks.review(logMaintenance::cutAllSoFar);
             }
-            scrubber.tick(state(), links);
+            scrubber.tick(stateOfStore(), links);
             settle();
             metadataSaver.saveIfDue();
         }
+    }
+
+    /** A store that is about to be replaced after a fork differs from its peers', which needs no alarm. */
+    private ReplicaState stateOfStore() {
+        return confirmations.forks().wantsNewStore() ? ReplicaState.RESTORING : state();
     }
 
     private void settleSoon() {
@@ -566,7 +571,7 @@ public final class Replica {
             links.settle();
             broadcast.advance();
             links.pumpStreams();
-            scrubber.advance(state(), links);
+            scrubber.advance(stateOfStore(), links);
             if (memory.needsRestoring() != metadataSaver.stillSaysRestoring()
                     || !metadataSaver.hasSaved(memory.revision())) {
                 metadataSaver.saveIfDue();

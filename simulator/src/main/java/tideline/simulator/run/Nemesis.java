@@ -31,7 +31,9 @@ final class Nemesis {
     private final List<Fault> faults;
     private int clones;
     private int thieves;
-    private boolean isReverting;
+
+    /** It is out of the fleet's list meanwhile, though a fault that lay in wait may still strike it. */
+    private @Nullable Machine reverting;
 
     /** It has faults of its own, so it is never reverted. */
     private @Nullable Machine crashing;
@@ -175,11 +177,14 @@ final class Nemesis {
 
     /** A revert that has begun is seen through, even after {@link #stop}. */
     boolean isReverting() {
-        return isReverting;
+        return reverting != null;
     }
 
     void stop() {
         stopped = true;
+        if (reverting != null) {
+            reverting.repair();
+        }
     }
 
     private void sendAway(Machine train, int millis, Runnable onReturn) {
@@ -361,10 +366,10 @@ final class Nemesis {
                 && !train.settings().hasNeighbours()
                 && train.settings().role() == Role.TRAIN;
         if (isSafe
-                && !isReverting
+                && reverting == null
                 && fleet.machinesThatAre(Role.TRAIN).size() > 1
                 && fleet.machines().remove(train)) {
-            isReverting = true;
+            reverting = train;
             train.repair();
             var revert = new Revert(fleet, train, random.nextInt(3));
             revert.write("first", 1 + random.nextInt(8));
@@ -386,17 +391,23 @@ final class Nemesis {
 
     private void writeAgain(Revert revert, Machine train) {
         fleet.tell(() -> train + " is reverted");
+        WriteSet first = fleet.ledger().writtenBy(train.toString(), train.held());
         revert.revert();
         revert.write("second", random.nextInt(10));
         fleet.timeline()
                 .after(
                         random.nextInt(3) * random.nextLong(5_000),
                         fleet.network().isolate(train));
+        // Until it holds the first branch's tags, any client's write could be part of the fork.
         revert.once(
-                () -> revert.areAllAnswered() && train.isUp() && train.status().unsentWrites() == 0, () -> {
+                () -> revert.areAllAnswered()
+                        && train.isUp()
+                        && train.held().containsAll(first)
+                        && train.status().unsentWrites() == 0,
+                () -> {
                     revert.correctWallClock();
                     fleet.machines().add(train);
-                    isReverting = false;
+                    reverting = null;
                 });
     }
 

@@ -406,7 +406,9 @@ public final class Confirmations {
     private CausalContext needsNoCheck() {
         CausalContext known = env.causalContext(confirmed);
         known.add(delivered);
-        ClockMap unasked = env.isDepot() ? ownPartOf(env.log().extent().oldest()) : written;
+        ClockMap unasked = env.isDepot() || forks.needsOwnParcels()
+                ? ownPartOf(env.log().extent().oldest())
+                : written;
         for (TickSpan span : TickSpan.between(known, unasked, env)) {
             long settledTick = unsettled.settledTick(span.clock(), span.lastTick());
             if (settledTick > span.afterTick()) {
@@ -433,11 +435,17 @@ public final class Confirmations {
         return reopenings;
     }
 
-    /** This replica's own writes have come back from a damaged log, a neighbour or a snapshot, which prove nothing of now. */
+    /** This replica's own writes have come back from a neighbour or a snapshot, which prove nothing of now. */
     public void tookBack(ClockMap own) {
+        noteSent(own);
+        admitted(own);
+    }
+
+    /** Likewise from its outbox or a damaged log. A peer that has the tags of an earlier run's may have other writes under them. */
+    public void admitted(ClockMap own) {
         if (!own.isEmpty()) {
             written = written.join(own, env.lineage());
-            noteSent(own);
+            noteSent(own.where(last -> env.runningClock().isOfThisRun(last.clock())));
             reopenings++;
             env.changed();
         }

@@ -69,9 +69,9 @@ public final class Forks {
         if (env.outbox().root().get(KEY) instanceof byte[] bytes) {
             var saved = new FieldReader(new ByteReader(bytes));
             reissued = saved.value(REISSUED, ClockMap::readFrom);
-            // A store that has been replaced starts without either set.
-            lacked = saved.value(LACKED, ClockMap::readFrom)
-                    .headsIn(env.causalContext(env.store().applied()));
+            // The log was cut, so it is set aside with the store. The store alone would not tell, since a crash sets it
+            // back.
+            lacked = saved.value(LACKED, ClockMap::readFrom).headsIn(env.logged());
             mayBeShadowed |= saved.value(MAY_BE_SHADOWED, ByteReader::bool);
         }
         save(reissued, lacked);
@@ -133,8 +133,8 @@ public final class Forks {
             if (!reissued.isEmpty()) {
                 save(ClockMap.EMPTY, ClockMap.EMPTY);
             }
-        } else if (!hasParcelsOf(lacked)
-                && cutLog.getAsBoolean()
+        } else if (cutLog.getAsBoolean()
+                && !hasParcelsOf(lacked)
                 && env.storeHealth().damage() == null) {
             env.storeHealth().note(new StoreDamagedException("it lacks writes whose tags this replica has used twice"));
         }

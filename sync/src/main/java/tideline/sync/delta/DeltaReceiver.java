@@ -356,7 +356,13 @@ public final class DeltaReceiver implements StreamReceiver, RemoteBatch.Origin {
                 sampledBytes += arrival.sizeBytes;
                 sampledWrites += Blocks.writeCount(fresh) + duplicates;
                 // These can only be writes that an old disk had lost, and the peer has just shown that it has them.
-                confirmations.confirm(peer, confirmations.ownPartOf(blocks));
+                ClockMap own = confirmations.ownPartOf(blocks);
+                if (!own.isEmpty()) {
+                    // Some may have been duplicates of other writes under the same tags, which only a comparison can
+                    // show.
+                    confirmations.confirm(peer, env.causalContext(own));
+                    confirmations.confirm(peer, own);
+                }
                 if (peer.isNeighbour()) {
                     confirmations.tookBack(confirmations.ownPartOf(fresh));
                 }

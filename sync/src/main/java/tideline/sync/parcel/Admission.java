@@ -157,7 +157,7 @@ public final class Admission {
         switch (outcome) {
             case RemoteBatch.Logged(List<Block> fresh, long duplicates, long _) -> {
                 env.counters().countReceived(fresh, duplicates);
-                confirmations.tookBack(confirmations.ownPartOf(fresh));
+                confirmations.admitted(confirmations.ownPartOf(fresh));
             }
             case RemoteBatch.Rejected(String reason) -> {
                 if (!logging.hasRefusal) {

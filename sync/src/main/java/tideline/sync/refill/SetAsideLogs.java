@@ -151,7 +151,7 @@ public final class SetAsideLogs {
                 blocks.stream().allMatch(block -> shown.covers(block.ranges())) ? Unsettled.NONE : Unsettled.ALL;
         committer.deliver(new RemoteBatch(() -> false, blocks, unsettled, false, outcome -> {
             switch (outcome) {
-                case RemoteBatch.Logged logged -> confirmations.tookBack(confirmations.ownPartOf(logged.fresh()));
+                case RemoteBatch.Logged logged -> confirmations.admitted(confirmations.ownPartOf(logged.fresh()));
                 case RemoteBatch.Rejected(String reason) ->
                     throw new IllegalStateException("a salvaged block was rejected: " + reason);
             }

@@ -74,7 +74,8 @@ public final class LogMaintenance {
     public void tick(boolean needsRoom, boolean holdsSnapshots) {
         boolean diskIsFull = isLastResort(needsRoom, holdsSnapshots);
         long wallMillis = env.steadyWallMillis();
-        long leasedFrom = leases.leasedFrom();
+        // A lease for an absent peer must not keep a store in use that is known to be wrong.
+        long leasedFrom = Math.max(leases.leasedFrom(), cutThrough);
         Log log = env.log();
         long retentionMillis = log.limits().retentionMillis();
         long cutMillis = wallMillis + (log.extent().start() < cutThrough ? retentionMillis : 0);

@@ -139,6 +139,23 @@ class ForksTest extends Script {
         finish();
     }
 
+    /** Its parked parcels and the depot's stream then race for the same tags. */
+    @RepeatedTest(4 * SEEDS)
+    void aWriterThatLosesItsLogAndStoreBeforeItLinksKeepsBothBranches() {
+        Machine train = addFleet();
+        save(train, 3);
+        Runnable exit = fork(train, Duration.ZERO, 3);
+        train.cutPower();
+        train.damageLog(disk ->
+                disk.list().stream().filter(name -> name.endsWith(".log")).forEach(disk::delete));
+        train.loseStore();
+        train.start();
+
+        exit.run();
+
+        finish();
+    }
+
     private Machine addFleet() {
         addDepots(2);
         fleet.addTrain("train-2", "depot-2");
