@@ -1,5 +1,6 @@
 package tideline.sync.parcel;
 
+import tideline.clock.CausalContext;
 import java.util.List;
 import tideline.base.bytes.MalformedException;
 import tideline.clock.ClockMap;
@@ -167,6 +168,7 @@ final class ParcelSender {
 
     private void pack(TickSet wanted) {
         phase = new Packing();
+CausalContext logged = env.logged().copy();
         long first = sendsAll() ? 0 : confirmations.parked().firstPosition();
         long from = position >= env.outbox().end() ? first : Math.max(position, first);
         boolean isSigned = peer.isNeighbour();
@@ -176,17 +178,19 @@ final class ParcelSender {
                 .offload(
                         Lane.LIVE,
                         () -> packer.pack(env.outbox(), from, env.tuning().readBytes()),
-                        packed -> onPacked(packed, from == first));
+                        packed -> onPacked(packed, logged, from == first));
     }
 
-    private void onPacked(Packed packed, boolean readFromFront) {
+    private void onPacked(Packed packed, CausalContext logged, boolean readFromFront) {
         if (phase instanceof Closed) {
             return;
         }
         phase = new Ready();
         position = packed.next();
         if (!packed.parcels().isEmpty()) {
-            confirmations.noteSent(peer, confirmations.ownPartOf(packed.writes().lastTags()));
+            // A parked parcel of an earlier run may follow writes of which the peer holds only the tags.
+ClockMap own = confirmations.ownPartOf(packed.writes().lastTags());
+confirmations.noteSent(peer, own.where(last -> logged.covers(last) || env.runningClock().isOfThisRun(last.clock())));
             env.counters().writesSent += packed.writes().writeCount();
             TickSet writes = route.writesToOffer();
             writes.add(packed.writes());
