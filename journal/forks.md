@@ -57,4 +57,5 @@ All by reading, except the first.
 - Branches that reach depots which cannot hear each other stay different, and so does a neighbour that took the second once the first had left the depot's log.
 - A depot that dials nobody does not replace its store on a caller's word.
 - A patch that sets no value is mended by a new store on the writer only. A neighbour that took it can keep `{}` after a delete.
+- A writer that must replace its store says `current` until it does, without the first branch.
 - A refilled replica says `current` a moment before it has written its shadowed writes again.

@@ -1,8 +1,8 @@
 package tideline.sync.parcel;
 
-import tideline.clock.CausalContext;
 import java.util.List;
 import tideline.base.bytes.MalformedException;
+import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.clock.TickSet;
 import tideline.sync.commit.Confirmations;
@@ -168,7 +168,7 @@ final class ParcelSender {
 
     private void pack(TickSet wanted) {
         phase = new Packing();
-CausalContext logged = env.logged().copy();
+        CausalContext logged = env.logged().copy();
         long first = sendsAll() ? 0 : confirmations.parked().firstPosition();
         long from = position >= env.outbox().end() ? first : Math.max(position, first);
         boolean isSigned = peer.isNeighbour();
@@ -189,8 +189,10 @@ CausalContext logged = env.logged().copy();
         position = packed.next();
         if (!packed.parcels().isEmpty()) {
             // A parked parcel of an earlier run may follow writes of which the peer holds only the tags.
-ClockMap own = confirmations.ownPartOf(packed.writes().lastTags());
-confirmations.noteSent(peer, own.where(last -> logged.covers(last) || env.runningClock().isOfThisRun(last.clock())));
+            ClockMap own = confirmations.ownPartOf(packed.writes().lastTags());
+            confirmations.noteSent(
+                    peer,
+                    own.where(last -> logged.covers(last) || env.runningClock().isOfThisRun(last.clock())));
             env.counters().writesSent += packed.writes().writeCount();
             TickSet writes = route.writesToOffer();
             writes.add(packed.writes());
