@@ -114,12 +114,16 @@ def lose_a_cut_off_depot(rig: Rig) -> Iterator[None]:
 
 
 def upgrade(rig: Rig) -> Iterator[None]:
-    """One replica at a time, in the seed's order. Needs --previous."""
+    """One replica at a time, in the seed's order. The feature level must then rise, still under load. Needs --previous."""
     time.sleep(10)
     for node in rig.upgrades:
         with undisturbed(rig, f"{node.name} is upgraded", node), node.busy:
             rig.upgrade(node, gently=True)
             rig.operator.see_synced(node)
+    attempt(until, lambda: all(node.status()["feature_level"] for node in rig.upgrades), 60, "")
+    rig.history.add({"kind": "compared", "node": "depot-1", "what": "feature level", "wanted": [1] * len(rig.upgrades),
+                     "got": [node.status()["feature_level"] for node in rig.upgrades]})
+    time.sleep(10)
     yield
 
 
