@@ -25,3 +25,5 @@ Each run still counts as failed in [the record](../checks/2027-01-08.md).
 | `Node.unsure` (run 16022) | It took damage to be found within its round, and a replica's map to bound what its writes replace. A blind write replaces all that its writer had shown, which is more than its map. | A replica is also unsure for as long as its status waits for `lost-writes`. In return, two new bounds hold through every such span, and through the whole round after damage, where little was demanded before. An answer that is not marked `restoring` must have all that this disk has ever answered or shown (D44, D57, B16). One that is marked so must have every write that was answered while restoring (D65). The corrected oracle still finds the wrong answer in 16021. |
 | `--story replace-*` (runs 16010, 16013) | A new machine was not recorded as having an empty disk, so it was not allowed to be `restoring`. | It is recorded, and is held to B19 like a retired name. |
 | `--story cut-off-depot` (run 16024) | Bystanders had to be `current` from the moment of the destruction, although the partition may have left them knowing of writes that they lack. Promise 3 forbids that. | They must be `current` once the new machine serves. They may take no snapshot, and must exchange their own writes, throughout. |
+| `check-the-rest tls` (run 16030) | Its depot of another fleet was named `alien`, so it was given a train's certificate and would not start. | It is named `depot-alien`. |
+| `Rig.upgrade` (run 16037) | It reissued a depot's certificate without `--role depot`, against the runbook, so the feature level could not rise. | It gives the flag. `--story upgrade` demands that the level rises under load (D70). |

@@ -4,8 +4,9 @@ A model that wrote none of the product's code held it against [the list of promi
 Every replica was a process of its own. The runs had ten of the machine's 32 cores, which other work shared. The load is that of the whole machine, at a run's start and end.
 Every run is here, with the failed and the invalid ones. A seed was run twice only after a fix to the product. The checker changed on the way, and [those changes](../changed-tests/checker.md) are listed.
 
-**In short.** The first check of the whole had ten fresh histories with 369 power cuts. None lost a write or answered wrongly, and **one failed** because a train crashed (finding 4).
-Earlier runs found another crash, **a wrong answer**, and writes that never settled. A script showed a second wrong answer, which remains.
+**In short.** At **23c6e13f, ten fresh histories with 305 power cuts all passed.** They lost no write, gave no wrong answer, and needed no `accept-loss`. The last rolling upgrade **failed on its time limits**, on an overloaded machine (finding 6).
+An earlier ten, with 369 power cuts, had one failure: a crash. Other runs found another crash, a wrong answer, and writes that never settled. All four have fixes. A script showed a second **wrong answer, which remains** (finding 5).
+Fixes that landed after 23c6e13f were not checked.
 
 ## The runs
 
@@ -20,6 +21,7 @@ The tool is `audit/history/check-history`, unless another is named. `ALL` stands
 | 8fcbbb50, 32d83563 | signatures |
 | 44689259 | forks, and the fix of finding 1 |
 | d0c2b6e1 | the fixes of findings 2 and 3 |
+| 100b3068, 751ecbc4, 263833ca, 23c6e13f | later fixes, with that of finding 4 from 751ecbc4 on |
 
 ### While the steps landed
 
@@ -55,7 +57,14 @@ The tool is `audit/history/check-history`, unless another is named. `ALL` stands
 | 16026 | 8fcbbb50 | `--tls --previous (0.3.0) --with depot-disk --mostly power,trap,tunnel,wipe --every 1.2 --trains 5` | 37–123 | 22,552 | 24 | passed |
 | 16027 | d0c2b6e1 | `--story replace-depots --tls` | 97–89 | 33,894 | 0 | passed |
 | 16028 | d0c2b6e1 | `--story replace-trains --tls` | 194–80 | 29,585 | 0 | passed |
+| 16029 | d0c2b6e1 | `--story cut-off-depot --tls` | 125–77 | 40,773 | 2 | passed |
 | 16030 | d0c2b6e1 | `check-the-rest tls` | 89–83 | 0 | 0 | **FAIL: alien exited by itself with 1: tideline: cannot use the certificates: the certificate is a train's, and this replica is a depot: run `tideline certs issue --role depot alien`** |
+| 16031 | d0c2b6e1 | `--story upgrade --previous (0.3.0) --tls` | 83–77 | 24,316 | 0 | passed |
+| 16032 | d0c2b6e1 | `check-exactly --tls --with damage-store,wipe,old,cut-log,damage-log --mostly damage-store,cut-log,blackout --every 2` | 80–106 | 11,638 | 15 | passed |
+| 16033 | 100b3068 | `--seconds 40 --round 40 --trains 5 --retention 10 --spoil` | 90–63 | 6,469 | 2 | **FAIL: a spoilt history passed** |
+| 16036 | 751ecbc4 | `check-the-rest tls` | 87–41 | 68,920 | 0 | passed |
+| 16037 | 263833ca | `--story upgrade --previous (0.3.0) --tls` | 24–19 | 39,951 | 0 | **D70** |
+| 16038 | 23c6e13f | `--story upgrade --previous (0.3.0) --tls` | 257–87 | 52,911 | 0 | **D59 D61** |
 
 ### The first check of the whole
 
@@ -72,14 +81,32 @@ The tool is `audit/history/check-history`, unless another is named. `ALL` stands
 | 16109 | 44689259 | `--trains 5 --with depot-disk,damage-store --mostly power,trap --every 0.6 --flood 3000 --retention 10` | 223–155 | 8,392 | 53 | passed |
 | 16110 | 44689259 | `--trains 5 --with ALL --mostly power,trap --every 0.6 --tls` | 165–211 | 10,848 | 55 | passed |
 
+### The last check
+
+| seed | commit | options | load | writes | power cuts | result |
+|---|---|---|---|---|---|---|
+| 16201 | 23c6e13f | `--trains 5 --with ALL --mostly power,trap --every 0.6` | 19–314 | 7,862 | 52 | passed |
+| 16202 | 23c6e13f | `--trains 5 --with depot-disk,damage-outbox,flap --mostly power,trap --every 0.6 --tls` | 19–316 | 6,899 | 38 | passed |
+| 16203 | 23c6e13f | `--trains 5 --with ALL --mostly power,damage-log,cut-log,last-sector,damage-store --every 0.7 --retention 10 --reclaim-after 10` | 19–323 | 8,783 | 23 | passed |
+| 16204 | 23c6e13f | `--trains 5 --with ALL --mostly power,wipe,old,backup,runbook --every 0.7 --tls` | 19–355 | 10,225 | 12 | passed |
+| 16205 | 23c6e13f | `--trains 5 --with ALL --mostly power,eio,fsync,full,no-inodes --every 0.7` | 19–357 | 15,537 | 23 | passed |
+| 16206 | 23c6e13f | `--trains 5 --with ALL --without peerless-depot --mostly power,tunnel,partition --every 0.7 --retention 10 --reclaim-after 10 --tls` | 286–266 | 6,410 | 20 | passed |
+| 16207 | 23c6e13f | `--trains 5 --previous (0.3.0) --with depot-disk --mostly power,trap --every 0.6` | 286–285 | 7,418 | 39 | passed |
+| 16208 | 23c6e13f | `--trains 5 --with ALL --mostly power,damage-store,damage-outbox --every 0.6 --retention 10 --tls` | 286–245 | 20,550 | 23 | passed |
+| 16209 | 23c6e13f | `--trains 5 --with depot-disk,damage-store --mostly power,trap --every 0.6 --flood 3000 --retention 10` | 286–266 | 6,063 | 42 | passed |
+| 16210 | 23c6e13f | `--trains 5 --with ALL --mostly power,trap --every 0.6 --tls` | 286–266 | 6,780 | 33 | passed |
+
 ## Findings in the product
 
 1. **A train crashed while it packed parcels** (D28, in 16021). It joined parts of two parcels that had a gap between their ticks. Fixed in 5b9be567.
 2. **A read showed a value that the same replica had just replaced or deleted** (D1, in 16021). A wiped train served a record that had been put there since the wipe. It then restarted, took blind writes to that record, and went on serving the old value, 11 times in 12 s. This was a **wrong answer**. Fixed in fb23e695.
    Why that train wrote blind was not found, since nothing had damaged it. I guessed a kill during an install, and then a kill on a full disk. Twelve kills of the first kind and fourteen of the second all restarted as `offline`, so both guesses were wrong. It did have parked parcels, perhaps of its own earlier disk.
 3. **A depot and its train kept 1,814 writes unsettled at rest** (D58, in 16018). Nothing was lost. 79e6388b was aimed at it, and the seed then passed, but its author could not prove the cause from the logs.
-4. **A train crashed when it woke from a pause** (D28, in 16107). `UnsettledWrites.tick` read the clock twice, and a second between the readings emptied its queue. It is **not yet fixed**.
-5. **A wiped train denied its own confirmed write** (B19, by a script, at 44689259). Two old members had first met in a tunnel, so no depot knew that they were contacts. The known issues said that this needs a member that has only just joined. They now name this case too. **It remains:** the script fails at 100b3068 as well.
+4. **A train crashed when it woke from a pause** (D28, in 16107). `UnsettledWrites.tick` read the clock twice, and a second between the readings emptied its queue. Fixed in 62b1c4e9.
+5. **A wiped train denied its own confirmed write** (B19, by a script, at 44689259). Two old members had first met in a tunnel, so no depot knew that they were contacts. The known issues said that this needs a member that has only just joined. They now name this case too. **It remains:** the script failed at 100b3068 as well, and was not run later.
+6. **A rolling upgrade held up other replicas** (D59 and D61, in 16038). Bystanders were `catching-up` for up to 24 s, where 7 s are allowed, and one train had no confirmation for 9 s. I had started eleven fleets on ten cores, and the load was over 300. Restarts took up to 27 s, so each upgraded depot needed a snapshot.
+   Starvation is the likely cause, but that is not shown, and the run was not repeated. Nothing was lost or wrong, and the feature level rose. The same story kept those limits in 16005, 16031 and 16037, at lower loads.
+7. **The script of W4 failed at 751ecbc4:** a wiped train said 404 for its own confirmed write, at a depot that was cut off. It had passed at 2e99bae6. 94bc5f23 had fixed that by the time I saw it, and the script passes at 23c6e13f.
 
 ## Failures that were the checker's
 
@@ -88,10 +115,13 @@ The tool is `audit/history/check-history`, unless another is named. `ALL` stands
 - **16010 and 16013** did not tell the oracle that a new machine's disk is empty, so its 503s while `restoring` counted as refusals. Nothing else broke. They also revoked before they retired, against the runbook.
 - **16022** met the gap that [the last check](2027-01-06-fifth.md) left open. A store was damaged at 38 s, and its depot found that only at 128 s, in the next round. The oracle took its map during the refill for all that its blind writes could replace. The corrected oracle finds nothing in the same record. B16 in 16021 had the same cause, and there the corrected oracle still finds findings 1 and 2.
 - **16024** demanded `current` of depots that knew of writes which the cut-off depot had announced and not yet sent. They were right to say `catching-up`, and stopped when its new disk linked, 13 s later.
+- **16030** gave a depot a train's certificate, and never got going.
+- **16033** held every promise, and was then spoilt in 35 ways. The oracle caught all 35, but put one down to D14 where the spoiler expects D13, which fails the run. The oracle of before these changes does the same with that record.
+- **16037** reissued the depots' certificates without `--role depot`, so the feature level could not rise. For the same reason, the upgrades in 16026 and 16031 stayed at level 0.
 
 ## The scripts of earlier bugs
 
-Each ran once, in its default mode.
+Each ran in its default mode, once at each commit that is named.
 
 | bugs | commit | result |
 |---|---|---|
@@ -104,6 +134,9 @@ Each ran once, in its default mode.
 | S1 to S6, S8 to S13 | 32d83563 | Passed, with the project's own `rogue.py` in place of one that speaks link version 3. |
 | S7 | 32d83563 | **Failed** by judging 0 s after the files had changed, which is [that script's known fault](../changed-tests.md). |
 | L17 | 100b3068 | passed |
+| L1, L3 to L6, L13, L16, L20, W2, W3, W5 to W8, W10, F1, F3 | 751ecbc4 | passed again |
+| W4 | 751ecbc4, 23c6e13f | **Failed**, and passed after a fix: finding 7. |
+| F4 | 751ecbc4 | **Missed its case**, since the new depot now waits for the absent train's answer. It passed with the name retired first. |
 
 `audit/run wall_clocks_years_apart` passed at 100b3068, with libfaketime and the seed 16035.
 
@@ -127,4 +160,5 @@ This is [the page](../../docs/failure-model.md) as it stood at 44689259. It was 
 - The histories have no thief and no machine that is reverted with its memory (D66, D68). Folders of 0.1.0 and 0.2.0, and the feature level, were not checked (D64, D70).
 - The status does not say which writes are parked, so a confirmation by a peer that has parked writes is judged only by what survives.
 - When several disks are wiped in one round, nothing is demanded of the writes that no surviving replica was seen to hold.
+- The last ten histories ran at loads of up to 375, so their clients were slow and their rounds were stretched. The stories of replacement and of the cut-off depot last ran at d0c2b6e1.
 - The scripts of the C bugs, and all but one scenario of `audit/run`, were not run.
