@@ -43,6 +43,8 @@ public final class StateExchange implements StateFeature {
     /** Between two targets that are not urgent, and between two batches of the roster's changes to a train. */
     private static final long PACE_MILLIS = 500;
 
+    private record ToldTarget(Target target, long round) {}
+
     private final Environment env;
     private final Session session;
     private final ReplicaStateTracker tracker;
@@ -58,7 +60,7 @@ public final class StateExchange implements StateFeature {
 
     // What the peer has been told. The roster's revision is negative until the digests have crossed.
     private @Nullable Standing told;
-    private final Map<String, Target> toldTargets = new HashMap<>();
+    private final Map<String, ToldTarget> toldTargets = new HashMap<>();
     private long toldRoster = -1;
     private long toldAnswers;
     private long toldCalls;
@@ -87,6 +89,7 @@ public final class StateExchange implements StateFeature {
         if (env.isDepot()
                 && session.isDepot()
                 && !isLevel()
+                && !memory.backlogs().isAnyHeldBy(session.name())
                 && session.heard().missingFromMap() <= env.tuning().liveWrites()) {
             session.heard().allowGraceForFirstMap();
         }
@@ -215,6 +218,11 @@ public final class StateExchange implements StateFeature {
     }
 
     @Override
+    public boolean isDated() {
+        return theirs != null;
+    }
+
+    @Override
     public boolean isUploadAwaitedSince(long millis) {
         return false;
     }
@@ -283,17 +291,20 @@ public final class StateExchange implements StateFeature {
         for (int i = 0; i < targets.size(); i++) {
             int index = (turn + i) % targets.size();
             Target target = targets.get(index);
-            Target before = toldTargets.get(target.holder());
-            if (isFirstHand(target.holder()) || target.equals(before)) {
+            long round = memory.backlogs().roundOf(target);
+            ToldTarget before = toldTargets.get(target.holder());
+            if (isFirstHand(target.holder()) || (before != null && target.equals(before.target()))) {
                 continue;
             }
-            boolean isUrgent = before == null ? session.isDepot() : before.sequence() != target.sequence();
+            boolean isUrgent = before == null
+                    ? session.isDepot()
+                    : before.target().sequence() != target.sequence() || (session.isDepot() && before.round() != round);
             boolean isDue = env.nowMillis() >= nextTargetMillis
                     && memory.backlogs().ageMillis(target) >= LASTING_MILLIS
                     && session.link().isWritable();
             if (isUrgent || isDue) {
                 session.link().send(new Unmet(target));
-                toldTargets.put(target.holder(), target);
+                toldTargets.put(target.holder(), new ToldTarget(target, round));
                 nextTargetMillis = env.nowMillis() + PACE_MILLIS;
             }
         }
@@ -353,6 +364,7 @@ public final class StateExchange implements StateFeature {
     private boolean isNewsToDepot(Lag lag) {
         return switch (lag.kind()) {
             case NAMED -> false;
+            case UNDATED -> theirs != null && !isFirstHand(lag.source());
             case QUEUED -> !isFirstHand(lag.source());
             case RELAYED -> !lag.source().equals(session.name()) && lag.told().hops() <= UpstreamLag.MAX_HOPS;
         };

@@ -202,6 +202,11 @@ final class PreviousStates implements StateFeature {
     }
 
     @Override
+    public boolean isDated() {
+        return false;
+    }
+
+    @Override
     public boolean isUploadAwaitedSince(long millis) {
         return PreviousMembers.isUploadingSince(session, env.nowMillis() - millis);
     }

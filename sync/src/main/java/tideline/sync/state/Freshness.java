@@ -69,9 +69,14 @@ final class Freshness {
         if (!env.isDepot()) {
             return List.of();
         }
+        List<String> undated = around.depots().stream()
+                .filter(depot -> !depot.state().isDated())
+                .map(LinkedPeer::name)
+                .toList();
         List<Lag> lags = new ArrayList<>();
         for (Target target : backlogs.all()) {
-            lags.add(new Lag(Lag.Kind.NAMED, target.holder(), new UpstreamLag(backlogs.witnessOf(target), 1)));
+            Lag.Kind kind = undated.contains(target.holder()) ? Lag.Kind.UNDATED : Lag.Kind.NAMED;
+            lags.add(new Lag(kind, target.holder(), new UpstreamLag(backlogs.witnessOf(target), 1)));
         }
         for (LinkedPeer depot : around.depots()) {
             PeerAnnouncements heard = depot.heard();

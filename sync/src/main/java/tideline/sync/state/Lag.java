@@ -12,6 +12,9 @@ public record Lag(Kind kind, String source, UpstreamLag told) {
         /** Writes that the source has announced. */
         NAMED,
 
+        /** The same, from a source that has not said which edition of its entry it is at. Others may take its target for lapsed. */
+        UNDATED,
+
         /** The source's heartbeats are queued behind data, so it may hold more than anybody can name. */
         QUEUED,
 

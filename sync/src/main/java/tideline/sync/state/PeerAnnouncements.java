@@ -168,6 +168,10 @@ public final class PeerAnnouncements {
         keepIfDue(announcement.newest(), Long.MIN_VALUE);
     }
 
+    boolean hasYieldedTarget() {
+        return dueSequence >= 0;
+    }
+
     /** A map that must become a target: one that has just fallen due, or the last again if its holder's entry has changed. */
     @Nullable
     ClockMap takeTarget(long heardMillis, long sequence) {

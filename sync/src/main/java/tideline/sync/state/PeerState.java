@@ -17,6 +17,9 @@ public interface PeerState {
     /** See {@link tideline.sync.wire.Target#sequence}. */
     long sequence();
 
+    /** Whether the peer has said what its sequence is. Until then that is a guess. */
+    boolean isDated();
+
     /** Whether this is a train that cannot answer a roll call, was linked at about that time, and has yet to upload. */
     boolean isUploadAwaitedSince(long millis);
 }

@@ -226,9 +226,13 @@ public final class StateMemory {
         for (LinkedPeer depot : linked) {
             lastHeardMillis = Math.max(lastHeardMillis, depot.heardMillis());
             long sequence = depot.state().sequence();
+            boolean isFirst = !depot.heard().hasYieldedTarget();
             if (depot.heard().takeTarget(depot.heardMillis(), sequence) instanceof ClockMap due
                     && !depot.isSuperseded()) {
                 backlogs.replace(new Target(depot.name(), sequence, depot.certificate(), due));
+                if (isFirst) {
+                    backlogs.startRound(depot.name());
+                }
                 noteOwnWrites(depot, due.notPlainlyIn(env.newest()).writtenBy(env.name(), env.lineage()));
             }
             if (depot.state().hasGivenWord()) {

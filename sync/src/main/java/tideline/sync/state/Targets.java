@@ -24,6 +24,7 @@ public final class Targets {
 
         final long sinceMillis;
         int firstUnreadable;
+        long round;
 
         Unmet(Target target, long sinceMillis) {
             this.target = target;
@@ -37,6 +38,7 @@ public final class Targets {
     private final SortedMap<String, Unmet> byHolder = new TreeMap<>();
     private @Nullable List<Target> all;
     private long revision;
+    private long rounds;
 
     Targets(Environment env, Roster roster, TrackedMap readable, List<Target> saved) {
         this.env = env;
@@ -72,6 +74,17 @@ public final class Targets {
     /** For how long its holder has had some target here. */
     public long ageMillis(Target target) {
         return byHolder.get(target.holder()) instanceof Unmet unmet ? env.nowMillis() - unmet.sinceMillis : 0;
+    }
+
+    /** Changes when the holder has come back on a new link. What it then holds is a new backlog, which must be told at once. */
+    public long roundOf(Target target) {
+        return byHolder.get(target.holder()) instanceof Unmet unmet ? unmet.round : 0;
+    }
+
+    void startRound(String holder) {
+        if (byHolder.get(holder) instanceof Unmet unmet) {
+            unmet.round = ++rounds;
+        }
     }
 
     /** One write that was not readable at the last review. */
