@@ -75,7 +75,7 @@ public final class LogMaintenance {
         boolean diskIsFull = isLastResort(needsRoom, holdsSnapshots);
         long wallMillis = env.steadyWallMillis();
         // A lease for an absent peer must not keep a store in use that is known to be wrong.
-        long leasedFrom = Math.max(leases.leasedFrom(), cutThrough);
+        long leasedFrom = env.log().extent().start() < cutThrough ? Long.MAX_VALUE : leases.leasedFrom();
         Log log = env.log();
         long retentionMillis = log.limits().retentionMillis();
         long cutMillis = wallMillis + (log.extent().start() < cutThrough ? retentionMillis : 0);
