@@ -1,6 +1,6 @@
 # Verdicts on the changed fault tests
 
-These are by a model that wrote none of the code or of its tests. They cover 2329f324 to e1264485.
+These are by a model that wrote none of the code or of its tests. They cover 2329f324 to c3444917.
 
 **Most replacements are as strict, or differ as the design intends. Some are not.** One hid a lost write, which is now mended. Two hide wrong
 answers that 2329f324 did not give, one hides a stall, and the simulated operator can hide others.
@@ -68,6 +68,8 @@ All of these pass on the new code, and are in the suite again.
 | The stories retire before they revoke, and record a new machine's disk as empty. | Accepted. That is the runbook's order. |
 | `DefinedTwiceTest.anHonestClockKeepsItsName…` asks for the writer's name and not the same tags. | Accepted, since a fork is reissued. |
 | The two runbook tests about going back now follow the replacement of a depot. | Accepted. The faults and assertions are the same. |
+| A reverted train is repaired at healing, and gets other clients' writes only once it holds the first branch. | Accepted by reading. Otherwise the run made forks that its ledger forbids. So no random run forks a contended record, or reads a forked store before it is replaced. |
+| The check's foreign depot has a depot's name, and its upgrade gives `--role depot`. | Accepted. Both were errors of set-up, and the upgrade now also demands that the feature level rises. |
 | `upgrade.rig` no longer goes back. | Accepted. It also lost the cut and the kills that went with those steps. |
 
 ## Smaller points
