@@ -23,6 +23,7 @@ What older pages call a *removal* is now a tombstone.
 - [What a train must prove](signatures.md)
 - [Forks in place of disputes](forks.md). It **supersedes** [disputed tags](disputed-tags.md).
 - [A release to upgrade from, and messages that can grow](link-features.md)
+- [Random seeds that still fail](failing-seeds.md)
 - [What custody costs](cost-of-custody.md)
 - [The tests that it changed, and the verdicts on them](changed-tests)
 
