@@ -6,7 +6,7 @@ Every run is here, with the failed and the invalid ones. A seed was run twice on
 
 **In short.** At **23c6e13f, ten fresh histories with 305 power cuts all passed.** They lost no write, gave no wrong answer, and needed no `accept-loss`. The last rolling upgrade **failed on its time limits**, on an overloaded machine (finding 6).
 An earlier ten, with 369 power cuts, had one failure: a crash. Other runs found another crash, a wrong answer, and writes that never settled. All four have fixes. A script showed a second **wrong answer, which remains** (finding 5).
-Fixes that landed after 23c6e13f were not checked.
+Six fixes landed after 23c6e13f, and have had only [three runs](#three-runs-on-the-last-code).
 
 ## The runs
 
@@ -162,3 +162,15 @@ This is [the page](../../docs/failure-model.md) as it stood at 44689259. It was 
 - When several disks are wiped in one round, nothing is demanded of the writes that no surviving replica was seen to hold.
 - The last ten histories ran at loads of up to 375, so their clients were slow and their rounds were stretched. The stories of replacement and of the cut-off depot last ran at d0c2b6e1.
 - The scripts of the C bugs, and all but one scenario of `audit/run`, were not run.
+
+## Three runs on the last code
+
+These used the same checker on the code of 353a4e9b, at a load of about 40. They were started by an author of a small part of that code, and no others were made.
+
+| seed | options | power cuts | result |
+|---|---|---|---|
+| 16301 | `--trains 5 --with ALL --mostly power,trap --every 0.6 --tls` | 64 | passed |
+| 16302 | `--trains 5 --with ALL --mostly power,wipe,old,backup,runbook --every 0.7 --tls` | 20 | passed |
+| 16038 | `--story upgrade --previous (0.3.0) --tls` | 0 | passed |
+
+The last repeats the upgrade that failed its time limits, once, to see whether overload was the cause. No bystander was behind for more than 0.7 s, against 24 s then. That supports the guess, but the code differs too, and the failure stands on the record.
