@@ -28,7 +28,9 @@ import tideline.sync.host.Loop;
 
 @AnalyzeClasses(packages = "tideline", importOptions = ImportOption.DoNotIncludeTests.class)
 class LayeringTest {
-    private static final String[] SIMULATED = {"tideline.clock..", "tideline.log..", "tideline.sync.."};
+    private static final String[] SIMULATED = {
+        "tideline.clock..", "tideline.log..", "tideline.sync..", "tideline.files.."
+    };
 
     /** Maven keeps the modules in order, but sees nothing inside one. */
     @ArchTest
@@ -103,7 +105,7 @@ class LayeringTest {
     @ArchTest
     static final ArchRule theProtocolIsHandedItsDiskAndNetwork = noClasses()
             .that()
-            .resideInAnyPackage("tideline.clock..", "tideline.sync..")
+            .resideInAnyPackage("tideline.clock..", "tideline.sync..", "tideline.files..")
             .should()
             .dependOnClassesThat()
             .resideInAnyPackage(

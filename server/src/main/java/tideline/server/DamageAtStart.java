@@ -18,6 +18,7 @@ import tideline.server.disk.Quarantine;
 import tideline.store.api.StoreDamagedException;
 import tideline.store.rocks.TableEnds;
 import tideline.store.rocks.TableRemains;
+import tideline.sync.grant.GrantReissue.LogWithdrawnException;
 
 /** Repairs or sets aside what a start cannot use. Nothing here deletes a write. */
 final class DamageAtStart {
@@ -45,6 +46,11 @@ final class DamageAtStart {
     }
 
     void mendLog(LogDamagedException damage) throws IOException {
+        if (damage instanceof LogWithdrawnException) {
+            LOG.warn("{}; starting a new log", damage.getMessage());
+            replaceLog();
+            return;
+        }
         int repaired;
         try {
             repaired = ByteRepair.mend(new FileDisk(folder.log()));
@@ -92,7 +98,12 @@ final class DamageAtStart {
             throw damage;
         }
         mendings++;
-        LOG.error("{}; setting the store aside, to be rebuilt", damage.getMessage());
+        if (Quarantine.isCondemned(folder.store())) {
+            // The reason was logged when it was given up, and need not be damage.
+            LOG.warn("the store was given up; starting a new store");
+        } else {
+            LOG.error("{}; setting the store aside, to be rebuilt", damage.getMessage());
+        }
         UnloggedWrites.await(folder, TableRemains.tablesIn(folder.store()));
         folder.quarantine().takeStore(folder.store());
     }
@@ -105,8 +116,12 @@ final class DamageAtStart {
     }
 
     private void setLogAside(String problem) throws IOException {
-        mendings++;
         LOG.error("{}; setting the log aside, to take back what can be read", problem);
+        replaceLog();
+    }
+
+    private void replaceLog() throws IOException {
+        mendings++;
         // The new log gives the same positions to other writes.
         Files.deleteIfExists(folder.runs());
         folder.quarantine().takeLog(folder.log());

@@ -69,8 +69,15 @@ final class Model {
             body.add(rivals.getFirst().field());
             Event winner = events.get(rivals.getFirst().tag());
             for (Value loser : rivals.subList(1, rivals.size())) {
-                long stamp = events.get(loser.tag()).stamp();
-                conflicts.add(new Merged.Conflict(loser.field(), loser.tag(), stamp, winner.tag(), winner.stamp()));
+                Event lost = events.get(loser.tag());
+                conflicts.add(new Merged.Conflict(
+                        loser.field(),
+                        loser.tag(),
+                        lost.stamp(),
+                        lost.edit().author(),
+                        winner.tag(),
+                        winner.stamp(),
+                        winner.edit().author()));
             }
         }
         return values.isEmpty()
@@ -79,6 +86,7 @@ final class Model {
                         key,
                         values.getFirst().tag(),
                         events.get(values.getFirst().tag()).stamp(),
+                        events.get(values.getFirst().tag()).edit().author(),
                         body,
                         conflicts);
     }

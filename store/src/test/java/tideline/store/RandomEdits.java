@@ -50,7 +50,8 @@ public final class RandomEdits {
                         .map(Merged.Conflict::tag)
                         .filter(_ -> random.nextInt(4) == 0)
                         .toList();
-        return new Edit(op, random.nextInt(5) == 0 ? Merge.LATEST : Merge.KEEP, key, fields, resolves);
+        return new Edit(op, random.nextInt(5) == 0 ? Merge.LATEST : Merge.KEEP, key, fields, resolves)
+                .withAuthor(fields.hashCode() % 3 == 0 ? null : "user" + fields.hashCode() % 10);
     }
 
     /** Makes some values so long that a few of them need an overflow, and a few more make a large record. */
@@ -62,7 +63,7 @@ public final class RandomEdits {
                                 field.name(),
                                 '"' + (random.nextInt(1000, 9999) + " ").repeat(random.nextInt(70_000)) + '"'))
                 .toList();
-        return new Edit(edit.op(), edit.merge(), edit.key(), fields, edit.resolves());
+        return new Edit(edit.op(), edit.merge(), edit.key(), fields, edit.resolves()).withAuthor(edit.author());
     }
 
     private static String value(Random random) {

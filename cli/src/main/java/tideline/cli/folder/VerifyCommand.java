@@ -67,12 +67,13 @@ public final class VerifyCommand implements Callable<Integer> {
         try (InputStream in = input.open();
                 var progress = input.meter("checking")) {
             counts.put("bytes", 0L);
-            new BackupReader(in, bytes -> {
+            return new BackupReader(in, bytes -> {
                         counts.merge("bytes", (long) bytes.length, Long::sum);
                         progress.advance(bytes.length);
                     })
-                    .readToEnd();
-            return List.of();
+                    .readToEnd().stream()
+                            .map(file -> "the file " + file + " was already damaged when it was saved")
+                            .toList();
         } catch (BackupReader.Unsound damage) {
             return List.of(String.valueOf(damage.getMessage()));
         }

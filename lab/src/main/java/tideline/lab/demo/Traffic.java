@@ -7,6 +7,7 @@ import java.util.concurrent.atomic.LongAdder;
 import tideline.lab.fleet.ReplicaProcess;
 import tideline.lab.measure.FixedRateCalls;
 import tideline.lab.workload.LoadGenerator;
+import tideline.lab.workload.RecordShape;
 import tideline.lab.workload.Workload;
 import tideline.record.Edit;
 
@@ -23,7 +24,7 @@ final class Traffic {
 
     Traffic(List<ReplicaProcess> replicas, long seed, int writesPerSecond) {
         this.replicas = replicas;
-        this.workload = new Workload(seed, ASSETS);
+        this.workload = new Workload(seed, ASSETS, RecordShape.LINES);
         this.batchWrites = Math.clamp(writesPerSecond / BATCHES_PER_SECOND / replicas.size(), 1, 10_000);
     }
 

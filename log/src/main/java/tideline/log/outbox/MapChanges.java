@@ -1,6 +1,7 @@
 package tideline.log.outbox;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
@@ -17,7 +18,7 @@ import tideline.clock.Tag;
  * <p>A size of 0 means the same map. A changed head is {@code 2 * rise + 1} if it follows the previous changed head, and
  * otherwise {@code 2 * rise + 2} and the number of unchanged heads between the two. A rise of 0 drops the head.
  */
-final class MapChanges {
+public final class MapChanges {
     private static final int FEW = 8;
 
     private MapChanges() {}
@@ -36,7 +37,7 @@ final class MapChanges {
         return differences + map.size() - i + base.size() - j <= FEW;
     }
 
-    static void write(ClockMap map, ClockMap base, ByteWriter out) {
+    public static void write(ClockMap map, ClockMap base, ByteWriter out) {
         if (map.equals(base)) {
             out.varLong(0);
             return;
@@ -68,28 +69,23 @@ final class MapChanges {
     }
 
     /** Returns {@code base} itself if nothing has changed. */
-    static ClockMap read(ClockMap base, ByteReader from) {
+    public static ClockMap read(ClockMap base, ByteReader from) {
         byte[] bytes = from.sized();
         if (bytes.length == 0) {
             return base;
         }
         var in = new ByteReader(bytes);
-        List<Tag> old = base.heads();
-        List<Tag> heads = new ArrayList<>(old.size());
+        long[] ticks = new long[base.size()];
+        Arrays.setAll(ticks, base::tick);
         int next = 0;
         for (long code; (code = in.upTo(2 * ByteReader.MAX_TICK + 2)) != 0; next++) {
-            int unchanged = code % 2 == 0 ? (int) in.upTo(old.size()) : 0;
-            MalformedException.unless(next + unchanged < old.size(), "a map changes a head that its base lacks");
-            heads.addAll(old.subList(next, next + unchanged));
-            next += unchanged;
+            next += code % 2 == 0 ? (int) in.upTo(ticks.length) : 0;
+            MalformedException.unless(next < ticks.length, "a map changes a head that its base lacks");
             long rise = (code - 1) / 2;
-            if (rise > 0) {
-                MalformedException.unless(base.tick(next) + rise <= ByteReader.MAX_TICK, "a tick is too large");
-                heads.add(new Tag(base.clock(next), base.tick(next) + rise));
-            }
+            MalformedException.unless(ticks[next] + rise <= ByteReader.MAX_TICK, "a tick is too large");
+            ticks[next] = rise == 0 ? 0 : ticks[next] + rise;
         }
-        heads.addAll(old.subList(next, old.size()));
-        ClockMap map = ClockMap.of(heads).union(ClockMap.readFrom(in));
+        ClockMap map = base.withTicks(ticks).union(ClockMap.readFrom(in));
         in.expectEnd();
         return map;
     }

@@ -12,6 +12,7 @@ import tideline.clock.Lineage;
 import tideline.log.Log;
 import tideline.query.segment.IndexFailure;
 import tideline.store.RocksStore;
+import tideline.store.api.StoreScope;
 import tideline.store.work.StoreHost;
 
 /** Decides when one index is joined, tidied, saved and built, and what becomes of it after a failure. Thread-safe. */
@@ -74,7 +75,7 @@ final class IndexMaintainer {
 
     /** Goes on from the files of an earlier run, if they are of use. Nothing may be writing to the store yet. */
     void resume(Lineage lineage, Lock replayTurn) {
-        if (checkpoint.load() instanceof IndexState state
+        if (checkpoint.load(store.scope()) instanceof IndexState state
                 && LogReplay.between(state.map(), store.applied(), log, lineage, replayTurn)
                         instanceof LogReplay since) {
             index.resume(state, since);
@@ -119,13 +120,14 @@ final class IndexMaintainer {
         boolean isCheckpointDue = isCheckpointDue(isHurried);
         hasUnloggedWork &= !isCheckpointDue;
         return attempt(() -> {
+            StoreScope scope = store.scope();
             index.changes().sift();
             if (isCheckpointDue
                     || index.changes().heapBytes() >= (isHurried ? space.batchBytes() : worthJoiningBytes())) {
                 index.read(store::view).close();
             }
             if (isCheckpointDue) {
-                save();
+                save(scope);
             }
             return rewriter.step(isHurried);
         });
@@ -202,8 +204,9 @@ final class IndexMaintainer {
     /** Saves it, so that the next start has nothing to replay. No query may be under way. */
     void close() {
         attempt(() -> {
+            StoreScope scope = store.scope();
             index.read(store::view).close();
-            save();
+            save(scope);
             return true;
         });
         index.folder().close();
@@ -222,10 +225,11 @@ final class IndexMaintainer {
                 || hasUnloggedWork;
     }
 
-    private void save() {
+    /** @param scope the store's, from before the index was brought level with it */
+    private void save(StoreScope scope) {
         saved = new Saved(host.nanoTime(), log.extent().end());
         try {
-            checkpoint.save(index.hold());
+            checkpoint.save(index.hold(), scope);
         } catch (IndexFailure failure) {
             // The index itself is sound. If it runs out of room too, it will find that out.
             LOG.debug("no checkpoint was taken: {}", failure.getMessage());

@@ -26,8 +26,12 @@ final class FieldNameLists {
     private int listed;
     private long listedBytes;
 
-    /** @param in reads from {@code text} */
-    FieldNameLists(byte[] text, ByteReader in) {
+    /**
+     * @param in reads from {@code text}
+     * @param spelt the names that count as spelt already
+     */
+    FieldNameLists(byte[] text, ByteReader in, List<String> spelt) {
+        known.addAll(spelt);
         this.text = text;
         this.in = in;
     }
@@ -36,7 +40,8 @@ final class FieldNameLists {
         final ByteWriter out;
         private final Map<String, Integer> known = new HashMap<>();
 
-        Writer(ByteWriter out) {
+        Writer(ByteWriter out, List<String> spelt) {
+            spelt.forEach(name -> known.put(name, known.size()));
             this.out = out;
         }
 

@@ -1,8 +1,10 @@
 package tideline.record.origin;
 
+import java.util.HashMap;
 import java.util.List;
-import java.util.function.ToLongFunction;
-import tideline.clock.LongTable;
+import java.util.Map;
+import java.util.function.Function;
+import tideline.clock.Rank;
 import tideline.clock.Stamps;
 import tideline.clock.WallTime;
 import tideline.record.Edit;
@@ -25,49 +27,46 @@ public final class StampChooser {
      * Those others, by a hash of the key. The merge rules need a clock's stamps to rise within a record, and the record
      * itself forgets a value once that is deleted.
      */
-    private LongTable givenAhead = new LongTable(0);
-
-    private int remembered;
+    private final Map<Long, Rank> givenAhead = new HashMap<>();
 
     /** Whether it remembers all that it should, so that the writer had better open another clock. */
     public boolean isSpent() {
-        return remembered >= MOST_REMEMBERED;
+        return givenAhead.size() >= MOST_REMEMBERED;
     }
 
     public StampChooser copy() {
         var copy = new StampChooser();
         copy.last = last;
-        copy.givenAhead = givenAhead.copy();
-        copy.remembered = remembered;
+        copy.givenAhead.putAll(givenAhead);
         return copy;
     }
 
     /** @param highestStamp of all the writes that are held */
-    public long[] outrankingAll(int edits, long highestStamp, long wallMillis) {
-        long[] stamps = new long[edits];
+    public Rank[] outrankingAll(int edits, long highestStamp, long wallMillis) {
+        var ranks = new Rank[edits];
         for (int i = 0; i < edits; i++) {
-            stamps[i] = Stamps.next(i == 0 ? highestStamp : stamps[i - 1], wallMillis);
-            last = Math.max(last, stamps[i]);
+            ranks[i] = Rank.of(Stamps.next(i == 0 ? highestStamp : ranks[i - 1].stamp(), wallMillis));
+            last = Math.max(last, ranks[i].stamp());
         }
-        return stamps;
+        return ranks;
     }
 
-    /** @param highestIn the highest stamp of a record as it is held */
-    public long[] outrankingEach(List<Edit> edits, ToLongFunction<Key> highestIn, WallTime now) {
-        long[] stamps = new long[edits.size()];
-        for (int i = 0; i < stamps.length; i++) {
+    /** @param highestIn the highest rank of a record as it is held */
+    public Rank[] outrankingEach(List<Edit> edits, Function<Key, Rank> highestIn, WallTime now) {
+        var ranks = new Rank[edits.size()];
+        for (int i = 0; i < ranks.length; i++) {
             Key key = edits.get(i).key();
             long hash = hashOf(key);
-            long held = Math.max(highestIn.applyAsLong(key), givenAhead.get(hash));
-            if (held > last && now.isFarBehind(held)) {
-                stamps[i] = Stamps.nextAfterFarAhead(held, now);
-                remembered += givenAhead.raise(hash, stamps[i]) == 0 ? 1 : 0;
+            Rank held = highestIn.apply(key).max(givenAhead.getOrDefault(hash, Rank.LOWEST));
+            if (held.stamp() > last && now.isBehind(held.stamp())) {
+                ranks[i] = held.next(now);
+                givenAhead.put(hash, ranks[i]);
             } else {
-                stamps[i] = Stamps.next(Math.max(last, held), now.millis());
-                last = stamps[i];
+                last = Stamps.next(Math.max(last, held.stamp()), now.millis());
+                ranks[i] = Rank.of(last);
             }
         }
-        return stamps;
+        return ranks;
     }
 
     /** FNV-1a. Short ids often share a {@code hashCode}, and one would then follow the other's stamp. */

@@ -125,6 +125,7 @@ class WriteRemainsTest {
                 .filter(_ -> op != Op.DELETE && random.nextBoolean())
                 .map(name -> op == Op.PATCH && random.nextInt(3) == 0 ? Field.tombstone(name) : Field.of(name, "" + n))
                 .toList();
-        return new Edit(op, random.nextBoolean() ? Merge.KEEP : Merge.LATEST, KEY, fields, List.of());
+        return new Edit(op, random.nextBoolean() ? Merge.KEEP : Merge.LATEST, KEY, fields, List.of())
+                .withAuthor("user" + n);
     }
 }

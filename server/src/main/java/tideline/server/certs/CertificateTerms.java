@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tideline.record.range.RangeSet;
 import tideline.sync.model.Role;
 
 /**
@@ -16,8 +17,9 @@ import tideline.sync.model.Role;
  *
  * @param role null if it states none, as those of release 0.3.0 and earlier do not
  * @param hosts the further names by which HTTPS clients may know the replica
+ * @param grant the records that the replica may hold and write
  */
-public record CertificateTerms(@Nullable Role role, List<String> hosts, Duration validity) {
+public record CertificateTerms(@Nullable Role role, List<String> hosts, Duration validity, RangeSet grant) {
     /** A train's wall clock may be well behind that of the machine which issues its certificate. */
     static final Duration BACKDATING = Duration.ofDays(30);
 
@@ -27,7 +29,7 @@ public record CertificateTerms(@Nullable Role role, List<String> hosts, Duration
     private static final Duration USUAL_VALIDITY = Duration.ofDays(730);
 
     /** Of a certificate that was issued without a role, and of which no copy is left. */
-    static final CertificateTerms UNKNOWN = new CertificateTerms(null, List.of(), USUAL_VALIDITY);
+    static final CertificateTerms UNKNOWN = new CertificateTerms(null, List.of(), USUAL_VALIDITY, RangeSet.ALL);
 
     // The kinds of alternative name, as X.509 numbers them.
     private static final int DNS_NAME = 2;
@@ -38,17 +40,26 @@ public record CertificateTerms(@Nullable Role role, List<String> hosts, Duration
     public record Request(
             @Nullable Role role,
             @Nullable List<String> hosts,
-            @Nullable Duration validity) {
+            @Nullable Duration validity,
+            @Nullable RangeSet grant) {
+        public Request(@Nullable Role role, @Nullable List<String> hosts, @Nullable Duration validity) {
+            this(role, hosts, validity, null);
+        }
+
         /** @param last null for a new name */
         CertificateTerms resolve(String name, @Nullable CertificateTerms last) {
             CertificateTerms kept = last != null
                     ? last
                     : new CertificateTerms(
-                            name.startsWith("depot") ? Role.DEPOT : Role.TRAIN, List.of(), USUAL_VALIDITY);
+                            name.startsWith("depot") ? Role.DEPOT : Role.TRAIN,
+                            List.of(),
+                            USUAL_VALIDITY,
+                            RangeSet.ALL);
             return new CertificateTerms(
                     role != null ? role : kept.role,
                     Objects.requireNonNullElse(hosts, kept.hosts),
-                    Objects.requireNonNullElse(validity, kept.validity));
+                    Objects.requireNonNullElse(validity, kept.validity),
+                    Objects.requireNonNullElse(grant, kept.grant));
         }
     }
 
@@ -60,7 +71,11 @@ public record CertificateTerms(@Nullable Role role, List<String> hosts, Duration
         Duration validity = Duration.between(
                 certificate.getNotBefore().toInstant().plus(BACKDATING),
                 certificate.getNotAfter().toInstant());
-        return new CertificateTerms(roleIn(certificate), hosts, validity.isPositive() ? validity : USUAL_VALIDITY);
+        return new CertificateTerms(
+                roleIn(certificate),
+                hosts,
+                validity.isPositive() ? validity : USUAL_VALIDITY,
+                GrantExtension.in(certificate));
     }
 
     public static @Nullable Role roleIn(X509Certificate certificate) throws CertificateException {

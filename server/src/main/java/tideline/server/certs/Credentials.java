@@ -52,7 +52,8 @@ public final class Credentials {
     public Credentials(Path dir, String name, Predicate<X509Certificate> isRevokedElsewhere)
             throws IOException, GeneralSecurityException {
         authorities = Pem.readCertificates(dir.resolve(Pem.AUTHORITY));
-        certificate = Pem.readCertificates(dir.resolve(Pem.CERTIFICATE)).getFirst();
+        List<X509Certificate> own = Pem.readCertificates(dir.resolve(Pem.CERTIFICATE));
+        certificate = own.getFirst();
         revocations = Pem.readRevocations(dir.resolve(Pem.REVOKED));
         PrivateKey key =
                 Pem.readKey(dir.resolve(Pem.KEY), certificate.getPublicKey().getAlgorithm());
@@ -78,7 +79,9 @@ public final class Credentials {
                 .trustManager(peerTrust)
                 .endpointIdentificationAlgorithm(null)
                 .protocols(TLS_1_3));
-        https = forHttps(SslContextBuilder.forServer(key, certificate));
+        // A certificate with a grant is followed by one that HTTPS clients accept.
+        https = forHttps(
+                SslContextBuilder.forServer(key, signatures.self().grant().isAll() ? certificate : own.getLast()));
     }
 
     public SslContext accepting() {
@@ -114,7 +117,8 @@ public final class Credentials {
     }
 
     public static Signatures.Signer holderOf(X509Certificate certificate) throws CertificateException {
-        return new Signatures.Signer(nameIn(certificate), CertificateTerms.roleIn(certificate));
+        return new Signatures.Signer(
+                nameIn(certificate), CertificateTerms.roleIn(certificate), GrantExtension.in(certificate));
     }
 
     /** The replica that a certificate stands for: its subject's common name. */

@@ -39,6 +39,7 @@ public final class OutboxAudit {
     private boolean mayLoseWrites;
     private long readThrough;
     private long checkedBytes;
+    private long checkedEnd;
     private @Nullable ClockMap checkedNewest;
     private ClockMap checkedShown = ClockMap.EMPTY;
 
@@ -98,8 +99,10 @@ public final class OutboxAudit {
         }
         checkedNewest = newest;
         checkedShown = shown;
-        if (outbox.sizeBytes() != checkedBytes) {
-            checkReleased(outbox.sizeBytes() < checkedBytes);
+        // One step may put a copy in the place of a parcel, and leave the size as it was.
+        if (outbox.sizeBytes() != checkedBytes || outbox.end() != checkedEnd) {
+            checkReleased(outbox.sizeBytes() <= checkedBytes || mayLoseWrites);
+            checkedEnd = outbox.end();
             checkedBytes = outbox.sizeBytes();
         }
         checkCustody(held);

@@ -10,6 +10,7 @@ import tideline.sync.wire.Message;
 import tideline.sync.wire.Message.CommonHeads;
 import tideline.sync.wire.Message.Heartbeat;
 import tideline.sync.wire.Message.MapAnnouncement;
+import tideline.sync.wire.ScopeMessage;
 import tideline.sync.wire.StateMessage;
 
 /**
@@ -47,6 +48,7 @@ public final class PeerClaims {
     private boolean awaitsTargets;
 
     private boolean hasHadStanding;
+    private boolean isPeerScoped;
     private boolean vouched;
 
     PeerClaims(Role ownRole, String peerName, Role peerRole, BooleanSupplier mayHaveLapsed) {
@@ -61,14 +63,13 @@ public final class PeerClaims {
         heardMillis = nowMillis;
     }
 
-    /** @param isLive whether it is a map from a depot that is not level to another, whose writes have the grace of live ones */
-    public void heard(TappedMessage tapped, boolean isLive, long nowMillis) {
+    public void heard(TappedMessage tapped, long nowMillis) {
         Message message = tapped.message();
         WriteSet announced = tapped.announced();
         if (message instanceof MapAnnouncement announcement) {
-            boolean vouches = !announcement.restoring();
+            boolean vouches = !announcement.restoring() && !isPeerScoped;
             isPeersMapMarked = announcement.restoring();
-            boolean isBacklog = !greeted && !isLive;
+            boolean isBacklog = !greeted;
             owed.add(new Owed(announced, nowMillis + (isBacklog ? 0 : GRACE_MILLIS), false, vouches));
             backlog = isBacklog ? announced : backlog;
             greeted = true;
@@ -86,6 +87,7 @@ public final class PeerClaims {
                 || (awaitsTargets && !(message instanceof StateMessage.Listings));
         hasHadStanding |= message instanceof StateMessage.Standing;
         up |= message instanceof CommonHeads;
+        isPeerScoped |= message instanceof ScopeMessage.Declared;
     }
 
     public void said(Message message) {

@@ -29,6 +29,7 @@ import tideline.simulator.model.StoreContents;
 import tideline.simulator.model.Violation;
 import tideline.simulator.time.VirtualBackground;
 import tideline.store.RocksStore;
+import tideline.store.api.RangeView;
 import tideline.store.api.View;
 import tideline.testkit.MemoryDisk;
 
@@ -156,7 +157,8 @@ public final class QueryAudit {
     private final class Views implements ViewSource {
         @Override
         public View open() {
-            return random.nextInt(20) == 0 ? store.lastingView() : store.view();
+            View view = random.nextInt(20) == 0 ? store.lastingView() : store.view();
+            return RangeView.unlessAll(view, view.scope().held());
         }
 
         @Override

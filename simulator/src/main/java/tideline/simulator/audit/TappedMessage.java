@@ -1,5 +1,6 @@
 package tideline.simulator.audit;
 
+import java.util.function.BooleanSupplier;
 import tideline.simulator.model.WriteSet;
 import tideline.sync.wire.Message;
 
@@ -10,7 +11,8 @@ import tideline.sync.wire.Message;
  * @param lacked a backlog that it was owed by a third depot
  */
 public record TappedMessage(Message message, WriteSet announced, Lacked lacked) {
-    public record Lacked(String holder, WriteSet writes) {
-        public static final Lacked NOTHING = new Lacked("", WriteSet.EMPTY);
+    /** @param mayHaveLapsed whether the holder may have lost those writes since */
+    public record Lacked(String holder, WriteSet writes, BooleanSupplier mayHaveLapsed) {
+        public static final Lacked NOTHING = new Lacked("", WriteSet.EMPTY, () -> false);
     }
 }

@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import tideline.base.budget.Thresholds;
 import tideline.base.disk.FileTrees;
 import tideline.log.LogLimits;
+import tideline.record.range.RangeSet;
 import tideline.simulator.world.Fleet;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
@@ -55,7 +56,7 @@ final class StoreRun {
     }
 
     /** @throws Violation if a check fails */
-    static Fleet run(Fleet fleet) {
+    static Fleet run(Fleet fleet, boolean hasCounters) {
         Thresholds.shrink();
         try {
             Path folder = Files.isWritable(FOLDER_IN_MEMORY)
@@ -64,7 +65,7 @@ final class StoreRun {
             // As resources, so that a failure in the ending does not hide the one that caused it.
             try (Closeable _ = () -> FileTrees.delete(folder);
                     Closeable _ = () -> fleet.machines().forEach(Machine::kill)) {
-                new StoreRun(fleet).run(folder);
+                new StoreRun(fleet).run(folder, hasCounters);
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -72,7 +73,7 @@ final class StoreRun {
         return fleet;
     }
 
-    private void run(Path folder) {
+    private void run(Path folder, boolean hasCounters) {
         fleet.keepStoresIn(folder, focus);
         fleet.tell(() -> "the focus is " + focus);
         tuneFleet();
@@ -81,6 +82,7 @@ final class StoreRun {
         fleet.machines().forEach(machine -> fleet.tell(() -> machine.settings() + " " + machine.limits()));
 
         Nemesis nemesis = new Nemesis(fleet, chooseFaults());
+        new ScopeFaults(fleet, this::anyScope).runUntilStopOf(nemesis);
         // One train stays, since a depot reclaims only what some peer holds.
         List<Machine> leaving = trains.subList(1, trains.size());
         switch (focus) {
@@ -92,7 +94,12 @@ final class StoreRun {
                 nemesis.lieInWait();
             }
         }
+        var counters = new CounterTraffic(fleet);
+        if (hasCounters) {
+            counters.runUntilStopOf(nemesis);
+        }
         new FaultsUnderLoad(fleet).run(nemesis);
+        counters.requireExactSums();
     }
 
     /** A gap in a log matters if unsent writes follow it, and the next depot never had what it held. */
@@ -194,9 +201,19 @@ final class StoreRun {
             List<String> preferred = new ArrayList<>(depots);
             Collections.shuffle(preferred, random);
             chooseNextMachine();
-            trains.add(fleet.addTrain("train-" + train, preferred.toArray(String[]::new)));
+            String[] peers = preferred.toArray(String[]::new);
+            trains.add(
+                    fleet.needsScopes() && train < count
+                            ? fleet.addScopedTrain("train-" + train, anyScope(), peers)
+                            : fleet.addTrain("train-" + train, peers));
         }
         return trains;
+    }
+
+    private RangeSet anyScope() {
+        return RangeSet.parse(random.ints(3, 0, 8)
+                .mapToObj(first -> "defects/D%d..D%d".formatted(first, first + random.nextInt(3)))
+                .toList());
     }
 
     private void chooseNextMachine() {

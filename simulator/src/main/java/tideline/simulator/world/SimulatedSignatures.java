@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
 import tideline.base.bytes.Checksums;
+import tideline.record.range.RangeSet;
 import tideline.sync.host.Signatures;
 import tideline.sync.model.Role;
 
@@ -15,10 +16,13 @@ record SimulatedSignatures(Signer self) implements Signatures {
 
     @Override
     public Signature sign(byte[] statement) {
-        byte[] certificate = new ByteWriter()
+        var out = new ByteWriter()
                 .string(self.name())
-                .string(self.role() == null ? "" : self.role().name())
-                .toBytes();
+                .string(self.role() == null ? "" : self.role().name());
+        if (!self.grant().isAll()) {
+            self.grant().writeTo(out);
+        }
+        byte[] certificate = out.toBytes();
         return new Signature(certificate, hashOf(certificate, statement));
     }
 
@@ -27,10 +31,21 @@ record SimulatedSignatures(Signer self) implements Signatures {
         if (!Arrays.equals(signature.value(), hashOf(signature.certificate(), statement))) {
             return null;
         }
-        var in = new ByteReader(signature.certificate());
+        return holderOf(signature.certificate()).signer();
+    }
+
+    /** A thief's certificate goes by its name. */
+    @Override
+    public Holder holderOf(byte[] certificate) {
+        var in = new ByteReader(certificate);
         String name = in.string();
         String role = in.string();
-        return new Signer(name, role.isEmpty() ? null : Role.valueOf(role));
+        return new Holder(
+                new Signer(
+                        name,
+                        role.isEmpty() ? null : Role.valueOf(role),
+                        in.remaining() == 0 ? RangeSet.ALL : RangeSet.readFrom(in)),
+                name);
     }
 
     private static byte[] hashOf(byte[] certificate, byte[] statement) {

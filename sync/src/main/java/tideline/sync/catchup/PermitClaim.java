@@ -50,7 +50,8 @@ final class PermitClaim {
         long nowMillis = env.nowMillis();
         waitingSinceMillis = Objects.requireNonNullElse(waitingSinceMillis, nowMillis);
         long waitedMillis = nowMillis - waitingSinceMillis;
-        if (stages && !stream.hasFailed() && permit.holder() instanceof CatchUpPermit.Holder idle && idle.hasFailed()) {
+        boolean mayOust = !stream.hasFailed() && (!stream.wasRefused() || permit.heldMillis() >= FIRST_PATIENCE_MILLIS);
+        if (stages && mayOust && permit.holder() instanceof CatchUpPermit.Holder idle && idle.hasFailed()) {
             permit.seize(stream);
         } else if (!permit.take(stream, askedInRound)) {
             if (!(permit.holder() instanceof CatchUpPermit.Holder holder)

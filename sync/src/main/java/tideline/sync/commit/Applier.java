@@ -67,7 +67,10 @@ public final class Applier {
         if (waiting.isEmpty() || !applying.isEmpty() || gathering || resting) {
             return;
         }
-        for (long bytes = 0; bytes < env.store().batchLimitBytes() && !waiting.isEmpty(); ) {
+        for (long bytes = 0;
+                (bytes < env.store().batchLimitBytes()
+                                || applying.getLast().block().isContinued())
+                        && !waiting.isEmpty(); ) {
             Logged next = waiting.remove();
             applying.add(next);
             bytes += next.block().rawBytes();

@@ -7,8 +7,11 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import tideline.clock.Tag;
 import tideline.record.Edit;
 import tideline.record.Key;
+import tideline.record.origin.BlindTotals;
+import tideline.record.origin.UpdateExpander;
 import tideline.store.api.Draft;
 import tideline.store.api.StoreFailedException;
 import tideline.store.api.TooHeavyException;
@@ -84,8 +87,9 @@ final class HeavyRequests {
         if (locked.isEmpty() && !yields && waiting.poll() instanceof List<ClientRequest> group) {
             locked = keysOf(group);
             long clock = env.runningClock().id();
+            long wallMillis = env.loop().wallMillis();
 
-            env.loop().offload(Lane.DRAFT, () -> draft(group, clock), made -> {
+            env.loop().offload(Lane.DRAFT, () -> draft(group, clock, wallMillis), made -> {
                 result = made;
                 env.changed();
             });
@@ -108,11 +112,15 @@ final class HeavyRequests {
         return freed;
     }
 
-    private Result draft(List<ClientRequest> group, long clock) {
+    private Result draft(List<ClientRequest> group, long clock, long wallMillis) {
         var preconditions =
                 new Preconditions(group.stream().map(ClientRequest::edits).toList());
         try {
-            Draft draft = env.store().draft(preconditions::admit, env.name(), clock);
+            var first = new Tag(clock, env.causalContext(env.store().applied()).tickOf(clock) + 1);
+            var writer =
+                    new UpdateExpander.Writer(first, wallMillis, env.store().updatedFields(), new BlindTotals("d"));
+            Draft draft =
+                    env.store().draft(view -> preconditions.admit(view, writer, Long.MAX_VALUE), env.name(), clock);
             return new Drafted(group, preconditions, draft, clock);
         } catch (StoreFailedException notTheRequests) {
             throw notTheRequests;

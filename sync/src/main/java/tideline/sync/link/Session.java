@@ -2,7 +2,6 @@ package tideline.sync.link;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.MalformedException;
@@ -14,13 +13,16 @@ import tideline.sync.catchup.Inbound;
 import tideline.sync.catchup.Outbound;
 import tideline.sync.commit.Applier;
 import tideline.sync.commit.Confirmations;
+import tideline.sync.delta.BlockChecks.CheckedBlock;
 import tideline.sync.host.Environment;
+import tideline.sync.host.Scopes;
 import tideline.sync.model.ReplicaStatus;
 import tideline.sync.model.Role;
 import tideline.sync.retention.Reclaimer;
 import tideline.sync.state.PeerAnnouncements;
 import tideline.sync.state.ReplicaStateTracker;
 import tideline.sync.state.Surroundings;
+import tideline.sync.wire.ForkMessage;
 import tideline.sync.wire.Message;
 import tideline.sync.wire.Message.Arrived;
 import tideline.sync.wire.Message.CommonHeads;
@@ -56,7 +58,10 @@ import tideline.sync.wire.Message.VerdictReply;
 import tideline.sync.wire.Message.WaitQuoted;
 import tideline.sync.wire.Message.WaitWanted;
 import tideline.sync.wire.Message.WritesCompared;
+import tideline.sync.wire.ParcelMessage.Unsettled;
 import tideline.sync.wire.Peer;
+import tideline.sync.wire.ScopeMessage;
+import tideline.sync.wire.Sealer;
 
 /** A link that is up: a stream each way if either end wants them, and the heartbeats and maps that go beside them. */
 public final class Session implements Link.Handler, Inbound.Listener, Surroundings.LinkedPeer {
@@ -102,6 +107,7 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
     /** Whether this end wants the streams. */
     private boolean wanted;
 
+    private ClockMap loggedSinceMap = ClockMap.EMPTY;
     private boolean superseded;
     private boolean hasUnsoundStore;
 
@@ -140,7 +146,7 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
         told = new OwnAnnouncements(env, link, sent, heard, outbound, () -> state().withholdsWord());
 
         forkCheck = new ForkCheck(env, link, confirmations);
-        witness = new ForkWitness(env, link);
+        witness = new ForkWitness(env, link, confirmations.forks());
         storeCheck = new PeerStoreCheck(env, link);
         if (isOwnDepot() || (env.isDepot() && isDepot())) {
             confirmations.keepOnly(heldByPeer());
@@ -148,6 +154,7 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
             confirmations.keepOnly(link.name(), heldByPeer());
         }
         confirmations.checkFirst(link, heldByPeer());
+        confirmations.checkOnceKnown(link, heard.announcement().newest());
         notePeerHolds(heard.announcement());
     }
 
@@ -273,6 +280,10 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
     @Override
     public void on(Message message) {
         switch (message) {
+            case ToSource _
+            when link.isScoped() && isDepot() -> throw new MalformedException("a scoped replica serves nobody");
+            case ScopeMessage.DictionariesHeld held -> outbound.on(held);
+            case ScopeMessage.Widening widening -> outbound.on(widening);
             case ToSource _ when outdatedPeer != null -> {}
             case ToSource toSource -> outbound.on(toSource);
             case VerdictReply reply -> {
@@ -284,6 +295,10 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
             when queued.mayLookElsewhere() && isDepot() -> {
                 inbound.on(queued);
                 owner.onInvitedElsewhere(this);
+            }
+            case Message.Offer offer -> {
+                noteLoggedByPeer(offer.map());
+                inbound.on(offer);
             }
             case ToRequester toRequester -> inbound.on(toRequester);
             case Message.StoreUnsound unsound -> {
@@ -304,6 +319,10 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
                     told.sendMap(false);
                 }
             }
+            case Message.RangeDiffers differs -> {
+                owner.onComparison(link, differs);
+                feature(ForkFeature.class).compareRecords();
+            }
             case Comparison comparison -> owner.onComparison(link, comparison);
             case MapAnnouncement announcement -> {
                 heard.on(announcement);
@@ -313,11 +332,13 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
             case FleetClock clock -> time.on(clock);
             case Heartbeat heartbeat -> {
                 time.on(heartbeat, isDepot());
+                confirmIfScoped();
                 boolean streams = wanted || heartbeat.status().wantsStream();
 
                 heard.on(heartbeat, streams || isOwnDepot());
                 reconsider();
             }
+            case ForkMessage.Findings findings -> forkCheck.on(findings);
             case Message.Tagged tagged ->
                 MalformedException.unless(
                         features.stream().anyMatch(feature -> feature.on(tagged)), "a message out of place");
@@ -361,13 +382,23 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
     }
 
     @Override
-    public boolean mayLog(List<Block> blocks, Consumer<List<Block>> logPart) {
-        return features.stream().allMatch(feature -> feature.mayLog(blocks, logPart));
+    public Sealer sealer() {
+        return feature(TrustFeature.class).sealer();
+    }
+
+    @Override
+    public boolean mayLog(CheckedBlock block, CausalContext earlier) {
+        return feature(TrustFeature.class).mayLog(block, earlier);
+    }
+
+    @Override
+    public Unsettled toKeep(List<Block> blocks, Unsettled marked) {
+        return feature(TrustFeature.class).toKeep(blocks, marked);
     }
 
     @Override
     public boolean mayClaim(ClockMap claimed) {
-        return features.stream().allMatch(feature -> feature.mayClaim(claimed));
+        return feature(TrustFeature.class).mayClaim(claimed);
     }
 
     @Override
@@ -413,7 +444,8 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
         forkCheck.pump();
         boolean isHeldBack =
                 confirmations.isChecking(link) || confirmations.forks().open() != null;
-        inbound.pump(isStreaming() && !isHeldBack);
+        // A scoped train's log has only some of the writes, so it uploads parcels.
+        inbound.pump(isStreaming() && !isHeldBack && !link.hasOnlyCover());
         outbound.pump();
         if (outdatedPeer != null) {
             outdatedPeer.pump(told);
@@ -425,6 +457,7 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
         link.tellMembership();
         PeerStatus status = state().statusFor(report, wanted, root);
         if (told.isHeartbeatDue(status)) {
+            state().beforeHeartbeat();
             if (env.isDepot() && !isDepot() && isStreaming()) {
                 told.nameLatePosition();
             } else if (env.isDepot() && isStreaming()) {
@@ -477,7 +510,8 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
                 neighbouring.peerPlace() instanceof TreePlace place ? place.parent() : null,
                 link.silentMillis(),
                 heard.skewMillis(),
-                null);
+                null,
+                link.hasOnlyCover() ? Scopes.withoutSystemCollections(link.scope()) : null);
     }
 
     @Override
@@ -487,12 +521,34 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
 
     @Override
     public CausalContext heldByPeer() {
-        return outbound.heldBy(heard.announcement().newest());
+        return outbound.heldBy(loggedByPeer());
+    }
+
+    /** The peer's last map, and whatever it has logged since that no stream will confirm. */
+    public ClockMap loggedByPeer() {
+        return heard.announcement().newest().union(loggedSinceMap);
+    }
+
+    /** Other replicas learn this from the stream that they serve, and a scoped train serves none. */
+    public void noteLoggedByPeer(ClockMap writes) {
+        if (link.isScoped() && isDepot()) {
+            loggedSinceMap = loggedSinceMap.union(writes);
+        }
+    }
+
+    /** The peer has logged these. The stream the other way leaves them out, so it confirms none that are this replica's own. */
+    public void noteSentAsParcels(ClockMap writes) {
+        outbound.noteAlsoHeld(writes);
+        loggedSinceMap = loggedSinceMap.union(writes);
     }
 
     @Override
     public void onSent(TickRanges ranges) {
         outbound.notePeerHolds(ranges);
+        if (link.isScoped()) {
+            noteLoggedByPeer(ClockMap.of(ranges.lastTags()));
+        }
+        feature(ForkFeature.class).noteBrought(ranges);
     }
 
     @Override
@@ -508,6 +564,9 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
     @Override
     public void onCounted(long freshWrites, long duplicates) {
         outbound.noteLoggedFromPeer(freshWrites);
+        if (duplicates > 0) {
+            feature(ForkFeature.class).noteDuplicates();
+        }
         tally.count(freshWrites, duplicates, env.nowMillis());
     }
 
@@ -551,6 +610,13 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
 
     public boolean sharesRevocations() {
         return revocations.areShared();
+    }
+
+    /** No depot asks a scoped train for a stream, and receipts confirm only the writes that this run has sent as parcels. */
+    private void confirmIfScoped() {
+        if (link.isScoped() && isDepot() && !confirmations.written().equals(confirmations.confirmed())) {
+            confirmations.confirm(link, heldByPeer());
+        }
     }
 
     private boolean isOwnDepot() {

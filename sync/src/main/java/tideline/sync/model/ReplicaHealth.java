@@ -1,5 +1,6 @@
 package tideline.sync.model;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,13 +9,15 @@ import org.jspecify.annotations.Nullable;
  * @param certificateExpirySeconds since 1970, of whichever of its certificates ends first; null if it has none
  * @param diskFull whether it refuses writes for lack of room
  * @param damaged whether its store is damaged, or something damaged is set aside
+ * @param scope the ranges that it holds
  */
 public record ReplicaHealth(
         @Nullable Long certificateExpirySeconds,
         long diskUsableBytes,
         long diskTotalBytes,
         boolean diskFull,
-        boolean damaged) {
+        boolean damaged,
+        List<String> scope) {
 
     public boolean isDiskLow() {
         return diskUsableBytes < diskTotalBytes / 10;
@@ -23,13 +26,18 @@ public record ReplicaHealth(
     /** Adds what the replication code knows to what the host does. */
     public ReplicaHealth withFaults(boolean isFull, boolean isDamaged) {
         return new ReplicaHealth(
-                certificateExpirySeconds, diskUsableBytes, diskTotalBytes, diskFull || isFull, damaged || isDamaged);
+                certificateExpirySeconds,
+                diskUsableBytes,
+                diskTotalBytes,
+                diskFull || isFull,
+                damaged || isDamaged,
+                scope);
     }
 
     /** The free space changes with every write, and every depot hears of each change. So it must move by a tenth. */
     public boolean differsNotablyFrom(ReplicaHealth before) {
         var butForRoom = new ReplicaHealth(
-                certificateExpirySeconds, before.diskUsableBytes, before.diskTotalBytes, diskFull, damaged);
+                certificateExpirySeconds, before.diskUsableBytes, before.diskTotalBytes, diskFull, damaged, scope);
         return !butForRoom.equals(before)
                 || isDiskLow() != before.isDiskLow()
                 || Math.abs(diskUsableBytes - before.diskUsableBytes) > before.diskUsableBytes / 10;

@@ -1,7 +1,9 @@
 package tideline.sync.model;
 
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tideline.record.range.RangeSet;
 
 /**
  * Who a replica is.
@@ -14,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param linkVersion the newest version of the protocol that it offers. The simulator lowers it, to play an old release.
  * @param minPeerVersion a peer that speaks only older versions is sent no writes, though its own are taken
  * @param newFleet whether an operator has said that this depot, if its folder belongs to no fleet yet, may found one
+ * @param scope the records that its flags ask it to hold
  */
 public record ReplicaSettings(
         String name,
@@ -27,7 +30,8 @@ public record ReplicaSettings(
         SyncTuning tuning,
         int linkVersion,
         int minPeerVersion,
-        boolean newFleet) {
+        boolean newFleet,
+        RangeSet scope) {
     public static final long NEVER = 0;
 
     /** Among the neighbours, stands for whichever trains are found on the local network. */
@@ -47,7 +51,8 @@ public record ReplicaSettings(
                 SyncTuning.DEFAULT,
                 ProtocolVersions.NEWEST,
                 ProtocolVersions.OLDEST,
-                false);
+                false,
+                RangeSet.ALL);
     }
 
     public boolean hasNeighbours() {
@@ -55,114 +60,64 @@ public record ReplicaSettings(
     }
 
     public ReplicaSettings withNeighbours(List<String> others) {
-        return new ReplicaSettings(
-                name,
-                role,
-                address,
-                peers,
-                others,
-                fleet,
-                catchUp,
-                reclaimAfterMillis,
-                tuning,
-                linkVersion,
-                minPeerVersion,
-                newFleet);
+        return with(copy -> copy.neighbours = others);
     }
 
     public ReplicaSettings withCatchUp(CatchUpMode mode) {
-        return new ReplicaSettings(
-                name,
-                role,
-                address,
-                peers,
-                neighbours,
-                fleet,
-                mode,
-                reclaimAfterMillis,
-                tuning,
-                linkVersion,
-                minPeerVersion,
-                newFleet);
+        return with(copy -> copy.catchUp = mode);
     }
 
     public ReplicaSettings withReclaimAfter(long millis) {
-        return new ReplicaSettings(
-                name,
-                role,
-                address,
-                peers,
-                neighbours,
-                fleet,
-                catchUp,
-                millis,
-                tuning,
-                linkVersion,
-                minPeerVersion,
-                newFleet);
+        return with(copy -> copy.reclaimAfterMillis = millis);
     }
 
     public ReplicaSettings withTuning(SyncTuning other) {
-        return new ReplicaSettings(
-                name,
-                role,
-                address,
-                peers,
-                neighbours,
-                fleet,
-                catchUp,
-                reclaimAfterMillis,
-                other,
-                linkVersion,
-                minPeerVersion,
-                newFleet);
+        return with(copy -> copy.tuning = other);
     }
 
     public ReplicaSettings withLinkVersion(int version) {
-        return new ReplicaSettings(
-                name,
-                role,
-                address,
-                peers,
-                neighbours,
-                fleet,
-                catchUp,
-                reclaimAfterMillis,
-                tuning,
-                version,
-                minPeerVersion,
-                newFleet);
+        return with(copy -> copy.linkVersion = version);
     }
 
     public ReplicaSettings withMinPeerVersion(int version) {
-        return new ReplicaSettings(
-                name,
-                role,
-                address,
-                peers,
-                neighbours,
-                fleet,
-                catchUp,
-                reclaimAfterMillis,
-                tuning,
-                linkVersion,
-                version,
-                newFleet);
+        return with(copy -> copy.minPeerVersion = version);
     }
 
     public ReplicaSettings withNewFleet(boolean mayFound) {
+        return with(copy -> copy.newFleet = mayFound);
+    }
+
+    public ReplicaSettings withScope(RangeSet ranges) {
+        return with(copy -> copy.scope = ranges);
+    }
+
+    private ReplicaSettings with(Consumer<Copy> change) {
+        var copy = new Copy();
+        change.accept(copy);
         return new ReplicaSettings(
                 name,
                 role,
                 address,
                 peers,
-                neighbours,
+                copy.neighbours,
                 fleet,
-                catchUp,
-                reclaimAfterMillis,
-                tuning,
-                linkVersion,
-                minPeerVersion,
-                mayFound);
+                copy.catchUp,
+                copy.reclaimAfterMillis,
+                copy.tuning,
+                copy.linkVersion,
+                copy.minPeerVersion,
+                copy.newFleet,
+                copy.scope);
+    }
+
+    private final class Copy {
+        List<String> neighbours = neighbours();
+        CatchUpMode catchUp = catchUp();
+        long reclaimAfterMillis = reclaimAfterMillis();
+        SyncTuning tuning = tuning();
+        int linkVersion = linkVersion();
+        int minPeerVersion = minPeerVersion();
+        boolean newFleet = newFleet();
+        RangeSet scope = scope();
     }
 }

@@ -15,7 +15,7 @@ public final class PeerDepots {
     private boolean hasUnnamed;
     private List<String> names = List.of();
     private long revisionSeen;
-    private List<String> linked = List.of();
+    private Set<String> linked = Set.of();
     private List<String> heard = List.of();
     private Set<String> reported = Set.of();
 
@@ -47,11 +47,13 @@ public final class PeerDepots {
         return heard;
     }
 
-    /** Those to which no chain of links leads. */
+    /** Those to which a chain of links leads. */
+    public List<String> inReach() {
+        return names().stream().filter(this::isInReach).toList();
+    }
+
     public List<String> outOfReach() {
-        return names().stream()
-                .filter(name -> !linked.contains(name) && !(isAnyLinked() && reported.contains(name)))
-                .toList();
+        return names().stream().filter(name -> !isInReach(name)).toList();
     }
 
     public boolean areAllInReach() {
@@ -59,7 +61,7 @@ public final class PeerDepots {
     }
 
     public void noteLinks(List<String> nowLinked, List<String> nowHeard) {
-        linked = nowLinked;
+        linked = Set.copyOf(nowLinked);
         heard = nowHeard.equals(heard) ? heard : nowHeard;
     }
 
@@ -86,6 +88,10 @@ public final class PeerDepots {
     public void forgetUnnamed() {
         hasUnnamed = false;
         refresh();
+    }
+
+    private boolean isInReach(String name) {
+        return linked.contains(name) || (isAnyLinked() && reported.contains(name));
     }
 
     private void refresh() {

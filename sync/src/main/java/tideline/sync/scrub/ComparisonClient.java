@@ -5,6 +5,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.MalformedException;
 import tideline.record.Key;
+import tideline.record.range.RangeSet;
+import tideline.store.api.RangeView;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
 import tideline.sync.model.KeyInterval;
@@ -51,17 +53,25 @@ final class ComparisonClient {
             return;
         }
         List<Peer> depots = linkedDepots.get();
-        if (depots.isEmpty()) {
+        if (depots.isEmpty() || env.store().scope().isWidening()) {
             throttle.restFor(0);
             return;
         }
-        phase = new Reading(depots.get(env.host().random().nextInt(depots.size())));
+        Peer chosen = depots.get(env.host().random().nextInt(depots.size()));
+        phase = new Reading(chosen);
+        RangeSet scope = chosen.scope();
         KeyInterval rest = new KeyInterval(after, null);
         int maxBytes = env.tuning().readBytes();
-        throttle.step(Lane.BULK, () -> store.read(view -> HashedRange.read(view, rest, maxBytes, _ -> false)), read -> {
-            phase = phase instanceof Reading(Peer peer) && read.isPresent() ? ask(peer, read.get()) : new Idle();
-            return read.map(HashedRange::sizeBytes).orElse(0L);
-        });
+        throttle.step(
+                Lane.BULK,
+                () -> store.read(
+                        view -> HashedRange.read(RangeView.unlessAll(view, scope), rest, maxBytes, _ -> false)),
+                read -> {
+                    phase = phase instanceof Reading(Peer peer) && read.isPresent()
+                            ? ask(peer, read.get())
+                            : new Idle();
+                    return read.map(HashedRange::sizeBytes).orElse(0L);
+                });
     }
 
     void on(Peer from, RangeDigest digest) {

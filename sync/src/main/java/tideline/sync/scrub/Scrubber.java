@@ -8,6 +8,7 @@ import tideline.sync.host.Lane;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.ReplicaStatus;
 import tideline.sync.retention.LogMaintenance;
+import tideline.sync.snapshot.SpareFilling;
 import tideline.sync.wire.Message.CheckStore;
 import tideline.sync.wire.Message.CompareRange;
 import tideline.sync.wire.Message.Comparison;
@@ -49,10 +50,10 @@ public final class Scrubber {
     private final StoreReplacement replacement;
     private final StoreCheck check;
 
-    public Scrubber(Environment env, LogMaintenance logMaintenance) {
+    public Scrubber(Environment env, LogMaintenance logMaintenance, SpareFilling spare) {
         this.env = env;
         var store = new StoreReader(env);
-        replacement = new StoreReplacement(env);
+        replacement = new StoreReplacement(env, spare);
         check = new StoreCheck(env, store);
         divergences = new Divergences(env);
         ScrubProgress saved = ScrubProgress.load(env.storage().disk());

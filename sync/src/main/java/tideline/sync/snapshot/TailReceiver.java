@@ -28,8 +28,7 @@ public final class TailReceiver implements StreamReceiver {
         if (isOver()) {
             return;
         }
-        long sizeBytes =
-                writes.blocks().stream().mapToLong(block -> block.length).sum();
+        long sizeBytes = writes.sizeBytes();
         window.received(sizeBytes);
         staged.add(new SpoolEntry.Writes(writes.blocks()), () -> {
             if (!closed) {

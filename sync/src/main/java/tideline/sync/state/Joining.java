@@ -1,6 +1,10 @@
 package tideline.sync.state;
 
 import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tideline.clock.ClockMap;
 import tideline.sync.host.Environment;
 import tideline.sync.metadata.FleetMembership;
 import tideline.sync.model.Wait;
@@ -9,6 +13,9 @@ import tideline.sync.roster.PeerDepots;
 import tideline.sync.roster.RollCalls;
 import tideline.sync.roster.Roster;
 import tideline.sync.state.Surroundings.LinkedPeer;
+import tideline.sync.wire.Answer;
+import tideline.sync.wire.DialledAddress;
+import tideline.sync.wire.StateMessage.Answers;
 
 /**
  * Takes a new, empty or old disk through its two steps. It becomes <em>level</em> by holding a map that a level depot
@@ -24,14 +31,20 @@ final class Joining {
     private final PeerDepots depots;
     private final Targets backlogs;
     private final FleetMembership fleet;
+    private final Supplier<ClockMap> heldBeyondTheLog;
     private boolean mayFound;
 
     /** As of the revisions below, or of the last tick. */
     private List<String> unanswered = List.of();
 
+    private List<String> silentAddresses = List.of();
+
+    private @Nullable Answers ownAnswers;
+
+    /** The writes of their map that were not in the log. If any is given up, that map can never be met. */
+    private ClockMap answeredBeyondTheLog = ClockMap.EMPTY;
+
     private long revisionsSeen = -1;
-    private List<Long> calls = List.of();
-    private long lastCallMillis;
 
     Joining(
             Environment env,
@@ -41,7 +54,9 @@ final class Joining {
             PeerDepots depots,
             Targets backlogs,
             FleetMembership fleet,
+            Supplier<ClockMap> heldBeyondTheLog,
             boolean mayFound) {
+        this.heldBeyondTheLog = heldBeyondTheLog;
         this.env = env;
         this.roster = roster;
         this.own = own;
@@ -54,6 +69,11 @@ final class Joining {
 
     boolean mayFound() {
         return mayFound;
+    }
+
+    @Nullable
+    Answers ownAnswers() {
+        return ownAnswers;
     }
 
     /** Revocations and uploads are looked at afresh. */
@@ -75,8 +95,9 @@ final class Joining {
             mayFound = false;
             own.becomeLevel();
         }
-        if (revisionsSeen != revisions()) {
-            reviewCalls(around);
+        // Until it is level, the roster may be arriving in hundreds of parts.
+        if (own.isLevel() ? revisionsSeen != revisions() : revisionsSeen < 0) {
+            reviewCalls();
             revisionsSeen = revisions();
         }
     }
@@ -88,20 +109,26 @@ final class Joining {
             if (!env.isDepot() || hasLevelDepot) {
                 waits.add(Pending.restoring(takesNeighboursWord() ? Wait::forLevelNeighbour : Wait::forLevelDepot));
             } else {
-                waits.add(Pending.restoring(mayFound ? Wait::forFounding : Wait::forLevelReplica));
+                boolean awaitsMembers = own.isCalling() && !unanswered.isEmpty();
+                waits.add(Pending.restoring(mayFound ? Wait::forFounding : () -> Wait.forLevelReplica(awaitsMembers)));
                 depots.outOfReach().forEach(name -> waits.add(Pending.restoring(() -> Wait.forDepot(name))));
             }
         }
         if (own.isCalling()) {
             unanswered.forEach(name -> waits.add(Pending.restoring(() -> Wait.forAnswer(name))));
-            if (own.isLevel() && unanswered.isEmpty()) {
-                waits.add(Pending.restoring(env.isDepot() ? Wait::forUploads : Wait::forConnectedDepot));
+            if (own.isLevel()) {
+                silentAddresses.forEach(address -> waits.add(Pending.restoring(() -> Wait.forAnswerAt(address))));
+                if (unanswered.isEmpty() && silentAddresses.isEmpty()) {
+                    waits.add(Pending.restoring(Wait::forSaving));
+                }
             }
         }
     }
 
     List<String> unanswered() {
-        return own.isCalling() ? unanswered : List.of();
+        return own.isCalling()
+                ? Stream.concat(unanswered.stream(), silentAddresses.stream()).toList()
+                : List.of();
     }
 
     void giveUp() {
@@ -112,22 +139,33 @@ final class Joining {
         own.endRestoring();
     }
 
-    private void reviewCalls(Surroundings around) {
-        List<Long> open = roster.calling().stream().flatMap(RollCalls::callsOf).toList();
-        lastCallMillis = calls.containsAll(open) ? lastCallMillis : env.nowMillis();
-        calls = open;
+    private void reviewCalls() {
         if (own.isCalling()) {
             unanswered = rollCalls.unanswered(env.name(), own.entry().disk()).stream()
                     .limit(MOST_LISTED)
                     .toList();
+            // A member that nobody in reach has heard of may be there. A mistyped address looks just the same.
+            silentAddresses = own.addresses().unanswered().stream()
+                    .filter(each -> each.isNeighbour() || !roster.knowsDepotAt(each.address()))
+                    .map(DialledAddress::address)
+                    .toList();
+            if (own.isLevel() && unanswered.isEmpty() && silentAddresses.isEmpty()) {
+                own.endRestoring();
+            }
         }
-        if (open.isEmpty() || awaitsUploads(around, lastCallMillis)) {
-            return;
+        answerCalls();
+    }
+
+    private void answerCalls() {
+        List<Answer> answers = rollCalls.answersOf(env.name(), own.entry());
+        if (answers.isEmpty()) {
+            ownAnswers = null;
+        } else if (ownAnswers == null
+                || !ownAnswers.answers().equals(answers)
+                || !env.logged().covers(answeredBeyondTheLog.notPlainlyIn(heldBeyondTheLog.get()))) {
+            answeredBeyondTheLog = heldBeyondTheLog.get();
+            ownAnswers = roster.signatures().sign(answers, env.newest().union(answeredBeyondTheLog));
         }
-        if (own.isCalling() && own.isLevel() && unanswered.isEmpty() && knowsWhomToAsk(around)) {
-            own.endRestoring();
-        }
-        rollCalls.answerAs(env.name(), own.entry());
     }
 
     private long revisions() {
@@ -169,22 +207,5 @@ final class Joining {
         return roster.depotNames().stream()
                 .flatMap(name -> roster.disksOf(name).stream())
                 .noneMatch(disk -> disk.awaitsPeers() || (disk.isLevel() && !disk.isStandIn()));
-    }
-
-    /**
-     * A train that lists more depots than its earlier disks are known to have met may have used the others since. A depot
-     * that is cut off would not have heard of that.
-     */
-    private boolean knowsWhomToAsk(Surroundings around) {
-        if (env.isDepot()) {
-            return true;
-        }
-        long met = rollCalls.askedBy(roster.listingOf(env.name())).stream()
-                .filter(name -> !roster.isNoLongerDepot(name))
-                .count();
-        return met >= env.settings().peers().size()
-                || around.depots().stream()
-                        .anyMatch(depot ->
-                                depot.state().hasGivenWord() && !depot.heard().isCutOff());
     }
 }

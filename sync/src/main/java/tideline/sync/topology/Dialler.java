@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -114,12 +113,11 @@ final class Dialler {
         return routes.stream().filter(route -> !route.isSelf && !isUp(route)).map(route -> nameOf(route, nameAt));
     }
 
-    /** @param isWanted is given the names that {@link #unanswered} has */
-    List<String> unlinkedAddresses(UnaryOperator<String> nameAt, Predicate<String> isWanted) {
+    /** Whether some peer that is not linked has answered, or has yet to fail an attempt. */
+    boolean expectsLink() {
         return routes.stream()
-                .filter(route -> !route.isSelf && !isUp(route) && isWanted.test(nameOf(route, nameAt)))
-                .map(route -> route.address)
-                .toList();
+                .filter(route -> !env.name().equals(route.name) && route.shunnedUntilMillis <= env.nowMillis())
+                .anyMatch(route -> !isUp(route) && (route.name != null || route.lastFailure == null));
     }
 
     boolean hasHeardFromAll() {

@@ -65,6 +65,7 @@ final class HeartbeatSender {
         }
         return session.link().isNeighbour()
                 || (session.inbound().holdsPermit()
-                        && sessions.stream().anyMatch(each -> NeighbourTree.isChild(each, env.name())));
+                        && sessions.stream()
+                                .anyMatch(each -> each.neighbouring().isChild()));
     }
 }

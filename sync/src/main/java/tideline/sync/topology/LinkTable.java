@@ -2,9 +2,11 @@ package tideline.sync.topology;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +26,7 @@ final class LinkTable {
     private List<Session> sessions = List.of();
 
     private List<Session> depots = List.of();
-    private final Map<String, List<Session>> byName = new HashMap<>();
+    private final Set<String> names = new HashSet<>();
 
     /** A copy, for the same reason. */
     List<Link> links() {
@@ -34,13 +36,6 @@ final class LinkTable {
     /** Oldest first. */
     List<Session> sessions() {
         return sessions;
-    }
-
-    /** A neighbour's word says nothing about the fleet, and it sends no snapshots. */
-    List<Session> withoutNeighbours() {
-        return sessions.stream()
-                .filter(session -> !session.link().isNeighbour())
-                .toList();
     }
 
     /** The sessions with depots, oldest first. */
@@ -57,7 +52,7 @@ final class LinkTable {
     }
 
     boolean isUp(String name) {
-        return byName.containsKey(name);
+        return names.contains(name);
     }
 
     /** Whether there is a link to such a peer that is up, or is about to be. */
@@ -72,7 +67,8 @@ final class LinkTable {
     void add(Session session) {
         byLink.put(session.link(), session);
         sessions = Stream.concat(sessions.stream(), Stream.of(session)).toList();
-        index(session.link().name());
+        names.add(session.name());
+        index(session.name());
     }
 
     void remove(Link link) {
@@ -118,7 +114,9 @@ final class LinkTable {
                 .filter(session -> session.link().name().equals(name))
                 .toList();
         namesakes.forEach(session -> session.supersede(session != namesakes.getLast()));
-        byName.compute(name, (_, _) -> namesakes.isEmpty() ? null : namesakes);
+        if (namesakes.isEmpty()) {
+            names.remove(name);
+        }
         depots = sessions.stream().filter(Session::isDepot).toList();
     }
 

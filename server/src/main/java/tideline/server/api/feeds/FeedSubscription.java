@@ -16,7 +16,10 @@ import tideline.log.LogExtent;
 import tideline.log.LogRead;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
+import tideline.record.range.RangeSet;
+import tideline.server.api.auth.Authorisation;
 import tideline.server.api.call.BlockingReplica;
+import tideline.server.api.call.Call;
 import tideline.server.api.feeds.ChangeFeeds.Cursor;
 import tideline.server.http.Request;
 import tideline.server.http.SpooledOutput;
@@ -33,7 +36,7 @@ final class FeedSubscription {
     private static final long KEEP_ALIVE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     /** Where a subscriber stands. The last two are as in {@link Cursor}. */
-    record Place(LogPrefix passed, long run, long installed) {
+    record Place(PassedWrites passed, long run, long installed) {
         Cursor id() {
             return Cursor.after(passed, run, installed);
         }
@@ -50,8 +53,9 @@ final class FeedSubscription {
 
     private static final Lost ANOTHER_DISK = new Lost(
             "another-disk", "that id is from another replica, or from before this disk was replaced or reverted");
-    private static final Lost SNAPSHOT =
-            new Lost("snapshot", "this replica skipped writes, by installing a snapshot or a compacted transfer");
+    private static final Lost SNAPSHOT = new Lost(
+            "snapshot",
+            "this replica skipped writes, by installing a snapshot or a compacted transfer, or its scope changed");
     private static final Lost TRUNCATED = new Lost("truncated", "the log no longer goes back that far");
     private static final Lost DAMAGED = new Lost("damaged", "that part of the log is damaged");
 
@@ -59,26 +63,25 @@ final class FeedSubscription {
     private final Storage storage;
     private final ChangeFeeds changeFeeds;
     private final Request request;
+    private final Authorisation authorisation;
     private final ChangeWriter changes;
     private final SpooledOutput out;
     private final CausalContext nothing;
+    private final RangeSet scope;
     private CausalContext readable;
     private long keptAliveAtNanos = System.nanoTime();
 
-    FeedSubscription(
-            BlockingReplica replica,
-            ChangeFeeds changeFeeds,
-            Request request,
-            @Nullable String collection,
-            SpooledOutput out) {
+    FeedSubscription(BlockingReplica replica, ChangeFeeds changeFeeds, Call call, RangeSet ranges, SpooledOutput out) {
         this.replica = replica;
         this.storage = replica.storage();
         this.changeFeeds = changeFeeds;
-        this.request = request;
-        this.changes = new ChangeWriter(storage.lineage(), collection, out);
+        this.request = call.request();
+        this.authorisation = call.authorisation();
+        this.changes = new ChangeWriter(storage.lineage(), ranges, out);
         this.out = out;
         this.nothing = new CausalContext(storage.lineage(), ClockMap.EMPTY);
         this.readable = nothing;
+        this.scope = authorisation.scope().held();
     }
 
     void follow(@Nullable Cursor start) throws IOException {
@@ -97,18 +100,20 @@ final class FeedSubscription {
         if (!epochs.stillHolds(run, start.position()) || start.position() > extent.end()) {
             return reset(ANOTHER_DISK);
         }
-        if (changeFeeds.endOf(extent).installed() != start.installed()) {
+        if (hasSkippedWrites(extent, start.position(), start.installed())) {
             return readyAndReset(start, SNAPSHOT);
         }
-        Optional<LogPrefix> found = decoding(() -> Optional.ofNullable(
-                LogPrefix.before(storage.log(), storage.lineage(), changeFeeds.writer(), start.position())));
-        if (!(found.orElse(null) instanceof LogPrefix passed)) {
+        Optional<PassedWrites> found = decoding(() -> Optional.ofNullable(
+                !scope.isAll()
+                        ? SparsePrefix.before(storage.log(), storage.lineage(), start.position())
+                        : LogPrefix.before(storage.log(), storage.lineage(), changeFeeds.writer(), start.position())));
+        if (!(found.orElse(null) instanceof PassedWrites passed)) {
             return readyAndReset(
                     start, start.position() < storage.log().extent().start() ? TRUNCATED : DAMAGED);
         }
         // An earlier release's id has no fingerprint, nor has the start of the log.
         if (start.run() != run && !passed.matches(start.fingerprint(run))) {
-            return passed.lacksAnOwnHead() ? readyAndReset(start, TRUNCATED) : reset(ANOTHER_DISK);
+            return passed.mayDifferByCut() ? readyAndReset(start, TRUNCATED) : reset(ANOTHER_DISK);
         }
         return ready(new Place(passed, epochs.current(), start.installed()));
     }
@@ -119,7 +124,7 @@ final class FeedSubscription {
         long end = storage.log().extent().end();
         ClockMap shown = storage.store().applied();
         LogExtent extent = storage.log().extent();
-        if (changeFeeds.endOf(extent).installed() != place.installed()) {
+        if (hasSkippedWrites(extent, place.passed().position(), place.installed())) {
             return reset(SNAPSHOT);
         }
         place.passed().forgetUpTo(extent.oldest());
@@ -139,6 +144,12 @@ final class FeedSubscription {
             }
             case Lost lost -> reset(lost);
         };
+    }
+
+    /** The snapshot that widens a scope may add no write to the map. */
+    private boolean hasSkippedWrites(LogExtent extent, long position, long installed) {
+        return changeFeeds.endOf(extent, scope).installed() != installed
+                || (extent.raisedAt() >= extent.start() && extent.raisedAt() > position);
     }
 
     /** Readers see a snapshot before the log tells of it. What they write meanwhile must not come before its reset. */
@@ -183,9 +194,11 @@ final class FeedSubscription {
     private Place now() throws IOException {
         LogExtent extent = storage.log().extent();
         awaitReadable(held -> held.covers(extent.newest()));
-        Cursor end = changeFeeds.endOf(extent);
+        Cursor end = changeFeeds.endOf(extent, scope);
         return new Place(
-                decoding(() -> LogPrefix.atEnd(storage.log(), storage.lineage(), changeFeeds.writer(), extent)),
+                decoding(() -> !scope.isAll()
+                        ? SparsePrefix.atEnd(storage.log(), storage.lineage(), extent.end())
+                        : LogPrefix.atEnd(storage.log(), storage.lineage(), changeFeeds.writer(), extent)),
                 end.run(),
                 end.installed());
     }
@@ -231,6 +244,7 @@ final class FeedSubscription {
 
     private void idle() throws IOException {
         request.requireClient();
+        authorisation.require();
         LockSupport.parkNanos(POLL_NANOS);
     }
 

@@ -27,6 +27,7 @@ class ReleasedLeasesTest extends Script {
                         saved.membership(),
                         saved.contacts(),
                         saved.confirmed(),
+                        saved.delivered(),
                         leases,
                         saved.doubted(),
                         saved.confirmer(),

@@ -217,6 +217,107 @@ class WrongWallClockTest extends Script {
         requireTrainsNewerReadingToWin();
     }
 
+    @RepeatedTest(SEEDS)
+    void aWriterThatHasHeardNoClockSinceItsStartStillWinsInARecordFromAnHourAhead() {
+        writeFromAhead(train, Duration.ofHours(1));
+        fleet.network().isolate(train);
+        train.kill();
+        train.start();
+        requireTrainsNewerReadingToWin();
+    }
+
+    @RepeatedTest(SEEDS)
+    void theNewestWinsInARecordThatTwoDifferentWrongClocksHaveWritten() {
+        writeFromYearsAhead("spoilt");
+        writeFromAhead(fleet.addTrain("fast", "depot-1"), Duration.ofDays(2));
+        fleet.network().isolate(train);
+        requireTrainsNewerReadingToWin();
+    }
+
+    @RepeatedTest(SEEDS)
+    void aWriteFromAfterTheWrongTimeOutranksThoseThatFollowedItEarlier() {
+        writeFromAhead(fleet.addTrain("fast", "depot-1"), Duration.ofMinutes(3));
+        long wrongMillis = Stamps.millis(read(depot, "spoilt").stamp());
+        fleet.network().isolate(train);
+        save(depot, Op.PUT, Merge.LATEST, "spoilt", Field.of("um", "100"));
+        fleet.runFor(Duration.ofMillis(wrongMillis + 50 - train.wallMillis()));
+        save(train, Op.PUT, Merge.LATEST, "spoilt", Field.of("um", "900"));
+
+        finish();
+
+        assertEquals(List.of(Field.of("um", "900")), read(depot, "spoilt").body());
+    }
+
+    @RepeatedTest(SEEDS)
+    void theNewestWinsInARecordThatWasWrittenFromHalfAMinuteAhead() {
+        writeFromAhead(fleet.addTrain("fast", "depot-1"), ofSeconds(40));
+        fleet.network().isolate(train);
+
+        requireTrainsNewerReadingToWin();
+    }
+
+    @RepeatedTest(SEEDS)
+    void aTrainOrADepotThatIsSecondsFastMisranksNoWritesToOtherRecords() {
+        for (String name : List.of("fast", "depot-1")) {
+            startAfresh();
+            addFleet();
+            Machine other = fleet.addTrain("train-2", "depot-1");
+            fleet.addTrain("fast", "depot-1");
+            fleet.converge();
+            fleet.at(name).jumpWallClock(20_000);
+            fleet.runFor(ofSeconds(5));
+            fleet.network().isolate(train);
+            save(fleet.at(name), Op.PUT, Merge.LATEST, "spoilt", Field.of("um", "1"));
+            runUntilCaughtUp(other);
+
+            save(other, Op.PUT, Merge.LATEST, "wear", Field.of("um", "100"));
+            fleet.runFor(ofSeconds(3));
+            save(train, Op.PUT, Merge.LATEST, "wear", Field.of("um", "900"));
+            finish();
+
+            assertEquals(List.of(Field.of("um", "900")), read(depot, "wear").body(), name);
+        }
+    }
+
+    @RepeatedTest(SEEDS)
+    void aTrainThatIsSecondsSlowStillOutranksAnOlderReading() {
+        requireSlowTrainsToOutrankAnOlderReading(1, 25_000);
+    }
+
+    @RepeatedTest(SEEDS)
+    void aWriteAfterADeleteOfTheValueFromAheadOutranksAnEarlierOneThatMissedTheDelete() {
+        for (String deleter : List.of("depot-1", "fast")) {
+            startAfresh();
+            addFleet();
+            Machine fast = fleet.addTrain("fast", "depot-1");
+            fleet.converge();
+            fast.jumpWallClock(TEN_YEARS_MILLIS);
+            save(fast, Op.PUT, Merge.KEEP, "spoilt", Field.of("um", "1"));
+            finish();
+            fleet.network().isolate(train);
+
+            save(fleet.at(deleter), Op.DELETE, Merge.KEEP, "spoilt");
+            runUntilCaughtUp(depot);
+            save(train, Op.PUT, Merge.LATEST, "spoilt", Field.of("um", "100"));
+            depot.kill();
+            depot.start();
+            fleet.runFor(ofSeconds(5));
+            save(depot, Op.PUT, Merge.LATEST, "spoilt", Field.of("um", "900"));
+            finish();
+
+            assertEquals(List.of(Field.of("um", "900")), read(train, "spoilt").body(), deleter);
+        }
+    }
+
+    private void writeFromAhead(Machine writer, Duration lead) {
+        fleet.converge();
+        writer.jumpWallClock(lead.toMillis());
+        save(writer, Op.PUT, Merge.LATEST, "spoilt", Field.of("um", "1"));
+        writer.jumpWallClock(-lead.toMillis());
+        finish();
+        fleet.runFor(ofSeconds(3));
+    }
+
     private void requireTrainsNewerReadingToWin() {
         for (int n = 0; n < 5; n++) {
             save(depot, Op.PUT, Merge.LATEST, "spoilt", Field.of("um", "100"));

@@ -1,6 +1,7 @@
 package tideline.simulator.scripted.state;
 
 import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static tideline.sync.model.ReplicaState.CURRENT;
 import static tideline.sync.model.ReplicaState.RESTORING;
@@ -175,7 +176,7 @@ class AwaitedDepotsTest extends StateScript {
     }
 
     @RepeatedTest(SEEDS)
-    void anAddressThatNeverAnswersIsNotWaitedForBesideTwoSoundDepotsThatAreLinked() {
+    void acceptingTheLossEndsTheWaitForAnAddressThatNeverAnswers() {
         Machine nobody = fleet.addDepot("mistyped");
         fleet.runFor(ofSeconds(1));
         fleet.scrap(nobody);
@@ -185,8 +186,14 @@ class AwaitedDepotsTest extends StateScript {
 
         lost.restore(DiskImage.blank());
         list(lost, "depot-2", "depot-3", "mistyped");
+        stay(RESTORING, ofSeconds(20), lost);
+        stay(CURRENT, ofSeconds(5), fleet.at("depot-2"), fleet.at("depot-3"));
+        assertEquals(List.of(Wait.forAnswerAt("mistyped")), lost.status().waitingFor());
+
+        lost.acceptLoss();
 
         become(CURRENT, lost);
+        finish();
     }
 
     private void foundWithWrites() {

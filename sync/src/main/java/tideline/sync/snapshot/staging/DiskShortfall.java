@@ -18,6 +18,7 @@ final class DiskShortfall {
 
     private final Environment env;
     private long wantedBytes;
+    private long ampleBytes;
     private long pauseMillis;
     private long retryMillis = Long.MIN_VALUE;
 
@@ -27,6 +28,7 @@ final class DiskShortfall {
 
     void note(long receivedBytes) {
         wantedBytes = ROOM_PER_BYTE_RECEIVED * receivedBytes;
+        ampleBytes = wantedBytes;
         pauseMillis = Math.clamp(PAUSE_GROWTH * pauseMillis, FIRST_PAUSE_MILLIS, LONGEST_PAUSE_MILLIS);
         retryMillis = env.nowMillis() + pauseMillis;
     }
@@ -41,6 +43,11 @@ final class DiskShortfall {
     /** Whether one has failed to fit since the last was installed. */
     boolean isUnresolved() {
         return wantedBytes > 0;
+    }
+
+    /** Whether the next had better not keep its chunks on the disk, beside the files that are made of them. */
+    boolean isCramped() {
+        return isUnresolved() && env.storage().disk().usableBytes() < ampleBytes;
     }
 
     void resolve() {

@@ -1,0 +1,73 @@
+package tideline.client;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Changes to a record's top-level fields, which merge with those that other replicas make meanwhile. Start from
+ * {@link #EMPTY}, and pass the result to {@link Records#apply} or {@link Edit#update}. Each field may be named once.
+ */
+public final class Update {
+    public static final Update EMPTY = new Update(Map.of());
+
+    private final Map<String, Map<String, Json>> operators;
+
+    private Update(Map<String, Map<String, Json>> operators) {
+        this.operators = operators;
+    }
+
+    /** Adds to the field's number, or to 0. To retry safely, use {@link Tideline#withIdempotencyKey}. */
+    public Update increment(String field, long amount) {
+        return with("$inc", field, amount);
+    }
+
+    /**
+     * As {@link #increment}, for a client that keeps its own total. It may be sent again, and through any replica.
+     *
+     * @param client an id that no other client uses
+     * @param sequence at least 1, and higher for each later total
+     * @param total all that this client has ever added to this field of this record
+     */
+    public Update runningTotal(String field, String client, long sequence, long total) {
+        return with("$inc", field, new TreeMap<>(Map.of("$by", client, "$seq", sequence, "$total", total)));
+    }
+
+    /** @param elements strings, numbers or booleans */
+    public Update addToSet(String field, Collection<?> elements) {
+        return with("$addToSet", field, Map.of("$each", elements));
+    }
+
+    /** An element that another replica adds meanwhile stays. */
+    public Update pull(String field, Collection<?> elements) {
+        return with("$pull", field, Map.of("$in", elements));
+    }
+
+    /** A null is a value here, and does not remove the field. */
+    public Update set(String field, @Nullable Object value) {
+        return with("$set", field, value);
+    }
+
+    public Update unset(String field) {
+        return with("$unset", field, "");
+    }
+
+    @JsonValue
+    public Json toJson() {
+        return Json.of(operators);
+    }
+
+    private Update with(String operator, String field, @Nullable Object argument) {
+        if (operators.values().stream().anyMatch(fields -> fields.containsKey(field))) {
+            throw new IllegalArgumentException("this update already changes " + field);
+        }
+        Map<String, Json> fields = new LinkedHashMap<>(operators.getOrDefault(operator, Map.of()));
+        fields.put(field, Json.of(argument));
+        Map<String, Map<String, Json>> all = new LinkedHashMap<>(operators);
+        all.put(operator, fields);
+        return new Update(all);
+    }
+}
