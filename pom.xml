@@ -20,10 +20,8 @@
     <module>store</module>
     <module>query</module>
     <module>sync</module>
-    <module>files</module>
     <module>server</module>
     <module>client</module>
-    <module>mirror</module>
     <module>cli</module>
     <module>simulator</module>
     <module>lab</module>

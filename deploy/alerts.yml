@@ -144,18 +144,11 @@ groups:
           summary: "{{ $labels.instance }} found damaged data, and mends itself. Replace its disk."
 
       - alert: TidelineDamageNotMended
-        expr: tideline_store_damaged == 1 or tideline_salvage == 1 or tideline_damaged_files > 0
+        expr: tideline_store_damaged == 1 or tideline_salvage == 1
         for: 1h
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.instance }} needs a peer that holds its writes; see 'When something is wrong'."
-
-      - alert: TidelineFilesUnderreplicated
-        expr: tideline_underreplicated_files > 0
-        for: 1d
-        labels: { severity: ticket }
-        annotations:
-          summary: "{{ $labels.instance }} keeps {{ $value }} files that a full or absent depot should keep too. Fix or retire that depot."
 
       - alert: TidelineScrubBehind
         expr: time() - tideline_scrub_completed_seconds > 7 * 86400

@@ -23,50 +23,9 @@ What older pages call a *removal* is now a tombstone.
 - [What a train must prove](signatures.md)
 - [Forks in place of disputes](forks.md). It **supersedes** [disputed tags](disputed-tags.md).
 - [A release to upgrade from, and messages that can grow](link-features.md)
-- [Random seeds that still fail](failing-seeds.md), and [the causes of some](seed-causes.md)
+- [Random seeds that still fail](failing-seeds.md)
 - [What custody costs](cost-of-custody.md)
 - [The tests that it changed, and the verdicts on them](changed-tests)
-
-## Later work on release 0.4.0
-
-- [What a blind write replaces, and what stamp it gets](blind-writes.md)
-- [The second check of 8 January 2027, with files and users](checks/2027-01-08-second.md)
-- [The third check of 8 January 2027, with scopes, counters and mirrors](checks/2027-01-08-third.md), and [a new user's trial of those](checks/scopes-counters-mirrors.md)
-- [The storm with scoped trains](scoped-storm.md), and [their random seeds](scoped-seeds.md)
-- [Three roots of the faults that remain](three-roots.md), and the work on each: [forks](fork-seeds.md), [copies](twins.md) and [ranks](raised-writes.md)
-- [Copying both sets of a fork before they meet](fork-order.md)
-- [Wrong answers about states, grants and clocks](wrong-answers.md)
-- [Random seeds with damage](damage-seeds.md)
-- [The fourth check of 8 January 2027, with grants, PostgreSQL and tablets](checks/2027-01-08-fourth.md)
-- [Release 0.4.0 beside its peers and its own past](peers.md)
-- [The storm and the evening at full size](storm-at-size.md)
-- [Tablets, salvage and grants, tried by a newcomer](checks/tablets-salvage-grants.md)
-- [Files and users, tried by a newcomer](checks/files-and-users.md)
-- [Which of the known lost writes and wrong answers cannot be prevented](checks/proofs.md)
-- [The scripts of the C and F bugs, and the planted bugs](checks/scripts-and-planted-bugs.md)
-- [When a target ends](dated-targets.md)
-- [Files](files.md)
-- [Finding and repairing any fork](fork-repair.md)
-- [Signing the roster, and whom a roll call asks](roster-signatures.md)
-- [The format of runs](run-format.md)
-- [Counters and sets](counters-and-sets.md)
-- [Details beyond the manual](details-beyond-the-manual.md)
-- [Keeping both sets of a fork](fork-sets.md)
-- [Grants in the protocol](grants.md)
-- [The PostgreSQL mirror](postgres-mirror.md)
-- [Snapshots of ranges, and changes of scope](range-snapshots.md)
-- [Scopes as users meet them](scope-api.md)
-- [Scopes in the protocol](scopes.md)
-- [Seals that cover what came before](sealed-needs.md)
-- [Sealing runs, and cutting slices from them](sealing-runs.md)
-- [Ranking the writes that follow a stamp from far ahead](substamps.md)
-- [The sync call and its checkpoints](sync-checkpoints.md)
-- [Offline tablets](tablets.md)
-- [Copies of stranded writes](salvage.md)
-- [Signatures over contents, and deletes of unused ticks](seals.md)
-- [The size of `sync`](size-of-sync.md)
-- [Replacing a damaged store while it serves](spare-store.md)
-- [Users and rights](users.md)
 
 ## Records
 
@@ -125,7 +84,6 @@ What older pages call a *removal* is now a tombstone.
 - [Importing other programs' files](import-formats.md)
 - [Keeping the clients level with the API](clients-and-the-api.md)
 - [Turning the docs into a manual](manual.md), which links to the detail that was moved here
-- [Byte layouts, mechanisms and rare cases of release 0.4.0](internals-at-0.4.0.md)
 - [Sources of the README's comparison](comparison.md)
 - [Switches that are off by default](off-by-default.md)
 

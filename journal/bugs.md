@@ -1,7 +1,5 @@
 # Bugs, and what found them
 
-These are the early bugs. Later ones have [a file each](bugs). [The known issues](../docs/known-issues.md) list those that are open, and [an independent check](checks/proofs.md) judges which could be prevented.
-
 | what was wrong | found by | the fix |
 |---|---|---|
 | A live stream never started while the monotonic clock was negative | the simulator, whose clocks start anywhere | no time is assumed to be after zero |

@@ -58,19 +58,3 @@ So the loss in single writes probably belongs to the outbox, whose two copies ar
 One flight recording of each build was taken on an overloaded machine, where the new build ran twice as long under the same live load. So only the methods that are new mean anything.
 On the train's commit lane, `OutboxWriter.append` had 37 of 116 samples, and `OutboxRelease.release` had 20, all in `ClockMap.meet`. Both walk a map of 2,400 writers, and client writes wait on that lane.
 Nothing was tuned, because the bugs that lose writes come first.
-
-## Sealed blocks, the signed roster, fork repair, users and files together
-
-| figure | `d8a37b6d` | `b20cf577` |
-|---|---|---|
-| ten minutes missed, seconds to current | 8.66, 7.62, 9.23 | 9.49, 7.53, 8.11 |
-| the train's CPU-seconds | 33.7, 29.4, 36.0 | 36.8, 28.8, 31.2 |
-| the depot's CPU-seconds | 16.2, 13.8, 16.9 | 17.5, 14.9, 16.5 |
-| the depot's batch p99, ms | 36, 34, 31 | 38, 44, 43 |
-| the depot's peak memory, MB | 889, 794, 879 | 1,136, 966, 1,043 |
-| the train's write p99 meanwhile, ms | 45, 45, 57 | 83, 43, 43 |
-| link bytes for a missed write | 9.32, 9.32, 9.32 | 9.31, 9.30, 9.32 |
-| thousand writes a second, singly | 16.5, 17.4, 15.5 | 15.1, 20.7, 16.7 |
-| thousand writes a second, in batches | 188, 219, 227 | 194, 279, 240 |
-
-The catch-up's time and the rates of writes did not move beyond the noise. The depot's batch p99 and its memory were higher in all three pairs, by about 9 ms and 170 MB. We did not look for the cause.

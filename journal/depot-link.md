@@ -215,8 +215,3 @@ The special limit on backlogs beside a crowd of lagging streams, which had cause
 With one to six idle tasks added to `Replica.start`, all six builds of cc322db8 passed the 1,054 tests of the simulator.
 
 The last two rows were measured a few small changes before the end. The trial turns stay, since they are what does not depend on any estimate.
-
-## A probe that went on too long
-
-`DepotLinkTest` demands a mean below 25 s for twenty trains, and after unrelated changes its seed took 25.18. We first blamed larger seals, but that fleet has none. A gain of 1.3 only moved the times about, and made the last train later. So did a later last call.
-A trace showed a probe leaving two fifths of the link idle for three periods, although the first had confirmed the known rate. A probe now ends at that point. Of eight seeds, two got faster (25.18 to 24.68, and 24.76 to 24.65), and six did not change. The margin is still thin.

@@ -1,6 +1,6 @@
 # The fleet at size
 
-Runs of [the rig](../lab/README.md) with real processes. **The storm of all 2,400 replicas at the full write rate met its targets at `0424b4a`**, with half a core to a replica.
+Runs of [the rig](../docs/rig.md) with real processes. **The storm of all 2,400 replicas at the full write rate met its targets at `0424b4a`**, with half a core to a replica.
 Earlier runs, of older commits and some on fewer cores, missed them, and are kept below.
 
 Each figure is one run. Unless it says otherwise, machines were virtual, with 8 AMD EPYC cores and 31 GiB, in two sites 30 ms apart, and their
@@ -134,7 +134,7 @@ To repeat it, record a history on one machine, offer it with any web server, and
     bin/tideline bench history HISTORY --assets 58000000
     bin/tideline certs init --dir CERTS
 
-Then start [the rig](../lab/README.md#on-many-machines) on each host. Put the start well ahead, since a host first prepares its folder, which takes up to a quarter of an hour:
+Then start [the rig](../docs/rig.md#on-many-machines) on each host. Put the start well ahead, since a host first prepares its folder, which takes up to a quarter of an hour:
 
     bin/tideline rig scenarios/evening-real-data.rig --history http://server/ --tls CERTS \
         --hosts h0,h1,... --index N --depots-alone --start TIME --out records --data DATA

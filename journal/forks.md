@@ -49,9 +49,9 @@ repeats the writes from before the snapshot. Those come out the same, stamp and 
 The random fault keeps to what the failure model covers: the first branch reaches every depot before the second begins. Forked writes
 go to records of their own, since the ledger's fold knows one write for each tag. Contended records are left to the server's `ReusedTagsTest`.
 
-## What was left
+## What is left
 
-[Fingerprints and repairs](fork-repair.md) have since dealt with most of these. All by reading, except the first.
+All by reading, except the first.
 
 - A writer that is reverted by more than `--reclaim-after`, and restarts before it links, loses writes ([L17](bugs/L17-reverted-machine-reuses-tags.md)). The design kept them in `salvage/`, and that was not built.
 - Branches that reach depots which cannot hear each other stay different, and so does a neighbour that took the second once the first had left the depot's log.

@@ -48,8 +48,6 @@ and one-line JSON. Decoding is the verification. A template, vocabulary or membe
 values made from it, and other text is checked value by value. The decoded size, 32 MB at most, and a fixed allowance for
 holes, words and inner columns bound what decoding allocates, whatever the body claims.
 
-The cell of a user's name may also hold [substamps](substamps.md). A seal has [its needs](sealed-needs.md) after its signature.
-
 ## The log (version 1)
 
 The folder `log/` holds numbered segments of about 4 MB (`000000000017.log`, or `.packed` once repacked) and the file

@@ -15,7 +15,7 @@ on six virtual machines of 2 cores, with one replica to a machine and 6,000 writ
 | on a train, at some other time | 45 | 23 |
 | on a depot, 3 s after its trains had returned | 2 | 0 |
 
-The [rig](../lab/README.md) held what the clients saw against all eleven of its claims, and all held in all four runs. In the second runs the trains' disks were capped at 200 operations a second,
+The [rig](../docs/rig.md) held what the clients saw against all eleven of its claims, and all held in all four runs. In the second runs the trains' disks were capped at 200 operations a second,
 to make an install longer, and the build logged one more line between the two steps. Five of their 13 cuts in an install fell after that line.
 
 Those found a fault that broke no promise. The start raised the cutoff over everything in the store, the train's unsent writes included. So its depot needed a snapshot for

@@ -7,7 +7,7 @@ Three tools hold the whole system to all five.
 - **The simulator** (`bin/tideline simulate`) runs the shipped protocol, log and merge rules on virtual time, network
   and disk, and checks every invariant after every step. `RandomRunTest` runs 300 seeds; named cases are marked *sim* below.
   With `--store` it runs [the shipped store and indexes](store-simulation.md) as well, and holds every read against a replica that never reclaims.
-- **[The rig](../lab/README.md)** (`bin/tideline rig`) runs real processes, and checks what their clients saw. `RigIT` runs one scenario.
+- **[The rig](../docs/rig.md)** (`bin/tideline rig`) runs real processes, and checks what their clients saw. `RigIT` runs one scenario.
 - **[An independent check](independent-check.md)** (`audit/run`), which shares no code with either. `.ci/run` runs five of its scenarios, and the rest are run by hand.
 
 `bin/plant-bugs` shows that the first two can fail. [The journal](simulator.md) reports 100,000 seeds, the ten that failed, and what came of them.

@@ -17,7 +17,7 @@ Now it is a parcel whose needs are the shown map. Whoever admits it first makes 
 - **Admission waits for the store, not the log.** Holding other deliveries until the store had caught up would stall a depot's intake for each blind parcel.
 - **The last blind writes.** Under steady load some blind write is always parked, and restoring would never end. Clients are held back for up to 600 ms at a time, in turns, once the shown map is back.
 
-One thing got worse. A blind write outranks the highest stamp that its replica has shown. The old code looked each record up in the set-aside tables, so that a stamp from a clock that was far ahead reached only its own record. Now every write of that refill follows it. The other choice was a saved write that stays hidden. [That has since been fixed](blind-writes.md).
+One thing got worse. A blind write outranks the highest stamp that its replica has shown. The old code looked each record up in the set-aside tables, so that a stamp from a clock that was far ahead reached only its own record. Now every write of that refill follows it. The other choice was a saved write that stays hidden.
 
 ## accept-loss
 

@@ -34,9 +34,7 @@ that only that train could meet, trains stayed at the empty depot, and if its na
 - **Any neighbour that is out of reach can be dropped.** An independent check wiped a train whose listed neighbour it had met again only in a tunnel. A listed neighbour now stays a contact. A caller that never sends an entry, as a thief need not, is no contact at all.
 - **Any level depot will do for a wiped train.** W4's script came back: the train's depot had stopped before the train greeted its other one, and so named too few contacts. A train that lists more depots than it is known to have met now also needs a depot that is not cut off.
 
-## What it could not do at first
-
-[Signatures and a wider roll call](roster-signatures.md) have since changed the first, third and fourth of these.
+## What it cannot do
 
 - A name or contact that no reachable member has recorded is not asked. Waiting for unanswered addresses caught some of those cases, at the price of C39, and that is given up.
 - An answer that waits for its writes is kept in memory. If the only replica that has it restarts, the contact must link again.

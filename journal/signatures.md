@@ -1,7 +1,5 @@
 # What a train must prove
 
-[Seals](seals.md) have since replaced signed maps for everything but snapshots, and the rule under "Not done" is built.
-
 ## The problem
 
 Until 0.3.0 a certificate proved only a name, and any member could send any write. The scripts for S1, S15 and S19 showed, on real processes, a stolen

@@ -14,7 +14,6 @@
 
   <dependencies>
     <dependency><groupId>tideline</groupId><artifactId>tideline-sync</artifactId><version>${project.version}</version></dependency>
-    <dependency><groupId>tideline</groupId><artifactId>tideline-files</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>tideline</groupId><artifactId>tideline-query</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>io.netty</groupId><artifactId>netty-codec-http</artifactId></dependency>
     <dependency><groupId>io.netty</groupId><artifactId>netty-transport-classes-epoll</artifactId></dependency>

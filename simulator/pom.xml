@@ -9,7 +9,6 @@
 
   <dependencies>
     <dependency><groupId>tideline</groupId><artifactId>tideline-sync</artifactId><version>${project.version}</version></dependency>
-    <dependency><groupId>tideline</groupId><artifactId>tideline-files</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>tideline</groupId><artifactId>tideline-query</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>tideline</groupId><artifactId>tideline-testkit</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>com.fasterxml.jackson.core</groupId><artifactId>jackson-databind</artifactId></dependency>

@@ -1,6 +1,5 @@
 """What check-history does in an operator's place: the runbook's procedures under load, and accepting a loss that it has caused itself."""
 import contextlib
-import re
 import shutil
 import subprocess
 import time
@@ -32,7 +31,6 @@ def linked_depots(status):
 class Operator:
     def __init__(self, rig):
         self.rig, self.history = rig, rig.history
-        self.mistyped: dict[str, str] = {}
 
     # The runbook
 
@@ -110,18 +108,6 @@ class Operator:
         began, done = self.history.now(), ask(node, "status", "--until-synced", "60s")
         self.rig.note("finished", node, start=began, code=done.returncode, log=(done.stdout + done.stderr)[-600:])
 
-    def correct_addresses(self) -> None:
-        """Takes a dead address out of the settings of a replica whose roll call names it, and waits for nothing else."""
-        with contextlib.suppress(*FAULTS):
-            for node in self.rig.in_service():
-                waits = [(wait["reason"], wait.get("peer")) for wait in node.status().get("waiting_for", [])]
-                if node.name in self.mistyped and waits == [("roll-call", self.mistyped[node.name])]:
-                    with node.busy:
-                        place = node.fleet.flags.index(self.mistyped.pop(node.name))
-                        del node.fleet.flags[place - 1:place + 1]
-                        self.rig.kill(node, gently=True)
-                        self.rig.revive(node)
-
     # Accepting a loss
 
     def accept_losses(self):
@@ -144,7 +130,7 @@ class Operator:
             for name in {harm["node"] for harm in harms}:
                 suspects = join(suspects, self.on_harmed_disk(name, DESTROYING))
         tags = [f"{clock}:{tick}" for clock, tick in suspects.items()]
-        return [tag for tag in tags if not any(holds(other, tag, 0) for other in self.rig.in_service() if not other.scope)]
+        return [tag for tag in tags if not any(holds(other, tag, 0) for other in self.rig.in_service())]
 
     def on_harmed_disk(self, name, harms):
         """What that replica is known to have held when its disk was harmed in one of those ways, unless it has given that up since."""
@@ -173,6 +159,4 @@ class Operator:
                 salvaged = len(tideline("salvage", node.data).stdout.splitlines())
                 self.rig.revive(node)
             done = ask(node, "accept-loss")
-        for train in re.findall(r"accept-loss --trust ([\w.-]+)", done.stdout):  # no history has a thief
-            ask(node, "accept-loss", "--trust", train)
         self.rig.note("accepted", node, code=done.returncode, salvaged=salvaged, log=(done.stdout + done.stderr)[-400:])

@@ -35,7 +35,7 @@ class Thief(Rogue):
             greeting.raw(1), greeting.raw(greeting.var())
             self.send(b"H" + bytes([version]) + sized(name) + bytes([role == "train"]) + long(self.instance) + b"\2" + sized("railway") + greeting.data[greeting.at:])
             self.send(b"M" + heads(announce) + b"\0\1\0")
-            if theirs := self.next(b"Mm"):
+            if theirs := self.next(b"M"):
                 self.their_map = theirs.heads()
                 self.send(b"C" + b"\0" * len(self.their_map) + heads({}) + heads(yours))
                 self.send(b"l" + long(0) + b"\0")  # It knows of no revocation.

@@ -41,13 +41,13 @@ class Author:
 
 
 def meaning(body):
-    """The record that a body stands for, or None if it must be refused. Its fields' names must be text with no two zeros in a row, and differ."""
+    """The record that a body stands for, or None if it must be refused. Its fields' names must be text, and differ."""
     try:
         record = exact(body.decode())
         if not isinstance(record, dict):
             return None
         names = [name.encode() for name, _ in json.loads(body.decode(), object_pairs_hook=list)]
-        return record if len(names) == len(set(names)) and not any(b"\0\0" in name for name in names) else None
+        return record if len(names) == len(set(names)) else None
     except ValueError:
         return None
 

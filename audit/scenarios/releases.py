@@ -10,16 +10,6 @@ from scenarios.faults import injure, judge, recovered
 from scenarios.long_gaps import part, two_depots
 
 
-def refusal_to_downgrade(replica) -> str:
-    replica.kill()
-    replica.program = PREVIOUS
-    try:
-        replica.start()
-    except RuntimeError as refusal:
-        return str(refusal)
-    return ""
-
-
 @scenario(seconds=170)
 def mixed_fleet(trial):
     if not PREVIOUS:
@@ -46,12 +36,11 @@ def mixed_fleet(trial):
     time.sleep(5)
     injure(trial, 15)
     recovered(trial, "snapshots between releases")
-    trial.check("settings", "unknown format version" in refusal_to_downgrade(trains[1]), "the previous release did not refuse an upgraded folder")
-    for replica in trains[1], *old:
+    for replica, program in (trains[1], PREVIOUS), *((replica, TIDELINE) for replica in old):
         replica.kill()
-        replica.program = TIDELINE
+        replica.program = program
         replica.start()
         injure(trial, 4)
     assets.stop()
-    judge(trial, load, "an upgrade, and one train's refused way back", fleet.replicas)
+    judge(trial, load, "an upgrade, and one train's way back", fleet.replicas)
     assets.judge(fleet.replicas, "mixed-fleet")

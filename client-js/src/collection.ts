@@ -1,8 +1,7 @@
 import { conflictTags, hasNull, wouldReplaceUnseen } from "./conflicts.js";
-import { isMissing, isRefusal, Refused } from "./errors.js";
+import { isRefusal, Refused } from "./errors.js";
 import { follow } from "./events.js";
-import { FileField } from "./files.js";
-import { answerTo, type Http, paged, ranging, requireKnown, type TicketUrl, waiting } from "./http.js";
+import { answerTo, type Http, paged, requireKnown, waiting } from "./http.js";
 import { queryAsJson } from "./json.js";
 import type { MatchOptions, Page, Path, Query, Selector } from "./query.js";
 import type { components, operations } from "./schema.js";
@@ -13,7 +12,6 @@ import type {
   Body,
   MergeOptions,
   Patch,
-  RangeOptions,
   ReadOptions,
   Saved,
   SaveOptions,
@@ -21,7 +19,6 @@ import type {
   Stored,
   WriteOptions,
 } from "./types.js";
-import type { Update } from "./update.js";
 import { isOnPeer, MERGE_OPTIONS, save, SAVE_OPTIONS, waitingToWrite } from "./writes.js";
 
 type Count = components["schemas"]["QueryCount"];
@@ -36,17 +33,14 @@ const LIVE_SILENCE_MILLIS = 300_000;
 export class Collection<T extends object = Body> {
   readonly #http: Http;
   readonly #openStream: OpenStream;
-  readonly #ticketUrl: TicketUrl;
 
   constructor(
     http: Http,
     openStream: OpenStream,
-    ticketUrl: TicketUrl,
     readonly name: string,
   ) {
     this.#http = http;
     this.#openStream = openStream;
-    this.#ticketUrl = ticketUrl;
   }
 
   /** Undefined if this replica has no such record. One that is still restoring cannot know, and refuses with 503. */
@@ -62,13 +56,10 @@ export class Collection<T extends object = Body> {
       // A proxy that compresses marks it as weak, and it would then match nothing.
       return { ...(data as Stored<T>), etag: response.headers.get("ETag")?.replace(/^W\//, "") as string };
     } catch (error) {
-      if (isMissing(error)) return undefined;
+      // A proxy that changes the path gets a 404 too, which says nothing of the record.
+      if (isRefusal(error, 404) && !(error as Refused).message.startsWith("There is no such call")) return undefined;
       throw error;
     }
-  }
-
-  file(id: string, field: keyof T & string): FileField {
-    return new FileField(this.#http, this.#ticketUrl, { collection: this.name, id, field });
   }
 
   /** In order of id, fetched a page at a time as you go. */
@@ -77,7 +68,7 @@ export class Collection<T extends object = Body> {
     const page = (after?: string) => {
       const params = {
         path: { collection: this.name },
-        query: { prefix, after, limit: PAGE_RECORDS, ...ranging(options, "prefix", "after") },
+        query: { prefix, after, limit: PAGE_RECORDS, ...waiting(options, "prefix", "after") },
       };
       return answerTo(this.#http.GET("/v1/records/{collection}", { params, signal }), signal);
     };
@@ -85,24 +76,24 @@ export class Collection<T extends object = Body> {
   }
 
   /** One page of the matches, read at one instant. Pass its `bookmark` in the same query for the next. */
-  async query(query: Query<T>, options: RangeOptions = {}): Promise<Page<T>> {
+  async query(query: Query<T>, options: ReadOptions = {}): Promise<Page<T>> {
     return (await this.#ask(query, options)) as Page<T>;
   }
 
-  async count(selector: Selector<T> = {}, options: RangeOptions & MatchOptions = {}): Promise<number> {
+  async count(selector: Selector<T> = {}, options: ReadOptions & MatchOptions = {}): Promise<number> {
     const { conflicts, ...others } = options;
     return ((await this.#ask({ selector, conflicts, count: true }, others)) as Count).count;
   }
 
   /** A query's page as it is now, and again whenever it changes or a lost connection is back. */
-  live(query: Query<T>, options: StreamOptions & RangeOptions = {}): AsyncGenerator<Page<T>, void> {
+  live(query: Query<T>, options: StreamOptions & ReadOptions = {}): AsyncGenerator<Page<T>, void> {
     return this.#follow(query, options);
   }
 
   /** As `live`, for the number of matches. */
   async *liveCount(
     selector: Selector<T> = {},
-    options: StreamOptions & RangeOptions & MatchOptions = {},
+    options: StreamOptions & ReadOptions & MatchOptions = {},
   ): AsyncGenerator<number, void> {
     const { conflicts, ...others } = options;
     for await (const { count } of this.#follow<Count>({ selector, conflicts, count: true }, others)) yield count;
@@ -129,11 +120,6 @@ export class Collection<T extends object = Body> {
     return this.#write("patch", id, fields, options);
   }
 
-  /** Changes counters and sets, so that changes which other replicas make meanwhile count too. */
-  apply(id: string, update: Update<T>, options: WriteOptions = {}): Promise<Saved> {
-    return this.#write("update", id, update, options);
-  }
-
   delete(id: string, options: WriteOptions = {}): Promise<Saved> {
     return this.#write("delete", id, undefined, options);
   }
@@ -141,7 +127,7 @@ export class Collection<T extends object = Body> {
   /**
    * Reads a record and patches it with what `change` makes of it, again and again until no other client of this replica
    * has written in between. That holds for this replica only: if two replicas each add to the same field, one sum hides
-   * the other. For a counter, use `apply`.
+   * the other. For a counter, give each replica a field of its own, as docs/modelling.md shows.
    */
   async update(
     id: string,
@@ -193,20 +179,20 @@ export class Collection<T extends object = Body> {
     }
   }
 
-  async #ask(query: Query<T> & { count?: boolean }, options: RangeOptions) {
+  async #ask(query: Query<T> & { count?: boolean }, options: ReadOptions) {
     const { signal } = options;
     const body = { ...query, collection: this.name } as components["schemas"]["Query"];
     const text = queryAsJson(body);
-    const params = { query: ranging(options) };
+    const params = { query: waiting(options) };
     const call = this.#http.POST("/v1/query", { params, body, bodySerializer: () => text, signal });
     return (await answerTo(call, signal)).data;
   }
 
   async *#follow<Result>(
     query: Query<T> & { count?: boolean },
-    options: StreamOptions & RangeOptions,
+    options: StreamOptions & ReadOptions,
   ): AsyncGenerator<Result, void> {
-    const parameters = { q: queryAsJson({ ...query, collection: this.name }), ...ranging(options, "onDisconnect") };
+    const parameters = { q: queryAsJson({ ...query, collection: this.name }), ...waiting(options, "onDisconnect") };
     const open = (_: unknown, signal: AbortSignal) =>
       this.#openStream({ path: "/v1/query/live", query: parameters }, signal);
     for await (const { data } of follow(open, LIVE_SILENCE_MILLIS, options)) yield JSON.parse(data);

@@ -32,5 +32,5 @@ export function wouldReplaceUnseen<T>(seen: Stored<T>, now: Stored<T>, field: ke
 }
 
 /** A field may be called "constructor". */
-export const own = <Fields extends object>(fields: Fields | undefined, name: keyof Fields) =>
+const own = <Fields extends object>(fields: Fields | undefined, name: keyof Fields) =>
   fields && Object.hasOwn(fields, name) ? fields[name] : undefined;

@@ -33,19 +33,6 @@ export class NotSent extends NoAnswer {
   }
 }
 
-/** The browser's storage is full or refused. The edit was not queued, and all that was stored before is still there. */
-export class NotStored extends Error {
-  override readonly name = "NotStored";
-  readonly isFull: boolean;
-
-  constructor(cause: unknown) {
-    const { name, message } = cause as Error;
-    const isFull = name === "QuotaExceededError";
-    super(isFull ? "The browser has no room left for this site." : `IndexedDB cannot be used: ${message}`, { cause });
-    this.isFull = isFull;
-  }
-}
-
 /** Node's codes for a failure that can only come before a request is written. */
 const UNREACHABLE = /^(ECONNREFUSED|ENOTFOUND|EAI_AGAIN|UND_ERR_CONNECT_TIMEOUT)$/;
 const UNTRUSTED = /^(CERT_|ERR_TLS_CERT_|UNABLE_TO_(GET|VERIFY)_|(DEPTH_ZERO_)?SELF_SIGNED_CERT)/;
@@ -61,7 +48,3 @@ export function failureOfFetch(failure: unknown): NoAnswer {
 }
 
 export const isRefusal = (error: unknown, status: number) => error instanceof Refused && error.status === status;
-
-/** A proxy that changes the path gets a 404 too, which says nothing of the record. */
-export const isMissing = (error: unknown) =>
-  isRefusal(error, 404) && !(error as Refused).message.startsWith("There is no such call");

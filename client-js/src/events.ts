@@ -98,7 +98,7 @@ class EventParser {
   }
 }
 
-export function pause(millis: number, signal?: AbortSignal): Promise<void> {
+function pause(millis: number, signal?: AbortSignal): Promise<void> {
   return new Promise((resolve) => {
     const wake = () => {
       clearTimeout(timer);

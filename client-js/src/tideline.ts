@@ -1,79 +1,50 @@
 import { Collection } from "./collection.js";
 import { follow } from "./events.js";
-import {
-  answerTo,
-  connect,
-  type Connection,
-  type Http,
-  paged,
-  ranging,
-  requireKnown,
-  ticketUrls,
-  type TicketUrl,
-  waiting,
-} from "./http.js";
-import type { Offline, OfflineOptions } from "./offline/offline.js";
+import { answerTo, connect, type Connection, type Http, paged, requireKnown, waiting } from "./http.js";
 import type { Index } from "./query.js";
 import { type Bytes, linesOf, type OpenStream, overFetch, overWebSocket } from "./streams.js";
-import { sync, type SyncLine, type SyncOptions } from "./sync.js";
 import type {
   Answer,
   BatchLine,
   BatchOptions,
   Body,
   ExportedRecord,
-  ExportOptions,
   FeedEvent,
   Fleet,
   LocatedRecord,
-  Me,
-  RangeOptions,
   ReadOptions,
-  Scope,
   Status,
   StreamOptions,
   Tag,
 } from "./types.js";
-import { Users } from "./users.js";
 import { save } from "./writes.js";
 
 /** A feed says something every five seconds. */
 const FEED_SILENCE_MILLIS = 15_000;
 
-export interface FeedOptions extends StreamOptions, RangeOptions {
+export interface FeedOptions extends StreamOptions, ReadOptions {
   collection?: string;
   /** `"now"`, which is the default, `"oldest"`, or the `eventId` of the last event that was handled. */
   from?: string;
 }
 
 const reading = (options: ReadOptions) => ({ params: { query: waiting(options) }, signal: options.signal });
-const readingMany = (options: RangeOptions) => ({ params: { query: ranging(options) }, signal: options.signal });
-const exporting = (options: ExportOptions) => ({
-  params: { query: { scope: options.scope, ...ranging(options, "scope") } },
-  signal: options.signal,
-});
 
 /** One replica, usually the one beside the application. It holds nothing open, so there is nothing to close. */
 export class Tideline {
-  readonly users: Users;
-  readonly #connection: Connection;
   readonly #http: Http;
   readonly #openStream: OpenStream;
-  readonly #ticketUrl: TicketUrl;
 
   constructor(connection: Connection) {
     const { url, webSockets = "location" in globalThis } = connection;
     if (/[?#]/.test(url)) throw new RangeError(`A replica's URL has no "?" or "#": ${url}`);
-    this.#connection = { ...connection };
     this.#http = connect(connection);
-    this.users = new Users(this.#http);
-    this.#ticketUrl = ticketUrls(this.#http, url);
-    this.#openStream = webSockets ? overWebSocket(this.#ticketUrl) : overFetch(this.#http);
+    this.#openStream = webSockets ? overWebSocket(this.#http, url) : overFetch(this.#http);
   }
 
   collection<T extends object = Body>(name: string): Collection<T> {
     if ([".", ".."].includes(name)) throw new RangeError(`"${name}" is not a collection's name`);
-    return new Collection<T>(this.#http, this.#openStream, this.#ticketUrl, name);
+    return new Collection<T>(this.#http, this.#openStream, name);
   }
 
   /** Saves up to 10,000 writes in order, all or nothing on this replica. There is a tag for each. */
@@ -82,47 +53,29 @@ export class Tideline {
   }
 
   /** The records that hold concurrent values. */
-  conflicts(options: RangeOptions & { collection?: string } = {}): AsyncGenerator<LocatedRecord, void> {
+  conflicts(options: ReadOptions & { collection?: string } = {}): AsyncGenerator<LocatedRecord, void> {
     const { collection, signal } = options;
     return paged((after) => {
-      const query = { collection, after, ...ranging(options, "collection") };
+      const query = { collection, after, ...waiting(options, "collection") };
       return answerTo(this.#http.GET("/v1/conflicts", { params: { query }, signal }), signal);
     });
   }
 
   /** The names of the collections that have records, in order. */
-  async collections(options: RangeOptions = {}): Promise<string[]> {
-    return (await answerTo(this.#http.GET("/v1/collections", readingMany(options)), options.signal)).data.collections;
+  async collections(options: ReadOptions = {}): Promise<string[]> {
+    return (await answerTo(this.#http.GET("/v1/collections", reading(options)), options.signal)).data.collections;
   }
 
   /** The fleet's indexes, and how far each is built on this replica. */
-  async indexes(options: RangeOptions = {}): Promise<Index[]> {
-    return (await answerTo(this.#http.GET("/v1/indexes", readingMany(options)), options.signal)).data.indexes;
+  async indexes(options: ReadOptions = {}): Promise<Index[]> {
+    return (await answerTo(this.#http.GET("/v1/indexes", reading(options)), options.signal)).data.indexes;
   }
 
   /** Every record as of one instant. An export that is cut short throws `NoAnswer`, rather than ending. */
-  async *export(options: ExportOptions = {}): AsyncGenerator<ExportedRecord, void> {
-    const call = this.#http.GET("/v1/export", { ...exporting(options), parseAs: "stream" });
+  async *export(options: ReadOptions = {}): AsyncGenerator<ExportedRecord, void> {
+    const call = this.#http.GET("/v1/export", { ...reading(options), parseAs: "stream" });
     const { data } = await answerTo(call, options.signal);
     for await (const line of linesOf(data!, options.signal)) yield JSON.parse(line);
-  }
-
-  /**
-   * The records of some ranges that have changed since a checkpoint. Commit the lines before each checkpoint together with
-   * it. After a failure, discard the rest, and sync again from that checkpoint, at any replica.
-   */
-  sync(options: SyncOptions): AsyncGenerator<SyncLine, void> {
-    return sync(this.#http, options);
-  }
-
-  /**
-   * Opens this user's copy of some ranges in IndexedDB. It answers reads and takes edits with no network, and syncs and
-   * sends in the background until it is closed.
-   */
-  async offline(options: OfflineOptions): Promise<Offline> {
-    // Only an application that calls this needs its libraries.
-    const { Offline } = await import("./offline/offline.js");
-    return Offline.open(this.#connection, options);
   }
 
   /** The bytes of a backup as of one instant, for `tideline restore`. Needs admin access. */
@@ -132,18 +85,13 @@ export class Tideline {
   }
 
   /** The same on replicas that hold the same data. */
-  async digest(options: ExportOptions = {}): Promise<Answer<"getDigest">> {
-    return (await answerTo(this.#http.GET("/v1/digest", exporting(options)), options.signal)).data;
+  async digest(options: ReadOptions = {}): Promise<Answer<"getDigest">> {
+    return (await answerTo(this.#http.GET("/v1/digest", reading(options)), options.signal)).data;
   }
 
   /** The replica's clock maps, each as the tags of its heads. */
   async clocks(options: ReadOptions = {}): Promise<Answer<"getClocks">> {
     return (await answerTo(this.#http.GET("/v1/clocks", reading(options)), options.signal)).data;
-  }
-
-  /** Whose the token is, what it allows, and the replica's state. Unlike `status`, it answers a user who may not read everything. */
-  async me(options: ReadOptions = {}): Promise<Me> {
-    return (await answerTo(this.#http.GET("/v1/me", reading(options)), options.signal)).data;
   }
 
   async status(options: ReadOptions = {}): Promise<Status> {
@@ -155,19 +103,14 @@ export class Tideline {
     return (await answerTo(this.#http.GET("/v1/fleet", reading(options)), options.signal)).data;
   }
 
-  /** Has a train hold only these ranges. It deletes its other records, and fetches new ranges afterwards. Needs admin access. */
-  async changeScope(scope: string[]): Promise<Scope> {
-    return (await answerTo(this.#http.PUT("/v1/scope", { body: { scope } }))).data;
-  }
-
   /** Takes a scrapped replica off every depot's `fleet`. False if it was not there. Needs admin access. */
   async retire(name: string): Promise<boolean> {
     return (await answerTo(this.#http.DELETE("/v1/fleet/{name}", { params: { path: { name } } }))).data.retired;
   }
 
   /** Ends the replica's wait for writes that are gone, and says what it gave up. Needs admin access. */
-  async acceptLoss(options: { force?: boolean; trust?: string } = {}): Promise<Answer<"acceptLoss">> {
-    requireKnown(options, ["force", "trust"]);
+  async acceptLoss(options: { force?: boolean } = {}): Promise<Answer<"acceptLoss">> {
+    requireKnown(options, ["force"]);
     return (await answerTo(this.#http.POST("/v1/accept-loss", { params: { query: options } }))).data;
   }
 
@@ -176,7 +119,7 @@ export class Tideline {
    * opens with a `ready`. After a `reset`, some writes could not be shown: read your records again.
    */
   async *changes(options: FeedOptions = {}): AsyncGenerator<FeedEvent, void> {
-    const wait = ranging(options, "collection", "from", "onDisconnect");
+    const wait = waiting(options, "collection", "from", "onDisconnect");
     const { collection, from } = options;
     const open = (lastEventId: string | undefined, signal: AbortSignal) => {
       const query = { collection, from: lastEventId ?? from, ...wait };

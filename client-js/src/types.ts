@@ -7,12 +7,6 @@ export type Tag = Schemas["Tag"];
 export type State = Schemas["State"];
 export type Status = Schemas["Status"];
 export type Fleet = Schemas["Fleet"];
-export type Rights = Schemas["Rights"];
-export type User = Schemas["User"];
-export type Scope = Schemas["Scope"];
-export type Me = Schemas["Me"];
-/** The value that stands for a file in a record. */
-export type FileReference = Schemas["FileReference"];
 export type Merge = Schemas["Merge"];
 export type Body = Schemas["Body"];
 export type LocatedRecord = Schemas["LocatedRecord"];
@@ -31,7 +25,7 @@ export interface BatchLine extends Omit<Schemas["BatchLine"], "body" | "resolves
 /** Any field may be missing: an edit that was concurrent with a delete brings back only the fields that it set. */
 export interface Stored<T> extends Omit<Schemas["Record"], "body" | "conflicts" | "winners"> {
   body: Partial<T>;
-  conflicts: { [Field in keyof T]?: { value: T[Field]; tag: Tag; written_at_millis: number; written_by?: string }[] };
+  conflicts: { [Field in keyof T]?: { value: T[Field]; tag: Tag; written_at_millis: number }[] };
   /** For each field that has conflicts, the write whose value is in the body. */
   winners?: { [Field in keyof T]?: Schemas["Winners"][string] };
 }
@@ -56,17 +50,6 @@ export interface ReadOptions extends PartialOptions {
   signal?: AbortSignal;
 }
 
-/** For a call that reads many records. */
-export interface RangeOptions extends ReadOptions {
-  /** Cover only the ranges that the user may read and the replica holds. Without this, a call that reaches beyond them gets 403 or 421. */
-  within?: "scope";
-}
-
-export interface ExportOptions extends RangeOptions {
-  /** Cover only these ranges, such as `defects/D020..D039`. */
-  scope?: [string, ...string[]];
-}
-
 export interface SaveOptions extends PartialOptions {
   /** Answer only once a second replica has the write on its disk, or `timeout` has passed. */
   waitFor?: "peer";
@@ -78,9 +61,7 @@ export interface MergeOptions extends SaveOptions {
   merge?: Merge;
 }
 
-export interface BatchOptions extends MergeOptions, KeyOptions {}
-
-export interface KeyOptions {
+export interface BatchOptions extends MergeOptions {
   /**
    * Makes it safe to call again after a `NoAnswer`. If the replica has saved the same writes under this key, it answers
    * with their tags and saves nothing more. It remembers its latest 10,000 keys or so. Use random ASCII text, such as a UUID.
@@ -104,7 +85,7 @@ export interface Saved {
   onPeer: boolean;
 }
 
-export type ScanOptions = RangeOptions &
+export type ScanOptions = ReadOptions &
   Pick<NonNullable<operations["scanRecords"]["parameters"]["query"]>, "prefix" | "after">;
 
 /** `eventId` is where to go on from, as `from`, in a later feed on the same replica. */

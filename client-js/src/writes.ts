@@ -2,7 +2,7 @@ import { NoAnswer, Refused } from "./errors.js";
 import { allowing, answerTo, type Http, requireKnown } from "./http.js";
 import { writesAsJson } from "./json.js";
 import type { components } from "./schema.js";
-import type { BatchLine, BatchOptions, KeyOptions, SaveOptions, Tag } from "./types.js";
+import type { BatchLine, BatchOptions, SaveOptions, Tag } from "./types.js";
 
 export const SAVE_OPTIONS = ["waitFor", "timeout", "allowPartial", "signal"];
 export const MERGE_OPTIONS = [...SAVE_OPTIONS, "merge"];
@@ -15,6 +15,10 @@ export const waitingToWrite = (options: SaveOptions) => ({
 
 export const isOnPeer = ({ waitFor }: SaveOptions, { status }: Response) => waitFor === "peer" && status === 200;
 
+/**
+ * Never sent twice: a second copy would be a new write, and could replace somebody's newer value. But a browser resends
+ * a request, unseen, if its connection is reset. So it carries a key, by which the replica knows the copy.
+ */
 export async function save(
   http: Http,
   lines: readonly BatchLine[],
@@ -25,31 +29,19 @@ export async function save(
   const query = { merge, ...waitingToWrite(options) };
   const body = lines as components["schemas"]["BatchLine"][];
   const text = asJson(lines);
-  return sendOnce(options, (header) =>
-    http.POST("/v1/batch", { params: { query, header }, body, bodySerializer: () => text, signal }),
-  );
-}
-
-/**
- * Never sends a write twice: a second copy would be a new write, and could replace somebody's newer value. But a browser
- * resends a request, unseen, if its connection is reset. So it carries a key, by which the replica knows the copy.
- */
-export async function sendOnce<T>(
-  options: SaveOptions & KeyOptions,
-  send: (header: { "Idempotency-Key": string }) => Promise<{ data?: T; response: Response }>,
-): Promise<T & { onPeer: boolean }> {
+  const params = { query, header: { "Idempotency-Key": keyOf(options) } };
   const sentMillis = Date.now();
-  const call = send({ "Idempotency-Key": keyOf(options) });
-  const { data, response } = await answerTo(call, options.signal).catch(async (error) => {
+  const call = http.POST("/v1/batch", { params, body, bodySerializer: () => text, signal });
+  const { data, response } = await answerTo(call, signal).catch(async (error) => {
     if (error instanceof Refused && mayHaveForgotten((await call).response, sentMillis))
       throw new NoAnswer(`it cannot tell whether it had saved this before. It now says: ${error.message}`);
     throw error;
   });
-  return { ...data, onPeer: isOnPeer(options, response) };
+  return { tags: data.tags, onPeer: isOnPeer(options, response) };
 }
 
 /** A replica takes an empty key for none, and a header cannot carry every character. */
-function keyOf({ idempotencyKey }: KeyOptions): string {
+function keyOf({ idempotencyKey }: BatchOptions): string {
   if (idempotencyKey === undefined) return crypto.getRandomValues(new Uint32Array(4)).join("-");
   if (typeof idempotencyKey !== "string" || !/^[!-~]{1,255}$/.test(idempotencyKey))
     throw new TypeError("Nothing was sent, because an idempotencyKey is 1 to 255 ASCII characters, without spaces.");

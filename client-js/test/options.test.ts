@@ -29,12 +29,10 @@ const api = JSON.parse(
 
 /** What the client has no need to send, and why. */
 const NOT_NEEDED: Record<string, RegExp> = {
-  "a single write goes as a batch of one": /^(put|patch|update|delete)Record\b/,
-
+  "a single write goes as a batch of one": /^(put|patch|delete)Record\b/,
   "these are for people and monitors": /^get(Metrics|Health|OpenApi|Page)$/,
-  "only `tideline import` sends salvaged writes": /^writeBatch (salvaged|written_by)$/,
+  "only `tideline import` sends salvaged writes": /^writeBatch salvaged$/,
   "a feed resumes by `from`, which a WebSocket can send too": /^followChanges Last-Event-ID$/,
-  "only an offline copy sends these, and by itself": /^listValues\b| (receipt|keeps)$/,
   "the client pages by itself": /^listConflicts (after|limit)$/,
   "a count has no page": /^(query|liveQuery)\+count (sort|fields|limit|bookmark)$/,
 };
@@ -72,42 +70,28 @@ function optionsIn(method: string, url: URL, headers: string[], body: string): s
 function everyCall(replica: Tideline): Promise<unknown>[] {
   const read = { waitFor: "current", timeout: "1s", allowPartial: true } as const;
   const write = { waitFor: "peer", timeout: "1s", allowPartial: true } as const;
-  const many = { ...read, within: "scope" } as const;
-  const match = { ...many, conflicts: "any" } as const;
+  const match = { ...read, conflicts: "any" } as const;
   const query = { selector: {}, sort: [], fields: [], limit: 1, bookmark: "b", conflicts: "any" } as const;
   const notes = replica.collection("notes");
   return [
     notes.get("1", read),
-    notes
-      .file("1", "photo")
-      .put(new Blob(), { ...write, merge: "keep", resolves: ["a:1:1"], ifMatch: "e", ifNoneMatch: "*" }),
-    notes.file("1", "photo").get({ ...read, tag: "a:1:1", range: [1] }),
-    notes.scan({ ...many, prefix: "a", after: "a" }).next(),
-    notes.query(query, many),
+    notes.scan({ ...read, prefix: "a", after: "a" }).next(),
+    notes.query(query, read),
     notes.count({}, match),
-    notes.live(query, many).next(),
+    notes.live(query, read).next(),
     notes.liveCount({}, match).next(),
     notes.put("1", {}, { ...write, merge: "latest", resolves: [], ifMatch: "e", idempotencyKey: "k" }),
     replica.batch([{ op: "patch", collection: "notes", id: "1", nulls: [], merge: "keep", if_none_match: "*" }]),
     notes.putIndex("i", ["a"], write),
     notes.deleteIndex("i", write),
-    replica.conflicts({ ...many, collection: "notes" }).next(),
-    replica.changes({ ...many, collection: "notes", from: "oldest" }).next(),
-    replica.export({ ...many, scope: ["notes"] }).next(),
-    replica.digest({ ...many, scope: ["notes"] }),
-    ...(["collections", "indexes"] as const).map((call) => replica[call](many)),
-    ...(["backup", "me", "clocks", "status", "fleet"] as const).map((call) => replica[call](read)),
-    replica
-      .sync({ scope: ["notes"], checkpoint: "c", live: true, within: "scope", waitFor: "current", timeout: "1s" })
-      .next(),
-    replica.users.list(read),
-    replica.users.put("ann", { read: [], write: [], admin: true, expires_at_millis: 1 }, write),
-    replica.users.issueToken("ann", write),
-    replica.users.remove("ann", write),
-    replica.changeScope(["notes"]),
+    replica.conflicts({ ...read, collection: "notes" }).next(),
+    replica.changes({ ...read, collection: "notes", from: "oldest" }).next(),
+    replica.export(read).next(),
+    ...(["collections", "indexes", "backup", "digest", "clocks", "status", "fleet"] as const).map((call) =>
+      replica[call](read),
+    ),
     replica.retire("train-1"),
     replica.acceptLoss({ force: true }),
-    replica.acceptLoss({ trust: "train-1" }),
   ];
 }
 
@@ -136,8 +120,6 @@ test("the client can send every call and option of the OpenAPI file", async (t) 
 
   const replica = new Tideline({ url: "http://127.0.0.1:1", fetch, webSockets: true });
   await Promise.all(everyCall(replica).map((call) => assert.rejects(call, { name: "Refused" })));
-
-  note(optionsIn("GET", new URL(await replica.collection("notes").file("1", "photo").url()), [], ""));
 
   const lacking = Object.values(api.paths)
     .flatMap((methods) => Object.values(methods).flatMap(optionsOf))

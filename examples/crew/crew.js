@@ -1,23 +1,36 @@
 // A line's open defects. Every read and write goes to the replica on this train, so a tunnel changes nothing here.
 
-import { byId, COLLECTION, DANGEROUS, drawCards, entered, form, idPrefix, line, MOST_SHOWN, newId, noteBelow } from "./cards.js";
-import { completed, contentOf, disputesOf, isDisputed, severityOf, tagsToSettle } from "./disputes.js";
-import { fieldFor } from "./photos.js";
-import { call, DOUBT_MILLIS, evenIfPartial, Refusal, send, ticketUrl, watch } from "./replica.js";
-import { demandSignIn, showUser } from "./session.js";
+import { completed, contentOf, dangerOf, disputesOf, isDisputed, jsonOf, severityOf, tagsToSettle, valuesOf } from "./disputes.js";
+import { call, DOUBT_MILLIS, evenIfPartial, Refusal, send, watch } from "./replica.js";
 
+const COLLECTION = "line-defects";
+const MOST_SHOWN = 50;
+const DANGEROUS = 4;
 const POLL_MILLIS = 1000;
 const PROBLEM_MILLIS = 5000;
 
-const idsOnLine = () => ({ _id: { $gte: `${idPrefix(line())}.`, $lt: `${idPrefix(line())}/` } });
-const pathOf = (id) => `records/${COLLECTION}/${encodeURIComponent(id)}`;
-/**
- * A defect is open if any crew says so, whichever value the record shows. A scoped train is asked for the line's ids, and
- * refuses if it lacks them. With within=scope it would answer that nothing is open.
- */
+const byId = (id) => document.getElementById(id);
+const fromTemplate = (id) => byId(id).content.firstElementChild.cloneNode(true);
+const form = byId("log");
+
+const line = () => Number(byId("line").value);
+const textOf = (value) => (typeof value === "string" ? value : jsonOf(value));
+const nameOf = (record) => textOf(record.body.note ?? "A defect with no description");
+const kmOf = (record) => `km ${textOf(record.body.km ?? "unknown")}`;
+const labelOf = (severity) => [...form.severity.options].find(({ value }) => value === textOf(severity))?.text ?? textOf(severity);
+const writerOf = (write) => write.tag.split(":")[0];
+const timeOf = (write) =>
+  new Date(write.written_at_millis).toLocaleString([], {
+    day: "numeric",
+    month: "short",
+    hour: "numeric",
+    minute: "2-digit",
+  });
+
+/** A defect is open if any crew says so, whichever value the record shows. */
 const openDefects = (conditions) => ({
   collection: COLLECTION,
-  selector: { line: line(), status: "open", ...conditions, ...(isScoped && idsOnLine()) },
+  selector: { line: line(), status: "open", ...conditions },
   conflicts: "any",
 });
 
@@ -36,8 +49,6 @@ let disputed = [];
 let problemUntil = 0;
 /** Unknown until the replica has said. */
 let isRestoring;
-let isScoped = false;
-let user;
 
 function watchLine() {
   newest = undefined;
@@ -61,22 +72,79 @@ function doubtNewest() {
   drawSync();
 }
 
+/** The list has the newest defects, and above them any other that is dangerous or disputed, however old. */
 function draw() {
-  const listed = drawCards({ recent: newest?.records ?? [], dangerous, disputed }, actions);
+  const recent = newest?.records ?? [];
+  const others = new Map([...dangerous, ...disputed].map((record) => [record.id, record]));
+  recent.forEach((record) => others.delete(record.id));
+  const listed = [...others.values(), ...recent].filter((record) => valuesOf(record, "line").includes(line()));
+
+  redraw("defects", listed, defectCard);
+  redraw("conflicts", disputed, (record) => disputesOf(record).map((writes) => conflictCard(record, writes)));
   byId("incomplete").hidden = !isRestoring;
-  byId("note").textContent = isListWhole() && isRestoring === false ? noteBelow(newest, listed) : "";
+  byId("note").textContent = isListWhole() && isRestoring === false ? noteBelow(listed) : "";
 }
 
 const isListWhole = () => isFresh && polled?.isRecent && dangerousLine === line();
 
-const actions = {
-  set,
-  // A counter needs no condition: the bolts that other crews use meanwhile count too.
-  useBolt: ({ id }) => attempt(() => save({ op: "update", id, body: { $inc: { bolts_used: 1 } } })),
-  urlOfPhoto: (id, field) => ticketUrl(evenIfPartial(`${pathOf(id)}/files/${encodeURIComponent(field)}`)),
-};
+function noteBelow(listed) {
+  if (newest.bookmark) return `These are the newest ${MOST_SHOWN}, and all that are urgent or worse.`;
+  return listed.length ? "" : "Nothing is open on this line.";
+}
 
-const savePhoto = (path, photo) => call("PUT", `${path}/files/${fieldFor(photo)}`, photo);
+const drawn = new Map();
+
+/** Drawing the same records again would take a button from under a finger. */
+function redraw(id, records, cardsOf) {
+  const content = records.map(contentOf).join();
+  if (drawn.get(id) === content) return;
+  drawn.set(id, content);
+  byId(id).replaceChildren(...records.flatMap(cardsOf));
+}
+
+function defectCard(record) {
+  const card = fromTemplate("defect");
+  const [heading, detail, menu, fixed] = card.children;
+  const origin = disputesOf(record).length ? "crews disagree, see above" : `${writerOf(record)}, ${timeOf(record)}`;
+  card.dataset.severity = severityOf(record);
+  heading.textContent = nameOf(record);
+  detail.textContent = `${kmOf(record)} · ${origin}`;
+  menu.append(...[...form.severity.options].map(({ text, value }) => new Option(text, value)));
+  menu.value = severityOf(record);
+  menu.onchange = async () => {
+    if (!(await set(record, { severity: Number(menu.value) }))) menu.value = severityOf(record);
+  };
+  fixed.onclick = () => set(record, { status: "fixed" });
+  return card;
+}
+
+function conflictCard(record, writes) {
+  const card = fromTemplate("conflict");
+  const [heading, detail, choices] = card.children;
+  const about = writes.some(({ fields }) => fields.status === "fixed") ? "" : Object.keys(writes[0].fields)[0];
+  const isFixed = valuesOf(record, "status").every((status) => status === "fixed");
+  const aside = isFixed && about === "severity" ? "It is marked fixed, and a rating opens it again. " : "";
+  heading.textContent = nameOf(record);
+  detail.textContent = `Line ${textOf(record.body.line ?? "unknown")}, ${kmOf(record)}. Crews out of touch with each other disagree. ${aside}Which ${about} is right?`;
+  for (const write of writes) {
+    const button = fromTemplate("choice");
+    const [what, when] = button.children;
+    button.dataset.severity = dangerOf(record, write);
+    what.textContent = `${writerOf(write)} ${inWords(record, write.fields)}`;
+    when.textContent = timeOf(write);
+    button.onclick = () => set(record, write.fields);
+    choices.append(button);
+  }
+  return card;
+}
+
+function inWords(record, fields) {
+  if (fields.status === "fixed") return "marked it fixed";
+  if ("severity" in fields) return `rated it ${labelOf(fields.severity)}`;
+  if (fields.status === "open") return `kept it open, at ${labelOf(severityOf(record))}`;
+  const [[field, value]] = Object.entries(fields);
+  return `set its ${field} to ${jsonOf(value)}`;
+}
 
 /**
  * The crew's choice settles these fields, so the write names every concurrent value that the crew was shown. It is
@@ -84,7 +152,7 @@ const savePhoto = (path, photo) => call("PUT", `${path}/files/${fieldFor(photo)}
  */
 function set(seen, fields) {
   return attempt(async () => {
-    const answer = await send("GET", evenIfPartial(pathOf(seen.id)));
+    const answer = await send("GET", evenIfPartial(`records/${COLLECTION}/${encodeURIComponent(seen.id)}`));
     if (contentOf(await answer.json()) !== contentOf(seen)) throw new Refusal("", 412);
     const chosen = completed(seen, fields);
     // With its line, a defect that the office deletes meanwhile still comes back on the list. But that would
@@ -107,24 +175,24 @@ function set(seen, fields) {
 const save = (write) => call("POST", evenIfPartial("batch"), [{ collection: COLLECTION, ...write }]);
 
 /** Returns whether it is known to have been saved. */
-async function attempt(saving, what = "That") {
+async function attempt(saving) {
   try {
     await saving();
     byId("problem").hidden = true;
     refresh();
     return true;
   } catch (error) {
-    Object.assign(byId("problem"), { hidden: false, textContent: explain(error, what) });
+    Object.assign(byId("problem"), { hidden: false, textContent: explain(error) });
     problemUntil = Date.now() + PROBLEM_MILLIS;
     return false;
   }
 }
 
-function explain(error, what) {
-  if (!(error instanceof Refusal)) return `${what} may not have been saved. Check it once the database answers.`;
+function explain(error) {
+  if (!(error instanceof Refusal)) return "That may not have been saved. Check it once the database answers.";
   // This does not say "not saved", since a browser may resend a write unseen, and the copy then fails its condition.
   if (error.status === 412) return "This defect has just changed. Look at it again.";
-  return `${what} was not saved. ${error.message}`;
+  return `That was not saved. ${error.message}`;
 }
 
 /** A poll may hang or be slow for 15 s and more, and what it found must not vouch for so long. */
@@ -152,9 +220,6 @@ function drawSync() {
     restoring: "Fetching everything",
     offline: "No signal. Carry on as usual",
     unreachable: "This train's database does not answer",
-    refused: "Not signed in",
-    elsewhere: "This train does not hold this line. You can still log a defect",
-    busy: "This train's database cannot answer yet",
   };
   byId("sync").dataset.state = state;
   byId("sync").textContent = words[state] + (unsent ? ` · ${unsent} to send` : "");
@@ -175,7 +240,7 @@ async function allPages(fetchPage) {
 /** Whatever kept one call from the replica may have ended the live query too, without a sign. */
 async function askStatus() {
   try {
-    const status = await call("GET", "me");
+    const status = await call("GET", "status");
     if (isUnreachable) watchAfresh();
     isUnreachable = false;
     return status;
@@ -186,14 +251,6 @@ async function askStatus() {
   }
 }
 
-/** The number counts everybody's writes, so only a token that may read everything is told it. */
-async function unsentIn(me) {
-  if (!me.has_unsent) return 0;
-  if (!me.read.includes("*")) return "changes";
-  const status = await call("GET", "status");
-  return status.unsent_writes + status.unsent_files;
-}
-
 async function refresh() {
   const askedMillis = performance.now();
   try {
@@ -201,26 +258,19 @@ async function refresh() {
     // The list that is shown was made while it was restoring, and a new one may not be due yet.
     if (isRestoring && status.state !== "restoring") watchLine();
     isRestoring = status.state === "restoring";
-    user = status.user ?? undefined;
-    const wasScoped = isScoped;
-    isScoped = !status.scope.some((range) => range === "*" || range === COLLECTION);
-    if (isScoped !== wasScoped) watchLine();
     const conflicted = await allPages((after) =>
-      call("GET", evenIfPartial("conflicts", { collection: COLLECTION, within: "scope", ...(after && { after }) })),
+      call("GET", evenIfPartial("conflicts", { collection: COLLECTION, ...(after && { after }) })),
     );
     const query = openDefects({ severity: { $gte: DANGEROUS } });
     dangerous = await allPages((bookmark) => call("POST", evenIfPartial("query"), { ...query, bookmark }));
     dangerousLine = query.selector.line;
     disputed = conflicted.filter((record) => disputesOf(record).length).sort((a, b) => severityOf(b) - severityOf(a));
-    showUser(user);
-    showSync(status.state, await unsentIn(status), askedMillis);
+    showSync(status.state, status.unsent_writes, askedMillis);
     // The list now shows what was saved, so a complaint that there has been time to read is out of date.
     if (Date.now() > problemUntil) byId("problem").hidden = true;
-  } catch ({ status }) {
+  } catch {
     dangerousLine = undefined;
-    if (status === 401) demandSignIn("Sign in");
-    if (status === 403) demandSignIn(`${user ?? "This token"} may not see the defects. Sign in as somebody who may`);
-    showSync({ 401: "refused", 403: "refused", 421: "elsewhere", 503: "busy" }[status] ?? "unreachable", 0, askedMillis);
+    showSync("unreachable", 0, askedMillis);
   }
 }
 
@@ -229,6 +279,16 @@ async function poll() {
   setTimeout(poll, POLL_MILLIS);
 }
 
+/** Random, so that crews who cannot reach each other never choose the same. */
+const newId = () => [...crypto.getRandomValues(new Uint32Array(3))].map((part) => part.toString(36)).join("-");
+
+const entered = () => ({
+  line: line(),
+  note: form.note.value,
+  km: form.km.valueAsNumber,
+  severity: Number(form.severity.value),
+});
+
 /**
  * The ids of the defects that may or may not have been saved, by what was entered. Pressing again for the same defect
  * cannot log it twice, and another defect never takes its id.
@@ -236,18 +296,15 @@ async function poll() {
 const unconfirmed = new Map();
 
 async function logOnce(key, defect) {
-  if (!unconfirmed.has(key)) unconfirmed.set(key, `${idPrefix(defect.line)}.${newId()}`);
+  if (!unconfirmed.has(key)) unconfirmed.set(key, newId());
   const id = unconfirmed.get(key);
   const open = { ...defect, status: "open" };
-  const put = { op: "put", id, body: { ...open, logged_at: new Date().toISOString(), logged_by: user } };
   try {
-    await save({ ...put, if_none_match: "*" });
+    await save({ op: "put", id, body: { ...open, logged_at: new Date().toISOString() }, if_none_match: "*" });
   } catch (error) {
-    // A train cannot check a condition on a line that it does not hold.
-    if (error.status === 421) return save(put);
     if (error.status !== 412) throw error;
     // An earlier press has made it. If it has since been fixed or rated anew, the crew is reporting it again.
-    const { body } = await call("GET", evenIfPartial(pathOf(id))).catch(({ message }) => {
+    const { body } = await call("GET", evenIfPartial(`records/${COLLECTION}/${id}`)).catch(({ message }) => {
       throw new Error(message);
     });
     if (Object.keys(open).every((field) => body[field] === open[field])) return;
@@ -256,26 +313,19 @@ async function logOnce(key, defect) {
   }
 }
 
-async function logEntered(event) {
+form.onsubmit = async (event) => {
   event.preventDefault();
   const defect = entered();
   const key = JSON.stringify(defect);
-  const [photo] = form.photo.files;
-  // The defect goes first, so that other crews are warned even if its photo cannot be saved.
-  const isLogged = await attempt(() => logOnce(key, defect));
-  if (isLogged && (!photo || (await attempt(() => savePhoto(pathOf(unconfirmed.get(key)), photo), "The photo")))) {
+  if (await attempt(() => logOnce(key, defect))) {
     unconfirmed.delete(key);
     // The crew may have begun on the next defect meanwhile.
     if (JSON.stringify(entered()) === key) form.reset();
   }
-}
-
-export function startOnTrain() {
-  form.onsubmit = logEntered;
-  byId("line").onchange = () => {
-    watchLine();
-    refresh();
-  };
+};
+byId("line").onchange = () => {
   watchLine();
-  poll();
-}
+  refresh();
+};
+watchLine();
+poll();

@@ -2,25 +2,12 @@
 
 const RETRY_MILLIS = 1000;
 const PATIENCE_MILLIS = 15_000;
-const UPLOAD_MILLIS = 300_000;
 
 /** A replica says something every five seconds, and `current` may outlast a cut by ten. */
 export const DOUBT_MILLIS = 7000;
 
-/**
- * Whoever serves this page says where the replica is, and may give a token for whoever has not signed in. For a tablet,
- * they also give the options of its `offline` copy.
- */
-export const { url, token: sharedToken, offline } = await (await fetch("replica.json")).json();
-
-const TOKEN_ITEM = `token for ${url}`;
-export const ownToken = localStorage.getItem(TOKEN_ITEM) ?? sharedToken;
-
-/** For the page's next start. */
-export const keepToken = (token) => (token ? localStorage.setItem(TOKEN_ITEM, token) : localStorage.removeItem(TOKEN_ITEM));
-
-// Another tab must not go on writing in the name of somebody who has signed out.
-addEventListener("storage", ({ key }) => key === TOKEN_ITEM && location.reload());
+/** Whoever serves this page says where the replica is, and what token it takes if it needs one. */
+const { url, token } = await (await fetch("replica.json")).json();
 
 /** The replica said no, and has changed nothing. After any other error, a write may have been saved. */
 export class Refusal extends Error {
@@ -38,18 +25,14 @@ export const call = async (method, path, body) => (await send(method, path, body
  */
 export const evenIfPartial = (path, parameters) => `${path}?${new URLSearchParams({ ...parameters, allow_partial: true })}`;
 
-/** For an image, which cannot send the token. The path must have a query already. */
-export const ticketUrl = async (path) => `${url}/v1/${path}&ticket=${(await call("POST", "tickets")).ticket}`;
-
 /** For an answer whose headers matter. */
-export async function send(method, path, body, token = ownToken) {
-  const isFile = body instanceof Blob;
+export async function send(method, path, body) {
   const answer = await fetch(`${url}/v1/${path}`, {
     method,
     cache: "no-store",
     headers: token ? { Authorization: `Bearer ${token}` } : {},
-    body: isFile ? body : body && JSON.stringify(body),
-    signal: AbortSignal.timeout(isFile ? UPLOAD_MILLIS : PATIENCE_MILLIS),
+    body: body && JSON.stringify(body),
+    signal: AbortSignal.timeout(PATIENCE_MILLIS),
   });
   // A proxy may have passed the request on, and a replica that has failed may have saved it.
   if (!answer.headers.has("Tideline-State") || answer.status === 500) throw new Error(`HTTP ${answer.status}`);

@@ -1,8 +1,8 @@
 # C39. A dead address keeps depots that have all lost their disks `restoring`
 
-Status: partly mended
+Status: mended
 
-Scripts: `dead-address-holds-up-a-replaced-replica`. `RollCallTest.aMistypedAddressHoldsUpOnlyTheReadsOfTheWipedHubUntilItIsTakenOut` holds it.
+Scripts: none. `RollCallTest.anAddressThatHasNeverAnsweredHoldsUpNeitherAWipedHubNorItsFleet` holds it.
 
 Found by: the author of the history check.
 
@@ -47,7 +47,3 @@ None yet.
 ## Since the roster
 
 A replica now waits for [members, and never for addresses](../roster.md). `dead-address-keeps-all-depots-restoring` passed, and was deleted. The price is the `listed` case of [W24](W24-replaced-depot-takes-the-word-of-an-offline-fellow.md).
-
-## Since the wider roll call
-
-A dead address holds up no depot's service, no train and no other replica. But a known name on a lost disk that lists it refuses its own clients' reads, until the address is taken out or the loss is accepted. The argument above shows that this cannot be told from a depot which holds its writes, and [W24](W24-replaced-depot-takes-the-word-of-an-offline-fellow.md) takes the safe side.

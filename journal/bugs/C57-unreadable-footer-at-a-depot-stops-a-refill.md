@@ -1,6 +1,6 @@
 # C57. An unreadable footer at a depot stops a train's refill
 
-Status: mended
+Status: open
 
 Found by: the last attacker of the mend of [L32](L32-store-is-deleted-on-a-damaged-peers-word.md).
 
@@ -16,6 +16,4 @@ L32's mend makes the depot open each table afresh before the train may delete it
 
 ## Mend
 
-The check puts the end back after a refused read too. That is harmless if the refusal would have passed, since the table gets only the bytes that it was written with. If the disk still refuses, the depot [replaces its own store](../spare-store.md).
-
-The script passes. It is the only test of this, and is kept to be run by hand, since it needs a small file system and a preloaded library.
+None was tried: it was found after the last mend that could be tested. L32's mend is kept, since the old bug lost data. Restart that depot, which restores the footer, or make room on the train.

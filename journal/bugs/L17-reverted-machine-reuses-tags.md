@@ -2,7 +2,7 @@
 
 Status: partly mended
 
-Scripts: `reverted-machine-with-its-old-time revived`, `fork-leaves-wrong-values overwritten`, `fork-leaves-wrong-values outlives`
+Scripts: `reverted-machine-with-its-old-time restarted`
 
 ## How it showed
 
@@ -62,36 +62,3 @@ One more clock in the lineage for each jump of a wall clock that is followed by 
 
 The sections above describe release 0.3.0, and [forks](../forks.md) have replaced its disputes. A writer that is still running now knows which ticks it never sent, so the mode `reclaimed` passes.
 If it restarts before it links, it cannot be told from a disk that was rolled back. In the mode `restarted` 20 of its 30 new writes are lost, and the train also lacks the 20 earlier ones.
-
-## With fingerprints and repairs
-
-[The repair](../fork-repair.md) mends the mode `restarted`, the damaged writer, the false `current`, the partition, the neighbour and the hub. Thirteen cases of `ForksTest` fail at a137d53b, and pass now.
-
-**What no bounded system can tell.** A disk holds an unconfirmed write under tick m. The depot holds that clock up to a later tick n, has no value of tick m, and has reclaimed beyond it.
-In one past the depot had this very write, somebody deleted it, and the machine was then rolled back. In the other the depot had another write under that tag, and this one was made after a revert.
-The disk is the same in both. The depot could tell only by keeping something of write m. It does not know m beforehand, so it would have to keep something of every write for ever.
-That is what `--reclaim-after` bounds, and no finite value covers every revert. Tideline writes the value again, since a value that comes back can be seen and deleted (`revived`).
-The same goes for the unconfirmed writes just before a proven fork. A matching fingerprint at or after m, or a later write of the disk's that still stands, settles the question, as it does for any image of a stopped machine.
-A restored backup never writes again on a claim alone. **An image of a running disk used to be trusted here, so this is a new way for a deleted value to return.**
-
-A neighbour is in the same position if it alone carries the shorter set beyond reclaiming. But for a neighbour the innocent past is an everyday one, so it drops the parcels, and that set is lost.
-
-## With both sets copied before they meet
-
-[Both sets are kept](../fork-sets.md), and are [copied before a link carries writes](../fork-order.md) wherever there is a sign of the fork by then.
-
-**What no bounded system can tell** now begins when the depot's log ends, for a value that a later tick of its own clock has overwritten. The depot has nothing of write m in either past, so the proof above holds.
-The writer saves the value again only if the depot holds ticks that never left its disk. Any other holder keeps it for `salvage`.
-
-## What is left today
-
-[Later fixes](../fork-seeds.md) shortened this list. All of it could be prevented, and only the first and third have scripts.
-
-- **Loses a value.** The sets meet before any sign: on a link that is already streaming, or where the fingerprints are lost. The longer set overwrites a shared field. That is undone only if a replica that then compares has the write in its log or outbox, and knows where its set ends.
-- **Loses a set.** Its only holder drops its parcels before it reaches a depot, and then installs a whole snapshot (`--counters` seed 9200210 at 77198f30). By my reading of that trace, a neighbour had said that their tags were settled. A neighbour's word could count only for writes that the two have compared.
-- A replica that deletes or replaces a value before its copy arrives does not remove the copy.
-- **Loses a value.** The previous release cannot give a shared field's value once it has left its log.
-- Twins stay during an upgrade, or if one of a write's fields is replaced between its two copies.
-- Without logs, a repair may keep a value that one set had overwritten, as a conflict. One that only the scrub starts can undo a reclaimed delete.
-- A disk image that is rolled back can write again what one depot has vouched for and another has replaced (`--damage` seed 100093 near a756840c). An increment among those writes counts twice.
-- Replicas say `current` until they learn of the fork, and a train's repair skips the users.

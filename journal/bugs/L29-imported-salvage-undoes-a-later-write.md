@@ -74,11 +74,3 @@ A batch line may have `salvaged`, which earlier releases refuse with 400, so imp
 ## Since the outbox
 
 A bad sector in the log no longer destroys a write. The script now deletes the outbox too.
-
-## Deletes behind a destroyed write
-
-One part could be prevented. If the delete's own parcel survives, its needs say what the writer had shown, and none of that can be left in the record. That is the usual case at a fleet's only depot, whose outbox has released the destroyed write.
-`accept-loss` now removes those values, and those in fields that an intact write removed (`ImpliedRemovals`). `ImpliedRemovalsTest` fails without that. Needs are read at the commit, so a value that was first shown while the delete's request was under way counts as seen.
-
-If that parcel is destroyed too, only the log is left, and it does not say what had been shown. The two histories under "What is left" then look the same, so the value stays. The script shows that.
-Another writer's delete is not completed, since the needs that arrive with it may be more than its writer had shown.

@@ -2,7 +2,7 @@
 
 Status: partly mended
 
-Scripts: `forged-tags-meet-confirmed-writes tunnel-snapshot-told`, `thief-refills-the-only-depot`, `thief-gives-one-tag-two-values own`, `thief-gives-one-tag-two-values newcomer`, `thief-invents-writers-during-an-upgrade`
+Scripts: `forged-tags-meet-confirmed-writes train-writes`, `forged-tags-meet-confirmed-writes depot-writes-short`, `thief-alters-signed-writes-at-a-cut-off-depot`
 
 Found by: the owner's list of bugs, and then the helpers who attacked its mends.
 
@@ -166,40 +166,3 @@ At feature level 1 [a train must prove](../signatures.md) every write but its ow
 
 [Forks](../forks.md) then replaced the disputes that "Mend" describes, so below level 1 a writer no longer defends itself against a forged snapshot.
 The script of a rollback across a revocation passed, and so did that of a patch that stays as `{}` after a revert. Both were removed.
-
-## With seals
-
-[Blocks now carry signatures over their contents](../seals.md), so a cut-off depot or a follower takes nothing false under another writer's tag. At feature level 1 these cases are left.
-
-**The train is the only source** (`thief-refills-the-only-depot`). A replica takes a train's snapshot, or its unsealed blocks, if it lists no depot, or if every depot is in reach and none has a write that a depot once signed as settled. A thief cannot bring either about.
-At first any signed write counted, so one destroyed depot was enough: [an independent check](../checks/proofs.md#preventable) had a thief show that depot's map of writes that no other depot had, and a sound depot took its snapshot. [A signed map now says which of its writes were settled](../seals.md#snapshots). `StolenTrainTest` holds that, with maps from a real train's disk.
-In one past, the only depot has lost its disk, the one train that survives is honest, and a record says A. In the other it said B, and that train is a thief who sends the first past's snapshot. The depot gets the same bytes, and the fourth promise makes it take them in the first.
-That holds for any system in which trains keep merged records and drop old history. It is not a proof for every system: a train could keep the seal of each write that has a value left, at 86 bytes and a block for each, and even that would not show a record to have been left out.
-Where several trains survive, a vote among them could outnumber one thief. That was not built. The default is to take the data, and never a tag that no depot has signed for, so unsent writes are safe. Revoke stolen keys before a depot is refilled.
-
-**The order of sealed writes.** A seal does not say what its block followed. So a thief can give a cut-off replica a real write without another writer's write that it had seen. The missing write comes with the next honest link.
-Signing a start map with each block would prevent it, as runs will. The thief gains no power over contents, since it could show readers the same records by writing under its own name. That is no proof, and it lapses once a train may write only part of the data.
-Two things outlast the revocation. The stale value has an honest tag and author, so the runbook's review misses it. And the victim's log keeps the wrong order for later catch-ups.
-
-**The thief's own tags.** It can give two replicas different writes under one tag of its own, which no signature prevents. That is a fork, and is left to [their repair](../forks.md). On real processes, two depots that were given different stamps agreed within 75 s. With the same stamp they did not: such twins are repaired only once their writer is revoked, which makes replicas compare all their records.
-The same goes for a thief that opens, under its own name, the id of a train that a cut-off depot has never heard of: that looks like an upgraded train's clock from 0.3.0, whose id is random.
-
-## With sealed needs
-
-"The order of sealed writes" above is fixed: [a seal now covers what came before its block](../sealed-needs.md). `RelayedOrderTest` holds that. The train that is the only source, and the thief's own tags, are as they were.
-
-## With a whole roster
-
-An id that fits no name used to pass as a train's own clock from 0.3.0, if it fitted no writer in the lineage. It must now fit no name in the roster, and waits while any depot is out of reach, since a member may have joined there. A train goes by its depot's word for that.
-`NewcomersClockTest` and `StolenKeyTest.aCutOffDepot…` hold this. The price is a delay: at feature level 1, an honest train's unsent writes under an old clock that no depot has seen wait until every depot is back or retired, or for `accept-loss --trust`.
-
-**What is left is a train that no depot has heard of,** or that joined within the 10 s for which a cut link seems alive. In one past, a new train V has met only a thief, who takes the id X of its clock and uploads a write under it. In the other there is no V, and the sender is an honest train whose folder or backup from 0.3.0 has that unsent write under the random id X.
-Every depot has the same evidence in both. In the second, promise 4 makes it take the write, and such a folder may be opened at any time. So the default is to take it. A train that lists no depot cannot know the roster to be whole, and checks the names that it has.
-
-## What the unheard-of train suffers
-
-The mode `newcomer` showed that revoking the thief does not end this case, as the known issues had said. The new train's first link finds a fork, and the writes under the tags that both used are saved again. But its later writes under that clock stay unsent, while both replicas say `current`.
-About 15 s later the depot logs that the train offers writes that nobody has signed for. `accept-loss --trust` then delivers them. The likely cause is that the depot still takes the clock for the thief's.
-A review also rejected the proof above: a clock could be identified by its writer and its id together.
-
-`thief-invents-writers-during-an-upgrade` gives each of two depots 60,000 writers below feature level 1. On a busy machine they then linked, but took over 10 s for each verdict, and had exchanged nothing after 45 s. We did not wait to see whether that ends.

@@ -2,7 +2,7 @@
 
 Status: partly mended
 
-Scripts: `depots-wrong-clock-spreads-to-its-trains`, `fast-clock-outranks-later-writes unseen`, `fast-clock-outranks-later-writes feed`, `fast-clock-outranks-later-writes own`
+Scripts: `depots-wrong-clock-spreads-to-its-trains`
 
 ## How it showed
 
@@ -67,60 +67,3 @@ Until the wall clock has caught up with such a stamp, every `latest` write reads
 A write no longer outranks far-ahead writes to *other* records. A replica whose wall clock is far behind, and that has not linked since it started, stamps with its own time. So does one that is over a day slow, if no two clocks at its depot agree, or that depot runs an earlier release.
 A train whose clocks both stood still follows no new run of a depot until some other clock agrees with that.
 Protocol 5 has `FleetClock`, which is sent only while clocks differ. Trains of 85565ec still follow their depot.
-
-## Since: the wrap
-
-The argument above that ranking cannot be exact was too broad. The wrap came from not telling a derived stamp from the original. A derived stamp now has the top bit of its counter set, and is followed within its span. From an original, the span is fixed by that stamp alone. It holds 12 days at one millisecond each, for a step of at most 66 s. For a stamp that is further ahead it holds 139 years, for a step of at most three days.
-
-`FarAheadStampsTest` draws 200,000 pairs of writers for each of six leads. The old rule misranked 115 pairs at a lead of 90 minutes, and 9,230 at 31 days. The new rule misranks none within the times below.
-
-| option | why not |
-|---|---|
-| One span of 33 s, with time on a logarithmic scale. | By arithmetic it ranks only to 19 s at a lead of ten years. Any unit above a millisecond also lets a busy record's writer count ahead of the time. |
-| Always the long span. | A clock that is two minutes ahead would put its records two days ahead, and every write that had not seen them would lose for that long. |
-
-Two right clocks can still be misranked in such a record:
-
-- **A writer that has heard no other clock since its start** counts on from an original, or from a derived stamp that is over 4.5 hours old, as before. It sees the same if it is itself slow.
-- **The wrong clock was over 12 days ahead, and those last 12 days have begun.** The span changes then, and can wrap once more. That affects only writers that have seen no write to the record for 12 days, or none since the original.
-- **One of the two stamps was made by release 0.3.0,** which places the time otherwise.
-
-With one number as the stamp the second case cannot go. A rule without such a change must rise with the time, so its step at a lead of ten years is no larger than at a lead of one minute. Either that step is hours, or it has too few stamps for ten years of milliseconds. **None of the three is impossible for every system:** a stamp with a second number for the wall time would need no step at all. That is a new format for every value, and was not built.
-
-## With substamps
-
-[Substamps](../substamps.md) end the first two of those cases, and the third once a fleet's upgrade is over. These are left.
-
-**Impossible: one of the two writers runs release 0.3.0.** All replicas must then rank by the stamp alone, or they would differ. After a stamp S from far ahead, that release writes S + 1 if it has heard no other clock, whatever the time. In one past it wrote before the upgraded writer, and in the other after it. The two were apart, so the upgraded writer chooses the same stamp in both, and every replica later holds the same stamps in both. One past is misranked. The default is the rule of 0.3.0 itself, which ranks two witnessed clocks rightly unless its bits wrap. Two upgraded writers in such a fleet use it too. The deleted rule wrapped less often for them, so that part is a choice, which ends with the upgrade.
-
-**Impossible: the writer has not seen the stamp.** Its write loses to the wrong clock's, as before, and so to those that follow that one. The same stamps arise if the stamp was right and this writer is slow. As for S16, that is a proof only where no comparison of clocks tells the two apart.
-
-**Not impossible: the stamp is under a minute ahead.** That includes the last minute before a distant stamp. All writes then count on from it, so of two concurrent writes in that minute the busier replica's wins. Substamps would cure that too. But in a large fleet some clock is always a little ahead, so nearly every write would carry one.
-
-**Not impossible: the far value has been deleted.** The record then forgets its stamp, so the next writer is like one that has not seen it. It can lose to an earlier write that had not seen the delete. A tombstone with a stamp would cure that.
-
-## What can be promised
-
-Both of those last cases need a wrong clock, concern only writes that had not seen each other, and misrank them by no more than that clock's error. No system can promise a smaller bound. Two cut-off writers whose clocks have drifted apart by some error leave the same stamps as two right clocks that wrote in the other order, if the writes are closer than that error.
-So a cure would set some pairs right, but would leave the promise as it is: *concurrent writes are ranked by time if they are further apart than the worst error among the fleet's clocks*. We take that as the meaning of "newest", and keep both cases in the known issues. This is an argument about the bound, and no proof that these particular pairs must be misranked.
-
-## It is back for writes outside a scope
-
-A scoped train cannot read the stamps of a record that it does not hold. Since 1275aa98, it ranks such a write above the highest stamp of all that it has caught up on. So one write from a clock that is ten years ahead puts every later write outside a scope ten years ahead, in any record.
-A `latest` write then hides the newer values of writers that had not seen it. Histories 18021 and 18025 of [the third check of 8 January](../checks/2027-01-08-third.md) found this.
-
-It has no proof. A damaged replica avoids it with `UnstampedParcels`, but those are stamped by their writer once it can read the record, which a scoped train never can.
-
-## Since blind writes are raised where they are admitted
-
-[The journal](../raised-writes.md) has the fixes for writes outside a scope, for stamps under a minute ahead, and for a deleted value. The tests are in `WritesOutsideScopeTest` and `WrongWallClockTest`. These are left, beside the impossible cases above.
-
-**Writes that are under a second apart may be ranked either way.** A clock that is half a second slow, behind a link that delays one direction by that much, sends and receives the same heartbeats as a right clock behind a link that delays the other. So no comparison of clocks can promise less. This is a proof about the bound. A given pair that counts on from one stamp could still be set right.
-
-**Not impossible: a fast clock deletes its own value without knowing that it is fast,** as after a restart in a tunnel. The record then forgets the stamp. So it does once the delete is reclaimed. A rank in every delete's tombstone would cure the first.
-
-**Not impossible: two depots that are cut off from each other disagree on raising a write.** That needs a third write, which followed the stamp and has reached only one of them. The copy then outranks the writer's next write, if only the other depot admits that one. This was found by reading, and has no script.
-
-**Accepted until the feature level rises:** a copy cannot name its origin. If two replicas admit one blind write, it then shows twice as a conflict, and a delete may miss a copy.
-
-**Not impossible: a raised copy is not its writer's own value.** If it has become a conflict, that writer's next write leaves it, where it would replace the original. History 19011 found this, and the script's mode `own` shows it.

@@ -2,7 +2,7 @@
 
 Status: partly mended
 
-Scripts: `unnamed-gap-strands-intact-writes`
+Scripts: none. `SalvageTest.whereNeitherLogNorOutboxNamesTheGap…` shows the wait that is left.
 
 Found by: the owner's list of bugs.
 
@@ -50,6 +50,3 @@ A new message could carry that time, but would help only a fleet in which no wri
 ## Since the outbox
 
 The outbox has each unsettled write with its needs, so it names every gap, and the witnesses and visits above are [gone](../refill.md). `older-log-strands-intact-writes` passed and was deleted. Writes now wait for an operator only if the log, its spans and both copies of the outbox are all damaged.
-
-**Why that wait cannot be ended safely.** A finished roll call shows that no contact holds more, and not that the gap held no more. In one past the gap had only writes that the depot has. In the other it also had the only copy of a write, such as one from a neighbour that has since lost its disk, which a client read before it made the intact writes.
-Every readable byte and every answer can be the same. Sending the intact writes breaks promise 2 in the second past, so they wait for an operator.

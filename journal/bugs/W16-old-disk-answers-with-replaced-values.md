@@ -58,5 +58,3 @@ A tester then made 22 restarts on ext4, after `chown`, `chmod`, `touch`, renames
 ## Cost
 
 A new file, and one small synced write a minute. A folder that is moved to another file system is `restoring` until it has caught up, and on a lone depot with no train that takes `accept-loss`. So is one whose wall clock was set back past the birth of a file of the log, if that file is given to another owner before the next start.
-
-The script of the live copy now uses this release and a crash, since release 0.1.0 no longer links.

@@ -4,7 +4,7 @@ Status: partly mended
 
 Found by: the search for bugs at the start of the round. The refused scans, and the table ends, by the history check.
 
-Scripts: `bad-block-refuses-records-that-never-lay-in-it`, `damaged-table-end-refuses-its-whole-range`
+Scripts: `train-gives-up-its-store-on-a-one-way-link`, `store-is-given-up-for-a-snapshot-that-cannot-fit`, `bad-block-refuses-records-that-never-lay-in-it`
 
 The scripts for the parts that are mended are not kept in the project: `bad-label-table-refuses-every-scan`, `bad-table-end-refuses-its-whole-range`.
 
@@ -65,9 +65,9 @@ The tester of the core found `train-gives-up-its-store-on-a-silent-link`: in a t
 `StoreReplacementTest.aLinkThatHasJustFallenSilent…` failed without that, and the script passes.
 
 An attack on that found a coach that gave its store up for an engine in a tunnel, which then sent it nothing. A parent now counts only if it reaches a depot, and has not said that its own store is damaged. `NeighboursTest.butNotForAParent…` failed without that, and the script passes.
-It also found `train-gives-up-its-store-on-a-one-way-link`.
+It also found `train-gives-up-its-store-on-a-one-way-link`, **which is open**.
 
-Another attacker found `store-is-given-up-for-a-snapshot-that-cannot-fit`. A snapshot needs its room twice, so a train whose store takes 60% of its disk gives that up and is never refilled.
+Another attacker found `store-is-given-up-for-a-snapshot-that-cannot-fit`, **which is open** too. A snapshot needs its room twice, so a train whose store takes 60% of its disk gives that up and is never refilled.
 
 The history check (seed 9203) found that one bad block refused every key which merely sorted within it, so a whole collection, and new records too. RocksDB had been told to do without the filters of its last level, and now has them.
 `StoreDamageTest.aBadBlockRefusesHardlyAnyKey…` failed without that. A filter is wrong about one key in a hundred, so `bad-block-refuses-records-that-never-lay-in-it` still fails, with 1 refusal in 100 calls where it had 100. Tables that an earlier release compacted into that level have none until they are rewritten.
@@ -76,8 +76,10 @@ The history check (seed 9203) found that one bad block refused every key which m
 
 Each of these gives 503, and none a wrong answer or a lost write.
 
-- **A link that fails after the store is given up,** but only on a disk with no room for two stores, or beside peers of the previous release. Otherwise [a spare store](../spare-store.md) is filled first, and a snapshot now needs its room only once.
-  `SpareStoreTest`, `SnapshotRoomTest` and `StoreFaultTest.readsQueriesAndConditionalWrites…` hold that. `store-is-given-up-for-a-snapshot-that-cannot-fit` passes, and is kept to be run by hand, since it needs a small file system.
+- **A link that fails just after the store is given up.** A longer wait, or a question to the peer, would pass the script and help no train: the link can as well fail a moment later, or while the snapshot comes.
+  The mend would be to serve from the old store until the new one is whole. That means two open stores, with each new write in both, and **was not tried.**
+- **A snapshot that cannot fit.** Keeping a store that takes over half of its disk **was not built,** since a trial showed that its size does not tell. With a third of the script's records deleted first, the store took the same 60% of the disk, and was refilled with no operator.
+  The rule would have kept that one damaged for good, and its log [uncut](L33-log-is-cut-beside-a-damaged-store.md) until writes got 507. A mend needs the peer's estimate of the snapshot, or an install that frees its spool as it goes. Neither was tried.
 - **One in a hundred keys that only sort within a bad block.** A filter is that often wrong. More bits would make it rarer, and only the block itself can rule it out, so no fix is possible short of a second copy of every key.
 - **A table's end that has no copy,** as described below, and a damaged MANIFEST or newest label. Copies of those two were not tried.
   Nor is an end put back while its table cannot be marked as suspect, since damage to its rows could then go unnoticed. In a trial its keys got 503, the status said `store_damaged`, and the next start that could make the mark restored it.

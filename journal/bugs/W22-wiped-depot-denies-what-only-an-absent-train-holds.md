@@ -1,6 +1,6 @@
 # W22. A replica that has lost its disk denies writes that only trains out of reach hold
 
-Status: mended
+Status: mended, but for a contact that nobody in reach has recorded, which W24 keeps open
 
 Scripts: none. `RollCallTest` holds it, and `RollCallAudit` in every simulated run.
 
@@ -135,4 +135,4 @@ A stolen train that announces writes and never sends them can keep those replica
 
 ## Since the roster
 
-A wiped replica [asks its contacts](../roster.md), in reach or not. This file's four scripts passed, and were deleted. It also asks [every member that its settings could have reached](../roster-signatures.md), which covers two neighbours that first meet in a tunnel (`FirstMeetingTest`), and absent trains of 0.3.0 (`RollCallInAnUpgradeTest`). W24 has what is left.
+A wiped replica [asks its contacts](../roster.md), in reach or not. This file's four scripts passed, and were deleted. Two neighbours that first meet in a tunnel are still unrecorded until one of them reaches a depot.

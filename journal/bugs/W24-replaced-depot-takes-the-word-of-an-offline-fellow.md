@@ -2,7 +2,7 @@
 
 Status: partly mended
 
-Scripts: `replaced-depot-denies-what-a-depot-unknown-to-the-rest-holds unlisted`, `replaced-train-passes-for-a-newcomer-beyond-a-partition`, `retired-name-asks-nobody-for-its-writes`
+Scripts: `replaced-depot-denies-what-a-depot-unknown-to-the-rest-holds`
 
 Found by: the tester of the operator's tools.
 
@@ -89,18 +89,5 @@ A depot whose sound fellows have no link to each other also waits for any addres
 
 ## Since the roster
 
-The waits and reports above are gone. A known name on a lost disk asks [every member that the recorded settings could have reached](../roster-signatures.md). `FirstMeetingTest` and `RollCallInAnUpgradeTest` hold the cases that this prevents.
-
-**A listed address that has never answered is waited for.** In one past a depot joined at that address beyond a partition, and took the lost disk's last writes. In the other the address is mistyped. The settings, every disk in reach and every message are the same, so one rule must serve both. Waiting costs the second past time, and only on this replica's reads. Answering is wrong in the first. So it waits, which is stricter than 0.3.0, and the script's mode `listed` passes.
-
-### What no system could prevent
-
-In each case the replica answers without the writes, and merges them when they arrive (`UnrecordedMemberTest`). Nothing is lost. Waiting is not a safer default, because the second past of each pair is a healthy fleet with nobody to wait for, or a newcomer that the promises say must be served.
-
-1. **The holder is unknown to every replica in reach, and the lost disk did not dial it.** It joined while the lost disk was cut off from the rest. In the other past it was never started. After the wipe the settings, the disks in reach and the messages are the same. The second past has every link healed, so it must become `current`, and so the first does too. The lost disk could have made the pasts differ only by giving the newcomer nothing until the partition ended. That strands the newcomer, and in just this past it turns a late write into a lost one.
-2. **The name itself is unknown to every replica in reach.** In one past the train joined at depot-1 during a partition, lost its disk, and came to depot-2. In the other it is new, and came to depot-2 first. Both have an empty folder and the same settings. To be right in the first, it must refuse reads in the second until the partition ends, which strands every newcomer, or be told that it is new, which the documented way to add a train does not do. It says `offline` if its depot is cut off from all others, and holds its roll call as soon as it hears of the earlier disk.
-3. **Only replicas of 0.3.0 are in reach.** They keep no roster. A train at such a depot hears the same whether or not an absent member holds its writes, and so does a fleet's only depot among such trains. Refusing reads there would forbid adding or replacing a replica until an upgrade is over, so they behave as 0.3.0 did.
-
-### What only asking the whole fleet would prevent
-
-A recorded member can reach the lost disk by a way that no recorded setting shows: it is restarted with a new `--peer` or `--neighbour`, or an address that it lists is moved to another replica. If both are cut off from the rest from then until the wipe, and the new disk does not list that member's address as unanswered, the member is not asked. The other past, in which it is merely parked, has the same evidence. A replica could be right in both by waiting for every member of the fleet. Then no train could be replaced or restored from a backup by the documented commands while any train was parked, so this is a choice and not an impossibility.
+A wiped depot asks every depot in [the roster](../roster.md), and the waits and reports above are gone. What is left is a depot that joined beyond a partition which still lasts. Nothing in reach differs from a fleet in which it never joined.
+Release 0.3.0 waited if the wiped depot listed that depot's address. That cannot be told from a mistyped address ([C39](C39-dead-address-keeps-all-depots-restoring.md)), and it no longer waits.

@@ -4,7 +4,7 @@ Status: partly mended
 
 Found by: the search for bugs at the start of the round. The full Btrfs by an attacker of its mend, and a memo that fails with an IO error by its author, in review.
 
-Scripts: `read-only-disk-forgets-a-backlog`
+Scripts: `full-btrfs-with-no-marks-forgets-a-backlog`
 
 The scripts for the parts that are mended are not kept in the project: `current-after-half-a-catch-up`, `full-btrfs-forgets-a-backlog`.
 
@@ -88,21 +88,4 @@ If it had met two new depots meanwhile, that takes `accept-loss`. A mark outlast
 
 ## Since the roster
 
-A backlog is now [a target](../dated-targets.md), saved in room that is reserved for the metadata. The redesign deleted the marks, on the ground that such a disk "cannot be told from one that never linked". That was wrong: a disk that still deletes can be told, as release 0.3.0 had shown.
-
-The marks are back, as `Marks`, `SpareFiles` and `MarkedBacklogs`. There are 49 bits, each an empty file. A depot of the saved roster sets one of 24, and any other depot 12 of 24 more. One bit is new: it says that the disk has proved to be old, which a restart also forgot.
-`Memo.load` adds the bits to the metadata, so backups and set-aside logs carry them, and the files are made anew after the first save. A mark of release 0.3.0 counts for every listed depot, and its files are then deleted.
-
-| option | why it lost |
-|---|---|
-| One bit, and then wait until every depot is in reach. | It misses a holder that no reachable roster lists, and any dead depot holds it up. |
-| Record each link before it begins, and after a crash wait for every depot that was linked. | It would cover a read-only disk too. But a power cut during a partition would then leave a sound replica `catching-up` until the partition ends, which the tests of the opposite fault forbid. |
-
-A marked backlog ends when its holder links, when it is retired after this start, on `accept-loss`, or once it is in reach through other depots, 20 s or more after the start. Its targets then take over.
-The first version told a train that the holder was in reach a moment before it told of the holder's new backlog, and the train was `current` in between. A depot now names only holders of which it has no target.
-Unlike in release 0.3.0, revoking the holder does not end the wait, since the mark has no certificate: retire it too. Two newcomers no longer need an operator.
-The last seven cases of `FullDiskBacklogTest` cover this, and `read-only-disk-forgets-a-backlog --control` passes on a real Btrfs.
-
-**What is left is a disk that takes no change at all, and the proof is this.** In one past the disk turns read-only, the replica hears of depot A's backlog while it reaches no other depot, and is stopped. In the other the power fails at the instant when the disk turned read-only, and A dies holding nothing new.
-The disk has the same bytes in both, and the replica has none of the backlog in either. It restarts beside depot B, which has the same state in both. So it must do the same in both. In the second it holds every write that exists, and must become `current` if a crash beside one dead depot is ever to end without an operator. So it is `current` in the first too.
-Such a disk takes none of the backlog, so the replica is never *partly* caught up. The safest default remains: a depot tells every other depot in reach, and those remember for it.
+A backlog is now [a target](../roster.md), saved in room that is reserved for the metadata. The marks that were made by deleting files are gone, so a full ZFS, or a full Btrfs with a snapshot, is again among the disks that can record nothing. Such a disk cannot be told from one that never linked.

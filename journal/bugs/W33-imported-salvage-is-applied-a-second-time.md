@@ -4,7 +4,7 @@ Status: partly mended
 
 Found by: the tester of the operator's tools.
 
-Scripts: `import-outlives-an-absent-peers-delete`, `import-undoes-an-absent-peers-changes`
+Scripts: none. The last one passes, as the last section says.
 
 ## How it showed
 
@@ -72,19 +72,3 @@ An operator who prints writes and gives them up must import them: the replica no
 ## Since the outbox
 
 `salvage-printed-from-a-copy-is-applied-twice` passed, also with the outbox deleted and with a train that held the originals, and was deleted. The originals now come back at `accept-loss`, so a later delete removes them too. No script shows an absent peer that brings them after a *store* was printed, but nothing was done about it. `accept-loss` reissues intact writes that it does not know to be printed, so importing a print from a copy saves those values twice.
-
-## Since copies remove their originals
-
-[A copy now carries a tombstone for its original](../salvage.md), and `owed/` is gone. An original that arrives changes nothing at any replica. A replica that has one copy makes no second, whether by an import or by `accept-loss`.
-The tests are `SalvageModelTest.andStillDoesIfTheOriginalsArrive…` and `andIfAcceptLossCopies…`, and `SalvagedLinesTest.aLineThatIsImportedAgain…`.
-
-**What is left can be prevented, and is not.** A copy is a new write, so it is concurrent with all that its replica had not seen. It outlives an absent peer's delete or overwrite of the original. And two replicas that each copy a write before they hear of the other's copy leave the value twice, as a conflict.
-Nothing is lost, and all replicas agree. The cure is a value that keeps its original's tag, which changes the stored formats.
-
-So by default `accept-loss` and the import refuse while a member that may hold the originals is neither in reach nor retired (`AbsentHolders`). Each line names its printer, so that any replica can tell who those are. It also has a checksum of its tags, since a mistyped tick removed what an offline train saved later. A train that is linked to another depot counts as in reach before it has finished its upload.
-
-## Since copies name their origins
-
-Copies that two replicas make of one write are now [one value](../twins.md), and the copy of a delete removes any replica's copy of the value (`ReissueTest`). That needs the feature level. So the value can still show twice during an upgrade, or if the importing replica has lost both its log and its outbox, and has met no peer since.
-
-**A copy still outlives an absent peer's delete of its original.** A tester showed the same for a `$pull` and an overwrite. A deleted counter returns without its increments, since the delete's marks do cancel those. Once that peer has reclaimed the tombstone, only its map shows that it had the original. A design that uses the map would prevent the case, and [the journal](../twins.md#why-an-original-is-not-its-copys-twin) says why it was not built. The refusal while a holder is absent stays as the default.

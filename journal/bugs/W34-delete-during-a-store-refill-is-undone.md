@@ -4,7 +4,7 @@ Status: partly mended
 
 Found by: the tester who records histories. The `latest` writes by the tester of the core.
 
-Scripts: `replaced-value-stays-as-a-conflict`, `given-up-value-returns-at-another-replica`, `given-up-value-returns-at-another-replica --ahead`, `value-replaced-outside-a-scope-stays-as-a-conflict`
+Scripts: `replaced-value-stays-as-a-conflict`
 
 ## How it showed
 
@@ -92,39 +92,3 @@ A `keep` write to a row that is itself damaged still gets 503 while the store is
 ## Since the outbox
 
 [Blind parcels](../refill.md#blind-writes) replaced the follow-ups. No replica shows old values beside the write, and the highest stamp survives damage, so the first two scripts passed and were deleted. The conflict of the third stays, by the argument above. One case is new: a value that `accept-loss` gave up stays if it returns.
-
-## What is left now
-
-[The journal](../blind-writes.md) has the fixes: the log says what changed meanwhile, a stamp from far ahead stays in its record, and a value that returns after `accept-loss` is removed. The tests are `BlindWritesTest`, `BlindStampsTest` and `BlindTwinTest`. In each case below nothing is lost.
-
-**Impossible: the record changed meanwhile, and those writes have left the logs.** The script shows it. Take the two pasts of `OwedRemovalsTest.twoPastsThatOweDifferentRemovals…`. In one the train had shown *v*. In the other a third writer's value hid *v*, and a put that had not seen *v* removed that value later. The damage has destroyed the train's copy, and the tags and maps are the same in both. A tunnel has no bound and a disk has, so every other replica in time discards writes of which no value stands, or stops taking writes for good. All replicas then hold the same bytes in both pasts. Promise 5 forbade refusing the write, and promise 4 forbids holding it back. So any rule removes a conflict in one past or leaves a replaced value in the other. Tideline leaves it, where a person sees it.
-
-**Impossible: some of what the replica had shown is gone for good.** The lost bytes may have held a value that hid *v*, or not. So after `accept-loss` *v* stays as a conflict. If all of them come back, it is removed then, unless the record alone leaves doubt.
-
-**Not proved impossible.** A replaced value also stays as a conflict in these cases, though some log may still have the evidence:
-
-- Somebody else wrote *the same field* meanwhile, or put or deleted the record, and did not replace the value either. Telling whether it was shown would take the log from before the needs. A patch that settles a conflict counts as a put, since the copy of a forked put looks the same.
-- Over 54 million writes have been logged since the needs, or the admitting replica took them as a snapshot.
-
-And a value that an operator wrongly gave up is visible on other replicas until the replica that accepted the loss has received it, and its removal has spread. Release 0.3.0 did the same.
-
-If such a value has a stamp from far ahead, and the set-aside tables did not say so, it hides the blind write for good. That could be prevented once it has returned: the outlines would keep the write's values, and the late pass would add a raised copy of what nobody has replaced since. That was not built.
-
-## Values that an operator wrongly gave up
-
-[Two changes](../blind-writes.md#two-more-cures-and-those-that-were-not-built) narrow the last two paragraphs. A peer that holds all of a blind write's needs removes the replaced values as it takes the write, which covers `accept-loss --force` in a tunnel. And a value from far ahead no longer hides the blind write for good.
-
-**What is left can be prevented, and is not.** Other replicas show the value until the damaged replica has it and its removal has spread, if
-
-- the first peer to take the blind write lacked some of its needs, or the value returns at another replica;
-- that peer has not admitted the parcel within 20 s, or runs release 0.3.0; or
-- the parcel was unstamped or reissued.
-
-No raised copy is made of a write that has been reclaimed, since the tombstone of its delete would be gone too. Nor is one made of an ordinary write that followed `accept-loss`, so the raised copy, or the value from far ahead, outranks that write.
-
-## Since own values are saved before a given-up one returns
-
-Both lost writes of the last paragraph are [fixed](../raised-writes.md#a-value-that-comes-back-after-accept-loss), and no parcel is unstamped any more. The tests are `GivenUpStampTest` and `BlindStampsTest`.
-
-**The wrong answer of the list above is left, and can be prevented.** The second script shows it. It lasts for good if the damaged replica never returns. A value from ahead then also goes on hiding that replica's writes, unless its set-aside tables had the stamp. The same holds if the replica loses its store a second time before the value comes.
-A cure must put the removal into every replica's merge rules or admission, and must tell it from a thief's delete of unused ticks. The default is the safest that is built: `accept-loss` refuses while a holder is away, unless it is forced or the holder is retired.

@@ -4,7 +4,7 @@ Status: partly mended
 
 Found by: the tester of the core.
 
-Scripts: `forged-snapshot-claims-unconfirmed-writes sent`
+Scripts: `sent-salvage-gives-way-to-a-forged-snapshot`
 
 ## How it showed
 
@@ -16,7 +16,7 @@ Writes in a log that was set aside are taken back only once the replica holds al
 
 ## Mend
 
-The peer nearly always holds what those writes followed. So it is sent them *first*, straight from `salvage/`, and gets its verdict on the new log only once it has logged them (`SalvageSender`, and [the protocol](../details-beyond-the-manual.md#protocol)).
+The peer nearly always holds what those writes followed. So it is sent them *first*, straight from `salvage/`, and gets its verdict on the new log only once it has logged them (`SalvageSender`, and [the protocol](../../docs/protocol.md#writes-that-were-set-aside)).
 The rule for gaps is the one for taking writes back, held against the peer's map. The peer takes the sender to hold none of them.
 
 Afterwards all is as if they had been sent just before the damage, and the acknowledgement lost, which was handled already. They come back with the snapshot, are checked against the store, and only then leave `salvage/`.
@@ -98,14 +98,3 @@ No rule at the train can do both. The deleted record and the erased ones look al
 Nothing is sent from `salvage/` any more. Unsent writes leave as parcels, and a new write is [blind](../refill.md#blind-writes), so it cannot overtake them. Two scripts passed, a third could no longer get its new write shown first, and all three were deleted.
 
 The fourth no longer reaches its case. Its 140 MB took 34 s as parcels, on a busy machine and with a snapshot on the way down, and it allows 22 s. So it is not shown that the loss is gone, though it needs a forged snapshot, which only a fleet below feature level 1 takes.
-
-## What remains in an upgrade
-
-An upgraded replica now [writes again](../fork-repair.md) whatever a peer claims beyond what has left its disk, also after a restart or damage. The modes `restarted` and `damaged` of
-`forged-snapshot-claims-unconfirmed-writes` hold that, and that script replaces the fourth. Forged *writes* under confirmed tags are repaired like any fork, between upgraded replicas. Below feature level 1 these remain:
-
-- A forged snapshot erases writes that a depot has already confirmed (`forged-tags-meet-confirmed-writes tunnel-snapshot-told`).
-- It erases writes that may have left the disk, if it claims no more than those (`sent`). After a crash with a link up, that is all that were written before the crash. The train cannot tell this
-  from a lost acknowledgement, a delete and a long absence. Its own disk is the same, and a depot of release 0.3.0 keeps no fingerprint. That past is the everyday one, so the train believes it.
-- A forged write that takes an unsent write's tag, and a forged delete of that tag in its record, make it look delivered and deleted, as after a rollback.
-- A replica that still runs release 0.3.0 treats its own writes as that release does.

@@ -1,10 +1,10 @@
 # W54. The generated Python client sends a write again, unseen
 
-Status: partly mended. For a caller who sends no key it cannot be.
+Status: mended for generated clients. For a caller who sends no key it cannot be.
 
 Found by: the tester of the clients and the API.
 
-Scripts: `unseen-resend-undoes-a-later-write --no-key`
+Scripts: `unseen-resend-undoes-a-later-write`
 
 ## How it showed
 
@@ -24,7 +24,7 @@ In the second it must save the write, or give 412 for its condition, so it does 
 
 ## Test
 
-The script sends a key only if the OpenAPI file requires one, and resends by hand. It fails on 0.3.0 and passes now, except with `--no-key`. `OpenApiIT` checks that each write requires the key in the file, and is saved without it.
+The script sends a key only if the OpenAPI file requires one, and resends by hand. It fails on 0.3.0 and passes now. `OpenApiIT` checks that each write requires the key in the file, and is saved without it.
 
 ## Cost
 

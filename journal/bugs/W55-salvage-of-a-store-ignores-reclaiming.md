@@ -4,7 +4,7 @@ Status: partly mended
 
 Found by: the tester of the operator's tools.
 
-Scripts: `salvaged-store-forgets-its-reclaimed-deletes`
+Scripts: `salvage-prints-records-that-were-deleted`, `salvaged-store-forgets-its-reclaimed-deletes`
 
 ## How it showed
 
@@ -23,7 +23,7 @@ And nothing read the reclaimed map, which says that a value that the store no lo
 Both matter only if the replica lacks some of that store's reclaimed map, and nothing changes otherwise (`SetAsideStore`).
 
 1. If the store's `MANIFEST` is sound, and names just the tables that are there, each row is read through RocksDB, which knows their order (`ListedRows`). Where that meets a bad block, the merge is used as before.
-2. The replica's own records are joined with the store's, [as with a whole snapshot](../details-beyond-the-manual.md#reclaiming), and the implied tombstones are printed.
+2. The replica's own records are joined with the store's, [as with a whole snapshot](../../docs/reclaiming.md#how-it-works), and the implied tombstones are printed.
    A missing table or a bad block would look like a removal, and so lose data. So a removal is printed only if every block that could have the record was read, and the `MANIFEST` shows that the tables are all there. Otherwise a warning names the record.
 
 The same tester saw that a store which was set aside for a missing table was printed with no warning, though that table's deletes were lost with it. It now gets the warning for parts that cannot be read.
@@ -55,12 +55,3 @@ If the value is the older, the record was deleted. If it is the newer, somebody 
 RocksDB's Java interface does not even show a table's deletes. A second copy of the `MANIFEST`, kept by the running replica, would close this. It was not built, since it would change every flush in the last hours of the last session.
 
 The second way remains for the records that the warnings name, which with no `MANIFEST` are all of them. Nothing else tells a record that was removed from one whose table is gone, as the attack showed.
-
-## Since the list has a copy
-
-The store keeps `store/list-copy`, and adds to it after each flush and compaction (`ManifestCopy`). `salvage` reads by that if the `MANIFEST` is lost, and both scripts then passed. A list now also counts if a table is missing, for the keys outside that table, or if a crash has left tables that it does not name.
-
-Where no list vouches for a row, a value that the reclaimed map covers is *doubtful*. It is never printed with the rest. `salvage` fails, and marks nothing as printed, until `--doubtful FILE` gives such lines a place of their own.
-
-**What is left cannot be prevented.** The replica has an old value from a peer, and the damaged store has no row for it. In one past the store removed the value and reclaimed the tombstone. In the other the value was live, in a table that is gone.
-With both lists destroyed, or the table that the list names for that key, the readable bytes are the same. The value must go in the first past and stay in the second. It stays, which loses nothing, and `salvage` names the record.

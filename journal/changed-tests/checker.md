@@ -27,28 +27,3 @@ Each run still counts as failed in [the record](../checks/2027-01-08.md).
 | `--story cut-off-depot` (run 16024) | Bystanders had to be `current` from the moment of the destruction, although the partition may have left them knowing of writes that they lack. Promise 3 forbids that. | They must be `current` once the new machine serves. They may take no snapshot, and must exchange their own writes, throughout. |
 | `check-the-rest tls` (run 16030) | Its depot of another fleet was named `alien`, so it was given a train's certificate and would not start. | It is named `depot-alien`. |
 | `Rig.upgrade` (run 16037) | It reissued a depot's certificate without `--role depot`, against the runbook, so the feature level could not rise. | It gives the flag. `--story upgrade` demands that the level rises under load (D70). |
-
-## Files and users
-
-These clients run only with `--with files,rot,users`, so no earlier seed's workload changes. Three rules of the oracle changed with them.
-
-| before | now | why |
-|---|---|---|
-| A feed had to give every tick of a clock. | It may skip a tick that was answered as a change to a user. Each change that got no clear answer excuses one unknown tag of its depot. | Feeds leave users out. `check-the-oracle` shows that one more skipped tick still fails. |
-| Any 503 to an unconditional write of a restoring replica broke B14. | A named user's is counted apart, as `B14-user`, if that replica's disk was harmed. Anonymous writes are judged as before. | The replica may have forgotten that user's removal. This is a documented exception to promise 5. |
-| A write was known to be refused by its status, or by "Nothing was saved". | Also by "nothing was changed", or if its upload was cut. | This is stricter: such a write must never show. |
-
-## Scopes, counters and mirrors
-
-Counters, mirrors and `unscope` run only when they are named. Only seeds above 17111 now get scoped trains unasked, so the seeds of earlier checks have their old workloads again. Each of the three scopes gained a range of `stock`, which is empty without `counters`.
-
-| before | now | why |
-|---|---|---|
-| A narrowed answer was judged by whatever ranges its header named. | The header must name all that the train has held since the fleet was last at rest (S7). | Stricter. A train could have passed by covering nothing. |
-| After a change of scope, any 503 and any `Tideline-Scope: outside` passed until the round ended. | They pass only for a key that some scope of that round lacks. | Stricter. A range that is kept must be served. |
-| Any harm to a disk excused going back to any earlier scope. A change that got 507 might have happened. | Only a replaced disk or a lost outbox does. A change must get 200, or 507 on a full disk, and then has no effect. | Stricter. |
-| A missing field was excused by any write that could have replaced its value. | A `keep` write that sets the field excuses it only if the field has some value. | Stricter. It catches a removal that is shown without the write that it belongs to. |
-| A scoped train had to keep to its scope after it was restored from a full replica's backup (run 18014). | It may be full until the fleet is next at rest, and counts as a copy meanwhile. Its answers are then judged as a full replica's. | The manual says that a full train first waits until depots have all that it holds. |
-| A read that ended after damage was held to all that had been confirmed before the damage (run 18013). | That holds if the read also began after the damage. Otherwise it is held to what had been confirmed when it began, as every read is. | An export began, a write was confirmed, and the replica was killed while the client was still reading. |
-| `FileCheck` took a round's `at_rest: true` for upload 1, and crashed (run 18002). | It looks only at reads. | A slip. |
-| A train that had just widened to every record had to keep its log for the whole retention (run 18023). | D47 is not checked on it in that round. | Its log had only some ranges, so it must not offer it to a peer. An install is excused likewise. |

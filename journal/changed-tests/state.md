@@ -37,14 +37,3 @@ All are in the simulator's `scripted` package unless they say otherwise.
 | `SnapshotChainTest.theUnsentWritesOfDamagedLogs...` | After 15 s two trains' writes are in, and a slower train's are not. | The slower train now finishes within those 15 s too. | The two must be in within the same 15 s, and at that moment the slower is not. |
 | `AbsentFellowTest.aScrappedFellowThatIsStillListedIsForgottenToo` | A damaged train stays `restoring` at an offline depot, though it has all its writes back. | A level depot restores it. | `offline`, with the same check of its writes |
 | `AwaitedUploadsTest`: `aTrainWaitsForANeighbourThatCanDeliverOnlyThroughADepot`, `aTrainWaitsForItsNeighboursWritesThatItsDamagedLogNames` | The train stays `restoring` for 30 s, since those writes cannot reach it. | They now come as parcels, from the neighbour or from its own outbox. | Renamed. At the step at which it stops restoring, it must show all those writes. |
-
-## With dated targets and marks
-
-| what | it demanded | why it changed | now |
-|---|---|---|---|
-| `StateAudit`, a depot's backlog | A replica is not `current` while it lacks what its depot lacked at its last heartbeat, unless the holder had lost its disk *by that heartbeat*. | The audit was wrong. In `--revocations` seed 774000346 of `607a0c63` the holder was wiped 30 ms after the heartbeat left, and the replica learnt that the writes were gone before the next one came. | The same exemption, judged at the time of the check. |
-| `BoundsTest.afterASoak…` | At most four other files. | The marks are back. | It allows exactly 50 spare files, which must be empty. |
-| `Thief`, `Impostor`, `FalseDepot` | They knew a map by the letter `M`. | A dated map has `m`. | They know both. |
-| `audit/known/full-btrfs-with-no-marks-forgets-a-backlog` | It was expected to fail. | It passes. | It is `read-only-disk-forgets-a-backlog --control`. Without the option the script reaches the case that is left. |
-| `Convergence` | Replicas never differ more than 60 s after healing, even for a moment. | The check was wrong. `accept-loss` frees parked writes, so one that ran 75 s after healing failed the run 250 ms later (seed 776000060 of `bc74b172`). | Unless an operator has already stepped in under load, replicas must still agree unaided within the minute. Writes that a command frees must then spread within a minute of it. |
-| `Operator` | Its `accept-loss` also waived signatures for every linked train, until that became `--trust`. After that it never did. | Writes that `accept-loss` frees on a train may remove lost ones, which depots rightly refuse until they are told to trust it. | Only if that train holds writes which `accept-loss` freed and the depot lacks, it does as a depot's log then says, once for each depot and train, and never for a thief. |

@@ -15,7 +15,7 @@ import tideline.server.StartupException;
 import tideline.server.certs.CertificateAuthority;
 
 /**
- * Runs a depot and two trains for a moment, in the empty folder that it is given. {@code bin/tideline} has the JVM note
+ * Runs a depot and a train for a moment, in the empty folder that it is given. {@code bin/tideline} has the JVM note
  * which classes that takes, and keep them ready in a file that every replica on the machine then shares.
  */
 public final class StartupRehearsal {
@@ -26,19 +26,14 @@ public final class StartupRehearsal {
     public static void main(String[] args) throws IOException, GeneralSecurityException, StartupException {
         Path dir = Path.of(args[0]);
         CertificateAuthority fleet = CertificateAuthority.create(dir.resolve("certs"), "rehearsal");
-        try (Server depot = start(dir, fleet, "depot", "--role=depot", "--listen=127.0.0.1:0", "--new-fleet")) {
+        try (Server depot = start(dir, fleet, "depot", "--listen=127.0.0.1:0")) {
             var batch = new StringBuilder();
             for (int i = 0; i < 2_000; i++) {
                 batch.append("{\"op\":\"patch\",\"collection\":\"assets\",\"merge\":\"latest\",");
                 batch.append("\"id\":\"A" + i + "\",\"body\":{\"n\":" + i + "}}\n");
             }
             call(depot, "POST /v1/batch", batch.toString());
-            String peer = "--peer=" + depot.listenAddress();
-            try (Server scoped = start(dir, fleet, "scoped", "--role=train", peer, "--scope=assets/A1")) {
-                call(scoped, "GET " + RECORD + "?wait_for=current&timeout=10s", "");
-                call(scoped, "PUT /v1/records/assets/A2?wait_for=peer", "{}");
-            }
-            try (Server train = start(dir, fleet, "train", "--role=train", peer)) {
+            try (Server train = start(dir, fleet, "train", "--peer=" + depot.listenAddress())) {
                 call(train, "PUT " + RECORD + "?wait_for=peer", "{\"note\":\"worn\",\"at\":[1.5]}");
                 call(train, "GET " + RECORD + "?wait_for=current&timeout=10s", "");
                 call(train, "DELETE " + RECORD, "");
@@ -49,13 +44,15 @@ public final class StartupRehearsal {
         }
     }
 
-    private static Server start(Path dir, CertificateAuthority fleet, String name, String... flags)
+    private static Server start(Path dir, CertificateAuthority fleet, String role, String link)
             throws IOException, GeneralSecurityException, StartupException {
-        List<String> args = new ArrayList<>(List.of("serve", "--name=" + name));
-        args.addAll(List.of(flags));
+        List<String> args = new ArrayList<>(List.of("serve", "--name=" + role, "--role=" + role, link));
+        if (role.equals("depot")) {
+            args.add("--new-fleet");
+        }
         args.add("--http=127.0.0.1:0");
-        args.add("--data=" + dir.resolve(name));
-        args.add("--tls=" + fleet.issue(name, List.of(), Duration.ofDays(1)));
+        args.add("--data=" + dir.resolve(role));
+        args.add("--tls=" + fleet.issue(role, List.of(), Duration.ofDays(1)));
         ServeCommand serve = TidelineCommand.commandLine("serve")
                 .parseArgs(args.toArray(String[]::new))
                 .asCommandLineList()

@@ -27,17 +27,13 @@ import tideline.cli.data.AcceptLossCommand;
 import tideline.cli.data.BackupCommand;
 import tideline.cli.data.ConflictsCommand;
 import tideline.cli.data.ExportCommand;
-import tideline.cli.data.FileCommand;
 import tideline.cli.data.FleetCommand;
 import tideline.cli.data.GetCommand;
 import tideline.cli.data.ImportCommand;
 import tideline.cli.data.IndexCommand;
-import tideline.cli.data.MirrorCommand;
 import tideline.cli.data.QueryCommand;
 import tideline.cli.data.ScanCommand;
-import tideline.cli.data.ScopeCommand;
 import tideline.cli.data.StatusCommand;
-import tideline.cli.data.UserCommand;
 import tideline.cli.data.WriteCommand;
 import tideline.cli.folder.RestoreCommand;
 import tideline.cli.folder.SalvageCommand;
@@ -75,18 +71,13 @@ public final class TidelineCommand {
             GetCommand.class,
             WriteCommand.Put.class,
             WriteCommand.Patch.class,
-            WriteCommand.Update.class,
             WriteCommand.Delete.class,
-            FileCommand.class,
             ScanCommand.class,
             QueryCommand.class,
             IndexCommand.class,
-            UserCommand.class,
-            ScopeCommand.class,
             ConflictsCommand.class,
             ImportCommand.class,
             ExportCommand.class,
-            MirrorCommand.class,
             BackupCommand.class,
             RestoreCommand.class,
             VerifyCommand.class,

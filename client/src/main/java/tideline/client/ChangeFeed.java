@@ -1,6 +1,5 @@
 package tideline.client;
 
-import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.time.Duration;
@@ -27,10 +26,7 @@ public final class ChangeFeed implements AutoCloseable {
     /**
      * A write, as it was made. The record may show something else, if a concurrent write outranks it.
      *
-     * @param body for an update, its operators
      * @param nulls the fields that a patch sets to null. It removes any other that is null in its body
-     * @param writtenAtMillis null from a replica of release 0.3.0
-     * @param writtenBy the user, or null for an anonymous token
      */
     public record Change(
             Edit.Op op,
@@ -38,12 +34,10 @@ public final class ChangeFeed implements AutoCloseable {
             String id,
             @Nullable Json body,
             Tag tag,
-            @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> nulls,
-            @JsonProperty("written_at_millis") @Nullable Long writtenAtMillis,
-            @JsonProperty("written_by") @Nullable String writtenBy)
+            @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> nulls)
             implements Event {
         public Change(Edit.Op op, String collection, String id, @Nullable Json body, Tag tag) {
-            this(op, collection, id, body, tag, List.of(), null, null);
+            this(op, collection, id, body, tag, List.of());
         }
     }
 

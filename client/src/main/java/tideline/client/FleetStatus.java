@@ -55,6 +55,5 @@ public record FleetStatus(
             @JsonProperty("disk_usable_bytes") long diskUsableBytes,
             @JsonProperty("disk_total_bytes") long diskTotalBytes,
             @JsonProperty("disk_full") boolean diskFull,
-            boolean damaged,
-            List<String> scope) {}
+            boolean damaged) {}
 }

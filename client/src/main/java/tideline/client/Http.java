@@ -5,10 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
 import java.util.regex.Pattern;
 import org.apache.hc.client5.http.classic.methods.HttpUriRequestBase;
 import org.apache.hc.client5.http.config.ConnectionConfig;
@@ -37,9 +33,6 @@ final class Http implements AutoCloseable {
 
     /** A search without an index says nothing until it has read its whole collection. */
     private static final Duration SCAN_PATIENCE = Duration.ofMinutes(30);
-
-    /** A sync waits ten seconds for its checkpoint, and then sends something every five. */
-    private static final Duration SYNC_PATIENCE = Duration.ofSeconds(20);
 
     /** Further calls wait for a connection. */
     private static final int MOST_CONNECTIONS = 256;
@@ -75,16 +68,17 @@ final class Http implements AutoCloseable {
     }
 
     Answer post(Target target, Wait wait, String ndjson, @Nullable String idempotencyKey) {
-        var request = request("POST", target, wait, idempotencyKey);
+        var request = request("POST", target, wait);
+        if (idempotencyKey != null) {
+            request.setHeader("Idempotency-Key", idempotencyKey);
+        }
         request.setEntity(new StringEntity(encodable(ndjson), NDJSON));
         return exchange(request);
     }
 
-    Answer send(String method, Target target, Wait wait, @Nullable Json body, @Nullable String idempotencyKey) {
-        var request = request(method, target, wait, idempotencyKey);
-        if (body != null) {
-            request.setEntity(new StringEntity(encodable(body.toString()), ContentType.APPLICATION_JSON));
-        }
+    Answer send(String method, Target target, Wait wait, Json body) {
+        var request = request(method, target, wait);
+        request.setEntity(new StringEntity(encodable(body.toString()), ContentType.APPLICATION_JSON));
         return exchange(request);
     }
 
@@ -98,52 +92,8 @@ final class Http implements AutoCloseable {
         if (lastEventId != null) {
             request.setHeader("Last-Event-ID", lastEventId);
         }
-        return stream(request);
-    }
-
-    /** The same for a question that is posted. */
-    Download stream(Target target, Json question, Wait wait) {
-        var request = request("POST", target, wait);
-        request.setEntity(new StringEntity(encodable(question.toString()), ContentType.APPLICATION_JSON));
-        return stream(request);
-    }
-
-    private Download stream(HttpUriRequestBase request) {
         try {
             return new Download(open(request).getEntity().getContent(), endpoint, request);
-        } catch (IOException e) {
-            throw new NoAnswer(endpoint, e);
-        }
-    }
-
-    /** It asks before it sends, so that a refusal is heard and costs no bytes. */
-    Answer upload(Target target, Wait wait, Upload upload, @Nullable String idempotencyKey) {
-        var request = request("PUT", target, wait, idempotencyKey);
-        request.setConfig(RequestConfig.copy(request.getConfig())
-                .setExpectContinueEnabled(true)
-                .build());
-        if (upload.ifMatch() != null) {
-            request.setHeader("If-Match", upload.ifMatch());
-        }
-        if (upload.ifNoneMatch() != null) {
-            request.setHeader("If-None-Match", upload.ifNoneMatch());
-        }
-        request.setEntity(new UploadEntity(upload, request));
-        return exchange(request);
-    }
-
-    FileField.Content download(Target target, Wait wait, Map<String, String> headers) {
-        var request = request("GET", target, wait);
-        headers.forEach(request::setHeader);
-        try {
-            ClassicHttpResponse response = open(request);
-            HttpEntity body = response.getEntity();
-            return new FileField.Content(
-                    new Download(body.getContent(), endpoint, request),
-                    body.getContentLength(),
-                    response.getCode() == 206,
-                    body.getContentType(),
-                    Objects.requireNonNull(entityTagOf(response)));
         } catch (IOException e) {
             throw new NoAnswer(endpoint, e);
         }
@@ -162,23 +112,9 @@ final class Http implements AutoCloseable {
         }
     }
 
-    /** Of an answer that has one tag. */
-    Saved saved(Answer answer, Wait wait) {
-        record Written(Tag tag) {}
-        return new Saved(List.of(receipt(answer, Written.class).tag()), wait.wasMet(answer.status()));
-    }
-
     @Override
     public void close() {
         client.close(CloseMode.IMMEDIATE);
-    }
-
-    private HttpUriRequestBase request(String method, Target target, Wait wait, @Nullable String idempotencyKey) {
-        var request = request(method, target, wait);
-        if (idempotencyKey != null) {
-            request.setHeader("Idempotency-Key", idempotencyKey);
-        }
-        return request;
     }
 
     private HttpUriRequestBase request(String method, Target target, Wait wait) {
@@ -203,9 +139,6 @@ final class Http implements AutoCloseable {
     }
 
     private static Duration patienceFor(Target target) {
-        if (target.path().equals("/v1/sync")) {
-            return SYNC_PATIENCE;
-        }
         return target.path().startsWith("/v1/query") || target.path().equals("/v1/conflicts")
                 ? SCAN_PATIENCE
                 : PATIENCE;
@@ -227,16 +160,13 @@ final class Http implements AutoCloseable {
             request.cancel();
             throw noAnswer("something other than a replica answered, with HTTP " + response.getCode());
         }
-        if (response.getCode() == 304) {
-            throw refusal(304, readAndClose(response));
-        }
         // The library takes the end of a connection for the end of the headers, and then of a body with no length.
         HttpEntity body = response.getEntity();
         if (body == null || !(body.isChunked() || body.getContentLength() >= 0)) {
             request.cancel();
             throw noAnswer("the answer was cut short, or does not say where it ends");
         }
-        if (!Set.of(200, 202, 206).contains(response.getCode())) {
+        if (response.getCode() != 200 && response.getCode() != 202) {
             throw refusal(response.getCode(), readAndClose(response));
         }
         return response;

@@ -5,38 +5,28 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tideline.client.Stored.Conflict;
 import tideline.client.TidelineException.Refused;
 
 /** The reading calls, each made under the same wait. */
-record Reads(Http http, Wait condition, boolean isWithinScope) {
+record Reads(Http http, Wait condition) {
     private static final int PAGE_RECORDS = 1000;
     private static final int MOST_RECORDS = 10_000;
 
     /** A record on the wire, where the collection is left out if the path has named it. */
-    record Shown(
+    private record Shown(
             @Nullable String collection,
             String id,
             Json body,
             Tag tag,
             Map<String, List<Conflict>> conflicts,
             @Nullable Map<String, Stored.Winner> winners,
-            @JsonProperty("written_at_millis") @Nullable Long writtenAtMillis,
-            @JsonProperty("written_by") @Nullable String writtenBy) {
+            @JsonProperty("written_at_millis") @Nullable Long writtenAtMillis) {
         Stored<Json> in(String asked, @Nullable String etag) {
             return new Stored<>(
-                    asked,
-                    id,
-                    body,
-                    tag,
-                    conflicts,
-                    winners == null ? Map.of() : winners,
-                    writtenAtMillis,
-                    etag,
-                    writtenBy);
+                    asked, id, body, tag, conflicts, winners == null ? Map.of() : winners, writtenAtMillis, etag);
         }
 
         Stored<Json> located() {
@@ -86,15 +76,9 @@ record Reads(Http http, Wait condition, boolean isWithinScope) {
     private record Count(long count) {}
 
     Optional<Stored<Json>> get(String collection, String id) {
-        return unlessMissing(() -> {
-            Http.Answer answer = http.get(Target.of("records", collection, id), condition);
-            return Json.read(answer.body(), Shown.class).in(collection, answer.etag());
-        });
-    }
-
-    static <T> Optional<T> unlessMissing(Supplier<T> read) {
         try {
-            return Optional.of(read.get());
+            Http.Answer answer = http.get(Target.of("records", collection, id), condition);
+            return Optional.of(Json.read(answer.body(), Shown.class).in(collection, answer.etag()));
         } catch (Refused refused) {
             // A proxy that changes the path gets a 404 too, which says nothing of the record.
             if (refused.status() == 404 && !String.valueOf(refused.getMessage()).startsWith("There is no such call")) {
@@ -105,7 +89,7 @@ record Reads(Http http, Wait condition, boolean isWithinScope) {
     }
 
     Stream<Stored<Json>> scan(String collection, Range range) {
-        Target target = overMany("records", collection).with("prefix", range.prefix());
+        Target target = Target.of("records", collection).with("prefix", range.prefix());
         return pages(target, range.after(), range.limit()).map(shown -> shown.in(collection, null));
     }
 
@@ -139,30 +123,13 @@ record Reads(Http http, Wait condition, boolean isWithinScope) {
 
     /** @param collection null for all */
     Stream<Stored<Json>> conflicts(@Nullable String collection) {
-        return pages(overMany("conflicts").with("collection", collection), null, Long.MAX_VALUE)
+        return pages(Target.of("conflicts").with("collection", collection), null, Long.MAX_VALUE)
                 .map(Shown::located);
     }
 
-    Stream<Stored<Json>> export(String... ranges) {
-        return lines(overRanges("export", ranges))
+    Stream<Stored<Json>> export() {
+        return lines(Target.of("export"))
                 .map(line -> Json.read(line, Shown.class).located());
-    }
-
-    Reads under(Wait other) {
-        return new Reads(http, other, isWithinScope);
-    }
-
-    /** For a call that reads many records. */
-    Target overMany(String... path) {
-        return Target.of(path).with("within", isWithinScope ? "scope" : null);
-    }
-
-    Target overRanges(String path, String... ranges) {
-        Target target = overMany(path);
-        for (String range : ranges) {
-            target = target.with("scope", Objects.requireNonNull(range));
-        }
-        return target;
     }
 
     <T> T read(Target target, Class<T> type) {
@@ -171,11 +138,11 @@ record Reads(Http http, Wait condition, boolean isWithinScope) {
 
     private <T> T ask(Json question, Class<T> type) {
         return Json.read(
-                http.send("POST", overMany("query"), condition, question, null).body(), type);
+                http.send("POST", Target.of("query"), condition, question).body(), type);
     }
 
     private <T> Stream<T> follow(Json question, Class<T> type) {
-        return lines(overMany("query", "live").with("q", question))
+        return lines(Target.of("query", "live").with("q", question))
                 .filter(line -> line.startsWith("data:"))
                 .map(line -> Json.read(line.substring("data:".length()), type));
     }

@@ -51,10 +51,6 @@ public final class Records<T> {
         return reads.get(collection, id).map(this::typed);
     }
 
-    public FileField file(String id, String field) {
-        return replica.fileAt(Target.of("records", collection, id, "files", field));
-    }
-
     /** Fetches pages as the stream is read. Each page is of one instant; the whole scan is not. */
     public Stream<Stored<T>> scan(Range range) {
         return typed(reads.scan(collection, range));
@@ -119,11 +115,6 @@ public final class Records<T> {
         return replica.write(Edit.patch(collection, id, fields));
     }
 
-    /** Changes counters and sets, so that changes which other replicas make meanwhile count too. */
-    public Tag apply(String id, Update update) {
-        return replica.write(Edit.update(collection, id, update));
-    }
-
     public Tag delete(String id) {
         return replica.write(Edit.delete(collection, id));
     }
@@ -136,8 +127,8 @@ public final class Records<T> {
     /**
      * Patches a record with fields worked out from its body, and starts again if it has changed meanwhile. So no
      * update by another client of this replica is lost. That holds for <em>this replica only</em>: if two replicas each
-     * add to the same field, one sum hides the other. For a counter, use {@link #apply}.
-     * Gives no tag if there is no such record.
+     * add to the same field, one sum hides the other. For a counter, give each replica a field of its own, as
+     * docs/modelling.md shows. Gives no tag if there is no such record.
      */
     public Optional<Tag> update(String id, Function<T, Map<String, ?>> change) {
         replica.requireNoKey("update");
@@ -225,12 +216,16 @@ public final class Records<T> {
 
     private Saved putIndex(String name, List<String> fields, Wait wait) {
         Json definition = Json.of(Map.of("fields", fields));
-        return reads.http()
-                .saved(reads.http().send("PUT", Target.of("indexes", collection, name), wait, definition, null), wait);
+        return saved(reads.http().send("PUT", Target.of("indexes", collection, name), wait, definition), wait);
     }
 
     private Saved deleteIndex(String name, Wait wait) {
-        return reads.http().saved(reads.http().delete(Target.of("indexes", collection, name), wait), wait);
+        return saved(reads.http().delete(Target.of("indexes", collection, name), wait), wait);
+    }
+
+    private Saved saved(Http.Answer answer, Wait wait) {
+        record Written(Tag tag) {}
+        return new Saved(List.of(reads.http().receipt(answer, Written.class).tag()), wait.wasMet(answer.status()));
     }
 
     private Optional<Tag> attempt(Edit conditional) {

@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  * @param winners for each field that has conflicts, the write whose value is in the body. An export does not say.
  * @param writtenAtMillis when the write that {@code tag} names was made. The records of an export do not say.
  * @param etag for {@link Edit#ifUnchanged}. Only a record that was read alone has one, and not those of a scan.
- * @param writtenBy the user who made the write that {@code tag} names. Null for an anonymous token, and in an export.
  */
 public record Stored<T>(
         String collection,
@@ -28,10 +27,7 @@ public record Stored<T>(
         @JsonInclude(JsonInclude.Include.NON_NULL) @JsonProperty("written_at_millis") @Nullable
         Long writtenAtMillis,
 
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String etag,
-
-        @JsonInclude(JsonInclude.Include.NON_NULL) @JsonProperty("written_by") @Nullable
-        String writtenBy) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String etag) {
     /**
      * A value that lost to the one in the body, and stays until a write resolves it.
      *
@@ -42,20 +38,13 @@ public record Stored<T>(
             Tag tag,
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @JsonProperty("written_at_millis") @Nullable
-            Long writtenAtMillis,
-
-            @JsonInclude(JsonInclude.Include.NON_NULL) @JsonProperty("written_by") @Nullable
-            String writtenBy) {}
+            Long writtenAtMillis) {}
 
     public record Winner(
-            Tag tag,
-            @JsonProperty("written_at_millis") long writtenAtMillis,
-
-            @JsonInclude(JsonInclude.Include.NON_NULL) @JsonProperty("written_by") @Nullable
-            String writtenBy) {}
+            Tag tag, @JsonProperty("written_at_millis") long writtenAtMillis) {}
 
     <B> Stored<B> with(B other) {
-        return new Stored<>(collection, id, other, tag, conflicts, winners, writtenAtMillis, etag, writtenBy);
+        return new Stored<>(collection, id, other, tag, conflicts, winners, writtenAtMillis, etag);
     }
 
     /** The tags that a write must name to settle this field. */

@@ -7,8 +7,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.InputStream;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,14 +28,14 @@ public final class Tideline implements AutoCloseable {
     private final Reads reads;
     private final @Nullable String idempotencyKey;
 
-    private Tideline(Reads reads, @Nullable String idempotencyKey) {
-        this.http = reads.http();
+    private Tideline(Http http, Wait beforeReads, @Nullable String idempotencyKey) {
+        this.http = http;
         this.idempotencyKey = idempotencyKey;
-        this.reads = reads;
+        this.reads = new Reads(http, beforeReads);
     }
 
     public static Tideline connect(Endpoint endpoint) {
-        return new Tideline(new Reads(new Http(endpoint), Wait.NONE, false), null);
+        return new Tideline(new Http(endpoint), Wait.NONE, null);
     }
 
     /**
@@ -65,7 +63,7 @@ public final class Tideline implements AutoCloseable {
      */
     public Tideline allowingPartial() {
         Wait wait = reads.condition();
-        return new Tideline(reads.under(new Wait(wait.condition(), wait.timeout(), true)), idempotencyKey);
+        return new Tideline(http, new Wait(wait.condition(), wait.timeout(), true), idempotencyKey);
     }
 
     /**
@@ -80,24 +78,7 @@ public final class Tideline implements AutoCloseable {
         if (!key.matches("[!-~]{1,255}")) {
             throw new IllegalArgumentException("an idempotency key is 1 to 255 ASCII characters, without spaces");
         }
-        return new Tideline(reads, key);
-    }
-
-    /**
-     * A view whose scans, queries, lists, exports and feeds cover only the ranges that the user may read and the replica
-     * holds. Without this, one that reaches beyond them is refused with 403 or 421, so that a part is never taken for the whole.
-     */
-    public Tideline withinScope() {
-        return new Tideline(new Reads(http, reads.condition(), true), idempotencyKey);
-    }
-
-    public Users users() {
-        return new Users(http, reads.condition(), reads.condition().forWrite(), idempotencyKey);
-    }
-
-    /** Unlike {@link #status}, it answers a user who may not read everything. */
-    public Me me() {
-        return reads.read(Target.of("me"), Me.class);
+        return new Tideline(http, reads.condition(), key);
     }
 
     /** A collection whose records Jackson maps to {@code type}. {@link Json} takes any record. */
@@ -129,17 +110,12 @@ public final class Tideline implements AutoCloseable {
     /** The names of the collections that have records, in order. */
     public List<String> collections() {
         record Names(List<String> collections) {}
-        return reads.read(reads.overMany("collections"), Names.class).collections();
+        return reads.read(Target.of("collections"), Names.class).collections();
     }
 
     /** Every record as of one instant. Close the stream. One that is cut short throws, rather than ending. */
     public Stream<Stored<Json>> export() {
         return reads.export();
-    }
-
-    /** As {@link #export()}, for ranges such as {@code defects/D020..D039}. */
-    public Stream<Stored<Json>> export(List<String> ranges) {
-        return reads.export(atLeastOne(ranges));
     }
 
     /** The writes that this replica shows after {@code cursor}, or from now on if that is null. See also {@link ChangeFeed#OLDEST}. */
@@ -149,23 +125,7 @@ public final class Tideline implements AutoCloseable {
 
     /** @param collection the only one whose writes are wanted, or null for all */
     public ChangeFeed changes(@Nullable String cursor, @Nullable String collection) {
-        return ChangeFeed.open(
-                http, reads.overMany("changes").with("collection", collection), reads.condition(), cursor);
-    }
-
-    /**
-     * The records of some ranges that have changed since a checkpoint, and then a new checkpoint.
-     *
-     * @param scope such as {@code defects/D020..D039}, or {@code *} for everything
-     * @param checkpoint from any replica, or null for all of the records
-     */
-    public Sync sync(List<String> scope, @Nullable String checkpoint) {
-        return new Sync(reads, scope, checkpoint, false);
-    }
-
-    /** As {@link #sync}, but it goes on, with a checkpoint at least every second while the ranges change. */
-    public Sync syncLive(List<String> scope, @Nullable String checkpoint) {
-        return new Sync(reads, scope, checkpoint, true);
+        return ChangeFeed.open(http, Target.of("changes").with("collection", collection), reads.condition(), cursor);
     }
 
     /** The bytes of a backup as of one instant, for {@code tideline restore}. Close the stream. Needs admin access. */
@@ -176,16 +136,11 @@ public final class Tideline implements AutoCloseable {
     /** The fleet's indexes, and how far this replica has built each. */
     public List<Index> indexes() {
         record Indexes(List<Index> indexes) {}
-        return reads.read(reads.overMany("indexes"), Indexes.class).indexes();
+        return reads.read(Target.of("indexes"), Indexes.class).indexes();
     }
 
     public Digest digest() {
-        return reads.read(reads.overMany("digest"), Digest.class);
-    }
-
-    /** The same on any replicas that hold these ranges, whatever else they hold. */
-    public Digest digest(List<String> ranges) {
-        return reads.read(reads.overRanges("digest", atLeastOne(ranges)), Digest.class);
+        return reads.read(Target.of("digest"), Digest.class);
     }
 
     /** The replica's state, links and progress, as {@code /openapi.json} describes them. */
@@ -208,12 +163,6 @@ public final class Tideline implements AutoCloseable {
         return reads.read(Target.of("fleet"), FleetStatus.class);
     }
 
-    /** Has a train hold only these ranges. It deletes its other records, and fetches new ranges afterwards. Needs admin access. */
-    public Scope changeScope(List<String> ranges) {
-        var answer = http.send("PUT", Target.of("scope"), Wait.NONE, Json.of(Map.of("scope", ranges)), null);
-        return Json.read(answer.body(), Scope.class);
-    }
-
     /** Takes a scrapped replica off every depot's {@link #fleet}. False if it was not there. Needs admin access. */
     public boolean retire(String name) {
         record Answer(boolean retired) {}
@@ -233,12 +182,6 @@ public final class Tideline implements AutoCloseable {
                 JsonNode.class);
     }
 
-    /** Has the replica take the writes that a train cannot prove. Name only one that was not stolen. Needs admin access. */
-    public JsonNode trust(String train) {
-        Target target = Target.of("accept-loss").with("trust", Objects.requireNonNull(train));
-        return Json.read(http.post(target, Wait.NONE, "", null).body(), JsonNode.class);
-    }
-
     /**
      * Saves lines that {@code tideline salvage} printed, all or nothing, and returns a tag for each whose original the replica
      * lacks. No two may have the same field of a record. Needs admin access.
@@ -254,23 +197,11 @@ public final class Tideline implements AutoCloseable {
         http.close();
     }
 
-    FileField fileAt(Target target) {
-        return new FileField(http, target, reads.condition(), Map.of(), idempotencyKey);
-    }
-
     /** A call that reads before it writes makes other edits when it is repeated, so a key would not make that safe. */
     void requireNoKey(String call) {
         if (idempotencyKey != null) {
             throw new IllegalStateException(call + " cannot use an idempotency key. Write with Edit.ifUnchanged.");
         }
-    }
-
-    /** No range at all would be sent as a call for every record. */
-    private static String[] atLeastOne(List<String> ranges) {
-        if (ranges.isEmpty()) {
-            throw new IllegalArgumentException("give at least one range");
-        }
-        return ranges.toArray(String[]::new);
     }
 
     private Tideline waitingFor(String condition, Duration timeout) {
@@ -279,7 +210,7 @@ public final class Tideline implements AutoCloseable {
             throw new IllegalStateException(
                     "This view already waits for " + first + ". Make the next from the client itself.");
         }
-        return new Tideline(reads.under(reads.condition().until(condition, timeout)), idempotencyKey);
+        return new Tideline(http, reads.condition().until(condition, timeout), idempotencyKey);
     }
 
     private Saved save(List<Edit> batch, Wait wait) {

@@ -31,7 +31,7 @@ record Wait(@Nullable String condition, Duration timeout, boolean allowsPartial)
 
     Target addTo(Target target) {
         Target allowing = allowsPartial ? target.with("allow_partial", true) : target;
-        return condition == null && timeout.isZero()
+        return condition == null
                 ? allowing
                 : allowing.with("wait_for", condition).with("timeout", timeout.toMillis() + "ms");
     }

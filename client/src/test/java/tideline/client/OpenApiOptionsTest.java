@@ -11,7 +11,6 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -31,18 +30,11 @@ class OpenApiOptionsTest {
 
     /** What the client has no need to send, by the reason. */
     private static final Map<String, String> NOT_NEEDED = Map.of(
-            "a single write goes as a batch of one",
-            "(put|patch|update|delete)Record( .*)?",
-            "each edit has its own rule",
-            "writeBatch \\?merge",
-            "these are for people and monitors",
-            "get(Metrics|Health|OpenApi|Page)",
-            "only a browser needs tickets",
-            "issueTicket|.* \\?ticket",
-            "only an offline tablet sends one edit through several replicas",
-            "listValues( .*)?|.* \\?(receipt|keeps)",
-            "the client pages by itself",
-            "listConflicts \\?after");
+            "a single write goes as a batch of one", "(put|patch|delete)Record( .*)?",
+            "each edit has its own rule", "writeBatch \\?merge",
+            "these are for people and monitors", "get(Metrics|Health|OpenApi|Page)",
+            "only a browser needs tickets", "issueTicket|.* \\?ticket",
+            "the client pages by itself", "listConflicts \\?after");
 
     private final JsonNode api;
 
@@ -52,14 +44,10 @@ class OpenApiOptionsTest {
 
     private static List<Executable> everyCall(Tideline client) {
         Duration second = Duration.ofSeconds(1);
-        Tideline replica = client.whenCurrent(second).allowingPartial().withinScope();
+        Tideline replica = client.whenCurrent(second).allowingPartial();
         Records<Json> notes = replica.records("notes", Json.class);
         Query query = Query.ALL.ascending("a").only(List.of("a")).following("b").orAnyConflict();
         Edit edit = Edit.patch("notes", "1", Map.of()).keepingNull(List.of("a")).resolving(List.of(new Tag("a:1:1")));
-        FileField photo =
-                replica.withIdempotencyKey("k").records("notes", Json.class).file("1", "photo");
-        Upload upload = Upload.of(new byte[0], "image/png").resolving(List.of(new Tag("a:1:1")));
-        Users users = replica.withIdempotencyKey("k").users().through(second);
         return List.of(
                 () -> notes.get("1"),
                 () -> notes.scan(Range.ALL.startingWith("a").following("a")).close(),
@@ -72,31 +60,18 @@ class OpenApiOptionsTest {
                 () -> notes.deleteIndexThrough("i", second),
                 () -> replica.withIdempotencyKey("k").writeThrough(List.of(edit.ifUnchanged("e")), second),
                 () -> replica.write(edit.ifAbsent()),
-                () -> replica.writeSalvaged(List.of("{\"salvaged\":{},\"written_by\":\"ann\"}")),
+                () -> replica.writeSalvaged(List.of("{\"salvaged\":{}}")),
                 () -> replica.changes(ChangeFeed.OLDEST, "notes").close(),
                 () -> replica.changes("a-cursor").close(),
-                () -> replica.export(List.of("notes")).close(),
-                () -> client.whenCurrent(second)
-                        .withinScope()
-                        .syncLive(List.of("notes"), "c")
-                        .close(),
+                () -> replica.export().close(),
                 () -> replica.backup().close(),
-                () -> users.put("ann", Rights.ADMIN.until(Instant.EPOCH)),
-                () -> users.issueToken("ann"),
-                () -> users.remove("ann"),
-                users::list,
-                replica::me,
-                () -> photo.putThrough(upload.ifUnchanged("e").ifAbsent(), second),
-                () -> photo.writtenAs(new Tag("a:1:1")).from(1).open(),
                 replica::collections,
                 replica::indexes,
-                () -> replica.digest(List.of("notes")),
+                replica::digest,
                 replica::clocks,
                 replica::awaitStatus,
                 replica::fleet,
-                () -> replica.changeScope(List.of("notes")),
                 () -> replica.retire("train-1"),
-                () -> replica.trust("train-1"),
                 () -> replica.acceptLoss(true));
     }
 

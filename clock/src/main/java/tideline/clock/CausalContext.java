@@ -25,10 +25,6 @@ import org.jspecify.annotations.Nullable;
  * lineage learns of it, so the answers are then a lower bound.
  */
 public final class CausalContext {
-    /** With its depth, since the lineage takes a lock and a miss of the cache to tell it. */
-    private record FiledClock(long id, int depth) {}
-
-    private static final Comparator<FiledClock> DEEPEST_FIRST = Comparator.comparingInt(clock -> -clock.depth());
     private static final Lineage NO_LINEAGE = new Lineage();
 
     private final Lineage lineage;
@@ -48,7 +44,7 @@ public final class CausalContext {
     private int lineageSizeWhenFiled;
 
     /** For each writer, the held clocks whose parents have not been followed, deepest first. */
-    private final Map<String, PriorityQueue<FiledClock>> unfollowed = new HashMap<>();
+    private final Map<String, PriorityQueue<Long>> unfollowed = new HashMap<>();
 
     public CausalContext(Lineage lineage, ClockMap map) {
         this(lineage, new LongTable(map.size()), new LongTable(0));
@@ -75,7 +71,7 @@ public final class CausalContext {
         copy.unfiledMap = unfiledMap;
         copy.unfiled.addAll(unfiled);
         copy.unfiled.addAll(unknown);
-        unfollowed.values().forEach(clocks -> clocks.forEach(clock -> copy.unfiled.add(clock.id())));
+        unfollowed.values().forEach(copy.unfiled::addAll);
         return copy;
     }
 
@@ -97,7 +93,7 @@ public final class CausalContext {
 
     /** The last tick held of a clock, or 0. */
     public long tickOf(long clock) {
-        followDownTo(clock, ticks.get(clock) + 1);
+        followDownTo(clock);
         return ticks.get(clock);
     }
 
@@ -207,7 +203,7 @@ public final class CausalContext {
 
     /** Those of the tags, all held, that no held successor accounts for. */
     ClockMap headsAmong(Collection<Tag> tags) {
-        tags.forEach(tag -> followDownTo(tag.clock(), tag.tick()));
+        tags.forEach(tag -> followDownTo(tag.clock()));
         return ClockMap.of(tags.stream()
                 .filter(tag -> inherited.get(tag.clock()) < tag.tick())
                 .toList());
@@ -235,7 +231,7 @@ public final class CausalContext {
         List<Tag> skipped = new ArrayList<>();
         List<Tag> reached = new ArrayList<>();
         unheld.forEach((writer, heads) -> {
-            PriorityQueue<FiledClock> held = unfollowed.get(writer);
+            PriorityQueue<Long> held = unfollowed.get(writer);
             if (held == null) {
                 writesSkipped.accept(lineage.countWrites(heads));
                 skipped.addAll(heads);
@@ -287,12 +283,12 @@ public final class CausalContext {
     }
 
     /** Where an unbranched line from this head meets what is held, or null. Nothing leaves such a writer's queue. */
-    private @Nullable Tag deepestBelow(Tag head, PriorityQueue<FiledClock> held) {
-        if (held.isEmpty() || held.element().depth() >= lineage.depthOf(head.clock())) {
+    private @Nullable Tag deepestBelow(Tag head, PriorityQueue<Long> held) {
+        if (held.isEmpty() || lineage.depthOf(held.element()) >= lineage.depthOf(head.clock())) {
             return null;
         }
-        long tick = lineage.tickPassedOn(held.element().id());
-        return tick == 0 ? null : new Tag(held.element().id(), tick);
+        long tick = lineage.tickPassedOn(held.element());
+        return tick == 0 ? null : new Tag(held.element(), tick);
     }
 
     private void markIfUnheld(long clock, BitSet ordinals) {
@@ -308,36 +304,32 @@ public final class CausalContext {
         }
     }
 
-    /** Follows every held clock that could descend from this one, unless none could stand for the tick. */
-    private void followDownTo(long clock, long tick) {
-        if (lineage.lastTickPassedOn(clock) < tick) {
+    /** Follows every held clock that could descend from this one. */
+    private void followDownTo(long clock) {
+        if (!lineage.hasSuccessor(clock)) {
             return;
         }
         fileByWriter();
-        PriorityQueue<FiledClock> held = unfollowed.get(lineage.writerOf(clock));
+        PriorityQueue<Long> held = unfollowed.get(lineage.writerOf(clock));
         if (held == null) {
             return;
         }
         int depth = lineage.depthOf(clock);
-        while (!held.isEmpty() && held.element().depth() > depth) {
+        while (!held.isEmpty() && lineage.depthOf(held.element()) > depth) {
             long passedOn = lineage.tickPassedOn(clock);
             if (passedOn > 0) {
                 inherit(new Tag(clock, passedOn), held);
                 return;
             }
-            lineage.require(held.remove().id()).parents().forEach(parent -> inherit(parent, held));
+            lineage.require(held.remove()).parents().forEach(parent -> inherit(parent, held));
         }
     }
 
-    private void inherit(Tag ancestor, PriorityQueue<FiledClock> held) {
+    private void inherit(Tag ancestor, PriorityQueue<Long> held) {
         inherited.raise(ancestor.clock(), ancestor.tick());
         if (ticks.raise(ancestor.clock(), ancestor.tick()) == 0) {
-            held.add(filed(ancestor.clock()));
+            held.add(ancestor.clock());
         }
-    }
-
-    private FiledClock filed(long clock) {
-        return new FiledClock(clock, lineage.depthOf(clock));
     }
 
     private void fileByWriter() {
@@ -353,11 +345,12 @@ public final class CausalContext {
             return;
         }
         lineageSizeWhenFiled = unknown.isEmpty() ? lineage.size() : lineageSizeWhenFiled;
+        Comparator<Long> deepestFirst = Comparator.comparingInt(clock -> -lineage.depthOf(clock));
         for (Long clock : unfiled) {
             if (lineage.writerOf(clock) instanceof String writer) {
                 unfollowed
-                        .computeIfAbsent(writer, _ -> new PriorityQueue<>(2, DEEPEST_FIRST))
-                        .add(filed(clock));
+                        .computeIfAbsent(writer, _ -> new PriorityQueue<>(2, deepestFirst))
+                        .add(clock);
             } else {
                 unknown.add(clock);
             }

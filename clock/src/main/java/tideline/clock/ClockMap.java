@@ -174,12 +174,7 @@ public final class ClockMap {
             long change = in.upTo(ByteReader.MAX_TICK - base.ticks[i] + 1);
             ticks[i] = change == 0 ? 0 : base.ticks[i] + change - 1;
         }
-        return base.withTicks(ticks).union(readFrom(in));
-    }
-
-    /** The same clocks at other ticks, without those whose tick is 0. It keeps the array. */
-    public ClockMap withTicks(long[] others) {
-        return new ClockMap(clocks, others).keep(i -> others[i] > 0);
+        return new ClockMap(base.clocks, ticks).keep(i -> ticks[i] > 0).union(readFrom(in));
     }
 
     @Override

@@ -24,7 +24,7 @@ import tideline.base.bytes.MalformedException;
  *
  * <p>Thread-safe, and append-only but for {@link #disown}. It grows by a clock for each restart anywhere in the fleet, so
  * clocks are packed into pages of longs, which need not be on the heap: writer and depth, how many writes its ancestors
- * made, the last tick at which a successor took over, its fingerprint, then a clock and a tick for each parent.
+ * made, the tick at which a successor took over, its fingerprint, then a clock and a tick for each parent.
  */
 public final class Lineage {
     private static final Pattern TAG_TEXT = Pattern.compile("[^:]+:([0-9a-f]{16}):([1-9][0-9]{0,17})");
@@ -313,12 +313,6 @@ public final class Lineage {
         return forkedWriters.get((int) (packed.get(start) >>> 32)) ? 0 : packed.get(start + 2);
     }
 
-    /** No other clock stands for a later tick of this one. It is 0 if the clock is unknown, or has no successor. */
-    synchronized long lastTickPassedOn(long clock) {
-        int ordinal = ordinalOf(clock);
-        return ordinal >= 0 && succeeded.get(ordinal) ? packed.get(startOf(ordinal) + 2) : 0;
-    }
-
     /** Negative if the clock is unknown. */
     synchronized int ordinalOf(long clock) {
         return index.ordinalOf(clock);
@@ -371,7 +365,7 @@ public final class Lineage {
             packed.add(parent.tick());
             int ordinal = ordinalOf(parent.clock());
             succeeded.set(ordinal);
-            packed.set(startOf(ordinal) + 2, Math.max(parent.tick(), lastTickPassedOn(parent.clock())));
+            packed.set(startOf(ordinal) + 2, parent.tick());
         }
         index.add(clock.id());
     }

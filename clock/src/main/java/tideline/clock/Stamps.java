@@ -36,8 +36,9 @@ public final class Stamps {
     }
 
     /**
-     * Outranks a stamp from far ahead as release 0.3.0 does, while some member may run that and so cannot read a {@link
-     * Rank}'s substamps. It is the next stamp whose low bits are the time, which ranks writes by time until those bits wrap.
+     * The stamp for a write that must outrank one from far ahead. If each just counted on from it, the replica that wrote
+     * most would win, until the wall clocks got there. So it is the next stamp whose low bits are the time, and all who have
+     * seen that stamp, or one made from it, are ranked by time again.
      *
      * <p>If it is this clock that is wrong, a whole step would put an honest stamp seconds ahead, and all would take that up.
      */

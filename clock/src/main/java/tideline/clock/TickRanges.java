@@ -4,9 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongFunction;
-import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import tideline.base.bytes.MalformedException;
 
 /**
@@ -66,38 +64,6 @@ public final class TickRanges {
                 openings);
     }
 
-    /**
-     * The spans of consecutive stretches of a log.
-     *
-     * @throws MalformedException if they skip or repeat a tick
-     */
-    public static TickRanges join(List<TickRanges> parts) {
-        var firsts = new LongTable(parts.getFirst().size());
-        var lasts = new LongTable(parts.getFirst().size());
-        LongStream.Builder seen = LongStream.builder();
-        for (TickRanges part : parts) {
-            for (int i = 0; i < part.size(); i++) {
-                long before = lasts.raise(part.clock(i), part.lastTick(i));
-                if (before == 0) {
-                    firsts.raise(part.clock(i), part.firstTick(i));
-                    seen.add(part.clock(i));
-                }
-                MalformedException.unless(before == 0 || before == part.firstTick(i) - 1, "ticks are not consecutive");
-            }
-        }
-        long[] clocks = seen.build().sorted().toArray();
-        return new TickRanges(
-                clocks,
-                Arrays.stream(clocks).map(firsts::get).toArray(),
-                Arrays.stream(clocks).map(lasts::get).toArray(),
-                parts.stream().flatMap(part -> part.openings.stream()).toList());
-    }
-
-    /** The same writes, with other definitions of the clocks that they open. */
-    public TickRanges withOpenings(List<Clock> others) {
-        return new TickRanges(clocks, firstTicks, lastTicks, others);
-    }
-
     public int size() {
         return clocks.length;
     }
@@ -123,21 +89,6 @@ public final class TickRanges {
     /** Negative if the clock has no writes here. */
     public int indexOf(long clock) {
         return Arrays.binarySearch(clocks, clock);
-    }
-
-    public boolean contains(long clock, long tick) {
-        int index = indexOf(clock);
-        return index >= 0 && firstTicks[index] <= tick && tick <= lastTicks[index];
-    }
-
-    /** Those of the writes that are not held. */
-    public TickRanges after(CausalContext held) {
-        return between(held::tickOf, _ -> Long.MAX_VALUE);
-    }
-
-    /** Those of the writes that are held. */
-    public TickRanges within(CausalContext held) {
-        return held.covers(this) ? this : between(_ -> 0, held::tickOf);
     }
 
     public List<Clock> openings() {
@@ -172,25 +123,6 @@ public final class TickRanges {
                 .mapToObj(i -> new Tag(clocks[i], firstTicks[i]) + ".." + lastTicks[i])
                 .toList()
                 .toString();
-    }
-
-    private TickRanges between(LongUnaryOperator after, LongUnaryOperator upTo) {
-        long[] firsts = new long[size()];
-        long[] lasts = new long[size()];
-        Arrays.setAll(firsts, i -> Math.max(firstTicks[i], after.applyAsLong(clocks[i]) + 1));
-        Arrays.setAll(lasts, i -> Math.min(lastTicks[i], upTo.applyAsLong(clocks[i])));
-        if (Arrays.equals(firsts, firstTicks) && Arrays.equals(lasts, lastTicks)) {
-            return this;
-        }
-        int[] kept =
-                IntStream.range(0, size()).filter(i -> firsts[i] <= lasts[i]).toArray();
-        return new TickRanges(
-                Arrays.stream(kept).mapToLong(i -> clocks[i]).toArray(),
-                Arrays.stream(kept).mapToLong(i -> firsts[i]).toArray(),
-                Arrays.stream(kept).mapToLong(i -> lasts[i]).toArray(),
-                openings.stream()
-                        .filter(opening -> firsts[indexOf(opening.id())] == 1 && lasts[indexOf(opening.id())] > 0)
-                        .toList());
     }
 
     private boolean opensEachOnce() {

@@ -28,9 +28,7 @@ import tideline.sync.host.Loop;
 
 @AnalyzeClasses(packages = "tideline", importOptions = ImportOption.DoNotIncludeTests.class)
 class LayeringTest {
-    private static final String[] SIMULATED = {
-        "tideline.clock..", "tideline.log..", "tideline.sync..", "tideline.files.."
-    };
+    private static final String[] SIMULATED = {"tideline.clock..", "tideline.log..", "tideline.sync.."};
 
     /** Maven keeps the modules in order, but sees nothing inside one. */
     @ArchTest
@@ -105,7 +103,7 @@ class LayeringTest {
     @ArchTest
     static final ArchRule theProtocolIsHandedItsDiskAndNetwork = noClasses()
             .that()
-            .resideInAnyPackage("tideline.clock..", "tideline.sync..", "tideline.files..")
+            .resideInAnyPackage("tideline.clock..", "tideline.sync..")
             .should()
             .dependOnClassesThat()
             .resideInAnyPackage(

@@ -1,7 +1,6 @@
 package tideline.log;
 
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -68,31 +67,6 @@ public final class Log implements AutoCloseable {
 
     public LogLimits limits() {
         return limits;
-    }
-
-    /** Its folder, which may also have files that are derived from it. */
-    public Disk disk() {
-        return disk;
-    }
-
-    /** Oldest first. Does no IO. */
-    public List<SealedSegment> sealedSegments() {
-        return catalog.index().sealed().stream().map(Segment::asSealed).toList();
-    }
-
-    /** Empty if it has been dropped, or has yet to be sealed. Does no IO. */
-    public Optional<SealedSegment> sealedSegment(long number) {
-        SegmentIndex index = catalog.index();
-        return Optional.ofNullable(number < index.open().number() ? index.numbered(number) : null)
-                .map(Segment::asSealed);
-    }
-
-    /** The one that has a position's write. Does no IO. */
-    public Optional<SealedSegment> sealedSegmentAt(long position) {
-        SegmentIndex index = catalog.index();
-        return position < index.first().start() || position >= index.open().start()
-                ? Optional.empty()
-                : Optional.of(index.holding(position).asSealed());
     }
 
     /** Whether opening it put a last sector back from its copy. */
@@ -196,11 +170,6 @@ public final class Log implements AutoCloseable {
     /** A position at or before the first write that {@code held} lacks. Does no IO. */
     public long find(CausalContext held) {
         return catalog.index().find(held);
-    }
-
-    /** The position from which the log is in memory. It may be beyond the end. */
-    public long cachedFrom() {
-        return appender.recent().start();
     }
 
     /** The nearest at or before a position, or the log's start if that is later. Does no IO. */

@@ -1,7 +1,7 @@
 package tideline.log;
 
 /** Something that had been fsynced is missing from the log, or fails its checksum. Trying again will not help. */
-public class LogDamagedException extends RuntimeException {
+public final class LogDamagedException extends RuntimeException {
     public LogDamagedException(String problem) {
         super(problem);
     }

@@ -181,12 +181,12 @@ public final class SalvagedLog {
 
     /** Whether it has intact writes that are not held, or the store beside it may have. */
     public boolean hasUnplaced(CausalContext held) {
-        return firstUnplaced(held) != null || mayStoreHaveMore(held);
+        return firstUnplaced(held) != null || (hasStore && !isHeld(held));
     }
 
     /** Likewise, leaving out the writes that are parked in the outbox. */
     public boolean hasUnplaced(CausalContext held, TickSet parked) {
-        if (mayStoreHaveMore(held)) {
+        if (hasStore && !isHeld(held)) {
             return true;
         }
         return unplaced(held).anyMatch(block -> {
@@ -194,10 +194,6 @@ public final class SalvagedLog {
             ticks.add(block.ranges());
             return !ticks.minus(held).minus(parked).isEmpty();
         });
-    }
-
-    private boolean mayStoreHaveMore(CausalContext held) {
-        return hasStore && !isSpent && !isHeld(held);
     }
 
     /** Every readable block with a write that is not held, whether or not it could follow on. */

@@ -39,10 +39,6 @@ record Segment(
         return 1_000 + 9L * after.size();
     }
 
-    SealedSegment asSealed() {
-        return new SealedSegment(number(), new Checkpoint(start(), head.checkpoint()), end);
-    }
-
     boolean isEmpty() {
         return end == start();
     }

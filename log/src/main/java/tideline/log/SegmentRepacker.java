@@ -44,10 +44,6 @@ record SegmentRepacker(int largeWrites) {
     }
 
     private boolean isSmall(Block block) {
-        // A block that is made from sealed ones must carry them all.
-        // A sparse one names every writer of the fleet, however few rows it has.
-        return !block.isSealed()
-                && block.rowCount() < (block.isSparse() ? Block.MAX_WRITES / 4 : largeWrites)
-                && block.rawBytes() < LARGE_RAW_BYTES;
+        return block.writeCount() < largeWrites && block.rawBytes() < LARGE_RAW_BYTES;
     }
 }

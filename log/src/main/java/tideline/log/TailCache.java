@@ -24,10 +24,6 @@ final class TailCache {
         return blocksByStart.floorEntry(position);
     }
 
-    synchronized long start() {
-        return blocksByStart.isEmpty() ? Long.MAX_VALUE : blocksByStart.firstKey();
-    }
-
     static long memoryOf(Block block) {
         return 200L + block.bytes().length + 3L * Long.BYTES * block.ranges().size();
     }

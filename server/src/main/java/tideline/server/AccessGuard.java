@@ -148,9 +148,6 @@ final class AccessGuard {
                     "the certificate is a %s's, and this replica is a %s: run `tideline certs issue --role %s %s`"
                             .formatted(stated, replica.role(), replica.role(), replica.name()));
         }
-        if (!read.signatures().self().grant().isAll() && replica.hasNeighbours()) {
-            throw new CertificateException("the certificate has a grant, so this train cannot have a --neighbour");
-        }
         revocations.adopt(read);
         return read;
     }

@@ -4,7 +4,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import tideline.files.catalog.FileSettings;
 import tideline.server.net.Address;
 import tideline.sync.model.ReplicaSettings;
 
@@ -20,18 +19,7 @@ public record Config(
         @Nullable Address listen,
         Duration logRetention,
         long logMaxBytes,
-        Security security,
-        FileSettings files) {
-    public Config(
-            ReplicaSettings replica,
-            Path data,
-            Address http,
-            @Nullable Address listen,
-            Duration logRetention,
-            long logMaxBytes,
-            Security security) {
-        this(replica, data, http, listen, logRetention, logMaxBytes, security, FileSettings.DEFAULT);
-    }
+        Security security) {
 
     public record CertificateFiles(Path chain, Path key) {}
 

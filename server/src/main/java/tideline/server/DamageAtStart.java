@@ -18,7 +18,6 @@ import tideline.server.disk.Quarantine;
 import tideline.store.api.StoreDamagedException;
 import tideline.store.rocks.TableEnds;
 import tideline.store.rocks.TableRemains;
-import tideline.sync.grant.GrantReissue.LogWithdrawnException;
 
 /** Repairs or sets aside what a start cannot use. Nothing here deletes a write. */
 final class DamageAtStart {
@@ -46,11 +45,6 @@ final class DamageAtStart {
     }
 
     void mendLog(LogDamagedException damage) throws IOException {
-        if (damage instanceof LogWithdrawnException) {
-            LOG.warn("{}; starting a new log", damage.getMessage());
-            replaceLog();
-            return;
-        }
         int repaired;
         try {
             repaired = ByteRepair.mend(new FileDisk(folder.log()));
@@ -98,12 +92,7 @@ final class DamageAtStart {
             throw damage;
         }
         mendings++;
-        if (Quarantine.isCondemned(folder.store())) {
-            // The reason was logged when it was given up, and need not be damage.
-            LOG.warn("the store was given up; starting a new store");
-        } else {
-            LOG.error("{}; setting the store aside, to be rebuilt", damage.getMessage());
-        }
+        LOG.error("{}; setting the store aside, to be rebuilt", damage.getMessage());
         UnloggedWrites.await(folder, TableRemains.tablesIn(folder.store()));
         folder.quarantine().takeStore(folder.store());
     }
@@ -116,12 +105,8 @@ final class DamageAtStart {
     }
 
     private void setLogAside(String problem) throws IOException {
-        LOG.error("{}; setting the log aside, to take back what can be read", problem);
-        replaceLog();
-    }
-
-    private void replaceLog() throws IOException {
         mendings++;
+        LOG.error("{}; setting the log aside, to take back what can be read", problem);
         // The new log gives the same positions to other writes.
         Files.deleteIfExists(folder.runs());
         folder.quarantine().takeLog(folder.log());

@@ -39,7 +39,7 @@ import tideline.sync.host.DiskRoom;
  * runs                 where in the log each recent start began, for the change feed
  * revoked.pem          every revocation that it has learnt, if there are any
  * reserve              room for the next start, should the disk fill
- * log/  outbox/  store/  files/
+ * log/  outbox/  store/
  * indexes/             only if there are any; derived from the store, so it may be deleted while the replica is stopped
  * salvage/             only after damage: what was set aside
  * </pre>
@@ -136,10 +136,6 @@ public final class DataFolder implements Closeable {
         return path.resolve("outbox");
     }
 
-    public Path files() {
-        return path.resolve("files");
-    }
-
     public Path store() {
         return path.resolve("store");
     }
@@ -158,7 +154,6 @@ public final class DataFolder implements Closeable {
                 store(),
                 log(),
                 outbox(),
-                files(),
                 path.resolve(FolderIdentity.FILE),
                 path.resolve(FolderIdentity.COPY),
                 path.resolve("lock"))) {

@@ -8,6 +8,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -21,20 +22,17 @@ import tideline.base.budget.DiskShare;
 import tideline.base.budget.HeapShare;
 import tideline.base.budget.Limit;
 import tideline.base.disk.DiskFullException;
-import tideline.base.disk.FileDisk;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
-import tideline.files.FileService;
 import tideline.log.LogDamagedException;
 import tideline.log.UnknownFormatException;
 import tideline.query.index.QueryEngine;
 import tideline.server.api.HttpApi;
 import tideline.server.api.admin.Metrics;
 import tideline.server.api.auth.CrossOrigin;
-import tideline.server.api.auth.UserDirectory;
-import tideline.server.api.call.BlockingFiles;
 import tideline.server.api.call.BlockingReplica;
 import tideline.server.api.feeds.FeedEpochs;
+import tideline.server.api.records.OwedByCopies;
 import tideline.server.api.records.PutsWhileRestoring;
 import tideline.server.disk.CopyDetector;
 import tideline.server.disk.Quarantine;
@@ -60,12 +58,12 @@ import tideline.sync.model.ReplicaHealth;
 import tideline.sync.model.ReplicaSettings;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.Role;
+import tideline.sync.model.WriteOutcome;
 
 /** A running replica: its files, its loop, its links and its HTTP API, put together. */
 public final class Server implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Server.class);
     private static final Duration GRACE = Duration.ofSeconds(3);
-    private static final long FILES_POLL_MILLIS = 50;
     /** Nobody asked for that stop, so a request that is merely slow must not lose its answer to it. */
     private static final Duration GRACE_BEFORE_RESTART = Duration.ofSeconds(10);
 
@@ -80,9 +78,6 @@ public final class Server implements AutoCloseable {
     /** On its way into the log a body takes up to about this many times its size, if all of its fields are tiny. */
     private static final int EDIT_BYTES_PER_BODY_BYTE = 9;
 
-    /** The longest that a peer which neither answers nor refuses can delay the start of an empty depot. */
-    private static final long FIRST_LINKS_MILLIS = 5_000;
-
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
     private final ThreadedLoop loop = new ThreadedLoop(failure::complete);
     private final ResourceStack resources;
@@ -95,8 +90,7 @@ public final class Server implements AutoCloseable {
     private final Lineage lineage;
     private final DiskBudget disk;
     private final BlockingReplica blockingReplica;
-    private final FileService files;
-    private final OldCopyNotes oldCopyNotes;
+    private final OwedByCopies owed;
     private final HttpService http;
     private final ClientPort clients;
     private final Channel clientPort;
@@ -167,10 +161,6 @@ public final class Server implements AutoCloseable {
         replica = stored.replica();
         lineage = stored.storage().lineage();
         blockingReplica = new BlockingReplica(replica, loop, stored.storage(), disk);
-        var fileFolder = new FileDisk(folder.files());
-        long keepFreeBytes = DiskShare.keptFreeByFiles(config.data().toFile().getTotalSpace());
-        files = replica.extendWith(facts -> new FileService(facts, config.files(), fileFolder, keepFreeBytes));
-        var blockingFiles = new BlockingFiles(blockingReplica, files, fileFolder);
         if (config.replica().role() == Role.TRAIN) {
             resources.add(HeapTrimmer.start(() ->
                     Set.of(ReplicaState.CATCHING_UP, ReplicaState.RESTORING).contains(replica.state())));
@@ -186,26 +176,19 @@ public final class Server implements AutoCloseable {
         var answers = new SpoolSpace(config.data(), HeapShare.ANSWER_SPOOLS.bytes(), disk, DiskShare.ANSWER_SPOOLS);
         var bodies = new SpoolSpace(config.data(), HeapShare.BODY_SPOOLS.bytes(), disk, DiskShare.BODY_SPOOLS);
         // Bodies do not give way, since they are writes themselves.
-        disk.register(blockingFiles::giveWay);
         disk.register(answers);
         disk.register(stored.store()::dropPreparedSnapshots);
         disk.register(tableEnds::giveWay);
         disk.register(blockingReplica::canMakeRoom);
-        oldCopyNotes = new OldCopyNotes(folder.owedByCopies(), loop, replica, lineage);
+        owed = new OwedByCopies(folder.owedByCopies(), stored.store(), lineage);
+        replica.noteCopiesIn(owed);
         var api = new HttpApi(
                 config.replica().name(),
-                config.replica().role(),
                 blockingReplica,
-                blockingFiles,
                 queries,
                 feedEpochs,
                 new PutsWhileRestoring(folder.putsWhileRestoring(), replica::restoringSpell),
                 guard::tokens,
-                new UserDirectory(
-                        stored.store(),
-                        replica.grantedUsers()::held,
-                        () -> replica.state() == ReplicaState.RESTORING,
-                        replica::noteDamage),
                 new Metrics(this::vitals),
                 answers);
         http = clients.serveWith(
@@ -289,31 +272,13 @@ public final class Server implements AutoCloseable {
             return;
         }
         var handedOver = new CompletableFuture<Boolean>();
-        loop.execute(() -> {
-            files.beginStop();
-            long untilMillis = loop.nowMillis() + Replica.HANDOVER_MILLIS;
-            replica.handOver(isDone -> {
-                if (isDone) {
-                    awaitFiles(untilMillis, handedOver);
-                } else {
-                    handedOver.complete(false);
-                }
-            });
-        });
+        loop.execute(() -> replica.handOver(handedOver::complete));
         if (handedOver
                 .completeOnTimeout(false, Replica.HANDOVER_MILLIS + GRACE.toMillis(), TimeUnit.MILLISECONDS)
                 .join()) {
             LOG.info("handed over: another disk has every write that this one holds");
         } else {
-            LOG.warn("not handed over: this disk may have the only copy of some writes or files, so do not wipe it");
-        }
-    }
-
-    private void awaitFiles(long untilMillis, CompletableFuture<Boolean> handedOver) {
-        if (files.isHandedOver() || loop.nowMillis() >= untilMillis) {
-            handedOver.complete(files.isHandedOver());
-        } else {
-            loop.schedule(FILES_POLL_MILLIS, () -> awaitFiles(untilMillis, handedOver));
+            LOG.warn("not handed over: this disk may have the only copy of some writes, so do not wipe it");
         }
     }
 
@@ -326,7 +291,7 @@ public final class Server implements AutoCloseable {
         loop.execute(this::watchRoom);
         loop.execute(this::watchHealth);
         loop.execute(this::copyTableEnds);
-        loop.execute(oldCopyNotes::convert);
+        loop.execute(this::removeWhatIsOwed);
         if (config.replica().neighbours().contains(ReplicaSettings.AUTO)
                 && !config.security().isolated()) {
             resources.add(new NeighbourDiscovery(
@@ -338,10 +303,6 @@ public final class Server implements AutoCloseable {
         if (peerPort != null) {
             peerPort.config().setAutoRead(true);
         }
-        var ready = new CompletableFuture<Boolean>();
-        loop.execute(() -> replica.whenReadyForClients(() -> ready.complete(true)));
-        ready.completeOnTimeout(false, FIRST_LINKS_MILLIS, TimeUnit.MILLISECONDS)
-                .join();
         clients.open(this::serveClient);
     }
 
@@ -380,8 +341,7 @@ public final class Server implements AutoCloseable {
                 config.data().toFile().getUsableSpace(),
                 config.data().toFile().getTotalSpace(),
                 false,
-                !folder.quarantine().isEmpty(),
-                blockingReplica.scope().held().texts());
+                !folder.quarantine().isEmpty());
         loop.offload(Lane.LIVE, look, health -> {
             replica.noteHealth(health);
             loop.schedule(5_000, this::watchHealth);
@@ -402,6 +362,26 @@ public final class Server implements AutoCloseable {
             return true;
         };
         loop.offload(Lane.UPKEEP, round, _ -> loop.schedule(2_000, this::copyTableEnds));
+    }
+
+    private void removeWhatIsOwed() {
+        loop.offload(Lane.BULK, () -> Optional.ofNullable(owed.nextRound()), due -> {
+            if (due.isEmpty()) {
+                loop.schedule(1_000, this::removeWhatIsOwed);
+            } else if (due.get().removals().isEmpty()) {
+                endRound(due.get(), true);
+            } else {
+                replica.write(
+                        due.get().removals(), outcome -> endRound(due.get(), outcome instanceof WriteOutcome.Saved));
+            }
+        });
+    }
+
+    private void endRound(OwedByCopies.Round round, boolean isSaved) {
+        if (isSaved) {
+            round.done().run();
+        }
+        loop.schedule(isSaved ? 0 : 1_000, this::removeWhatIsOwed);
     }
 
     private void tidyUntilDone() {

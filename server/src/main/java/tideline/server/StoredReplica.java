@@ -20,11 +20,8 @@ import tideline.log.LogDamagedException;
 import tideline.log.LogInspection;
 import tideline.log.LogLimits;
 import tideline.log.outbox.Outbox;
-import tideline.server.api.auth.UsersWithinGrants;
 import tideline.server.disk.CopyDetector;
 import tideline.server.disk.Quarantine;
-import tideline.server.disk.QuarantinedStamps;
-import tideline.server.disk.SpareFolder;
 import tideline.store.RocksStore;
 import tideline.store.StoreInspection;
 import tideline.store.api.StoreDamagedException;
@@ -33,7 +30,6 @@ import tideline.store.snapshot.prepared.PreparationPolicy;
 import tideline.sync.Replica;
 import tideline.sync.host.DiskRoom;
 import tideline.sync.host.Host;
-import tideline.sync.host.Scopes;
 import tideline.sync.host.Storage;
 import tideline.sync.metadata.Memo;
 import tideline.sync.metadata.ReplicaMetadata;
@@ -41,7 +37,7 @@ import tideline.sync.model.ReplicaSettings;
 import tideline.sync.model.Role;
 
 /** A replica, recovered from the log and the store in its data folder, and not yet started. */
-record StoredReplica(Replica replica, Storage storage, RocksStore store, SpareFolder spare, LineageCopy lineageCopy)
+record StoredReplica(Replica replica, Storage storage, RocksStore store, LineageCopy lineageCopy)
         implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(StoredReplica.class);
 
@@ -99,7 +95,6 @@ record StoredReplica(Replica replica, Storage storage, RocksStore store, SpareFo
             closing.add(storage.outbox());
             closing.add(storage.log());
             closing.add(lineageCopy);
-            closing.add(spare);
             closing.add(storage.store());
             // Only so that the next start has nothing to replay.
             closing.add(storage.store()::flush);
@@ -112,8 +107,6 @@ record StoredReplica(Replica replica, Storage storage, RocksStore store, SpareFo
         }
         var lineage = new Lineage(new LineagePages());
         var disk = new FileDisk(folder.log());
-        var spare = new SpareFolder(folder.store(), lineage);
-        spare.moveInIfVacant();
         Quarantine quarantine = folder.quarantine();
         boolean isLogNew = !Log.exists(disk);
         quarantine.bequeath(disk);
@@ -150,16 +143,13 @@ record StoredReplica(Replica replica, Storage storage, RocksStore store, SpareFo
             }
             Outbox outbox = opened.add(Outbox.open(
                     new FileDisk(folder.outbox()), lineage, log.limits().segmentBytes()));
-            requireFullIfServing(config.replica(), store, outbox);
-            var storage = new Storage(disk, lineage, log, outbox, store, quarantine.logs(), spare);
+            var storage = new Storage(disk, lineage, log, outbox, store, quarantine.logs());
             var stored = new StoredReplica(
-                    Replica.open(settingsFor(config, folder), host, storage), storage, store, spare, lineageCopy);
+                    Replica.open(settingsFor(config, folder), host, storage), storage, store, lineageCopy);
             Consumer<StoreDamagedException> note = found -> {
                 stored.replica().noteDamage(found);
                 SuspectTables.note(folder.store(), found.place());
             };
-            stored.replica().consult(() -> new QuarantinedStamps(quarantine));
-            stored.replica().grantedUsers().takeFrom(new UsersWithinGrants(store));
             damage.forEach(note);
             store.onDamage(note);
 
@@ -179,16 +169,6 @@ record StoredReplica(Replica replica, Storage storage, RocksStore store, SpareFo
                     return RocksStore.openAroundDamage(folder.store(), lineage);
                 }
             }
-        }
-    }
-
-    private static void requireFullIfServing(ReplicaSettings settings, RocksStore store, Outbox outbox)
-            throws IOException {
-        if ((settings.role() == Role.DEPOT || settings.hasNeighbours())
-                && !(store.scope().isFull() && Scopes.held(outbox).isAll())) {
-            throw new IOException(
-                    "this folder holds only some of the records, so it can serve neither as a depot nor to neighbours."
-                            + " First run it as a train with no --scope and no --neighbour, until it is current");
         }
     }
 

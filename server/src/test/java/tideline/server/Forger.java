@@ -1,7 +1,5 @@
 package tideline.server;
 
-import static org.junit.jupiter.api.Assertions.assertFalse;
-
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -20,9 +18,7 @@ import tideline.clock.Clock;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.clock.Tag;
-import tideline.clock.TickSet;
 import tideline.clock.Verdict;
-import tideline.log.outbox.Parcel;
 import tideline.record.Field;
 import tideline.record.Key;
 import tideline.record.Merge;
@@ -36,7 +32,6 @@ import tideline.sync.model.ReplicaState;
 import tideline.sync.model.Role;
 import tideline.sync.wire.Codec;
 import tideline.sync.wire.Message;
-import tideline.sync.wire.ParcelMessage;
 import tideline.sync.wire.TrustMessage;
 
 /** A member that speaks the link protocol by hand, as the thief of a train could. */
@@ -205,46 +200,9 @@ final class Forger implements AutoCloseable {
         send(new Message.WritesCompared(0, asked, copies));
     }
 
-    /** Fails if the victim confirms what was pushed before it has sent three more heartbeats. */
-    void requireHeldBack() throws IOException {
-        for (int beats = 0; beats < 3; ) {
-            Message message = next(Message.class);
-            assertFalse(message instanceof Message.Ack ack && ack.messages() >= messages, "the victim took it");
-            if (message instanceof Message.Heartbeat) {
-                beats++;
-                beat();
-            }
-        }
-    }
-
-    /** Whether the victim keeps the parcel. */
-    boolean offer(Parcel parcel) throws IOException {
-        var bytes = new ByteWriter();
-        parcel.writeTo(bytes, ClockMap.EMPTY);
-        var writes = new TickSet();
-        parcel.blocks().forEach(block -> writes.add(block.ranges()));
-        send(new ParcelMessage.Offer(writes, writes, List.of(bytes.toBytes())));
-        return next(ParcelMessage.Receipt.class).kept().equals(writes);
-    }
-
-    /** A block as a depot sends it to any train, and the certificate for its seal. */
-    record Loot(TrustMessage.Certificate certificate, Block block) {}
-
-    Loot fetchFirstBlock() throws IOException {
-        send(new Message.Request(1, ClockMap.EMPTY, ClockMap.EMPTY, 0, 0));
-        next(Message.VerdictReply.class);
-        send(new Message.Ack(1, 0));
-        return new Loot(
-                next(TrustMessage.Certificate.class),
-                Block.parse(next(Message.Writes.class).blocks().getFirst()));
-    }
-
-    void tellOfRevocations(List<byte[]> lists) throws IOException {
-        send(new Message.Revoked(1, lists));
-    }
-
-    void show(TrustMessage.Certificate certificate) throws IOException {
-        send(certificate);
+    /** Returns once the victim is holding back what was pushed. */
+    void awaitRequestForSignature() throws IOException {
+        next(TrustMessage.SignatureWanted.class);
     }
 
     /** Says nothing more, until the victim ends the link. */

@@ -519,65 +519,6 @@ class RecoveryFromDamageTest {
     }
 
     @Test
-    void nothingIsCopiedWhileAMemberThatMayHoldTheOriginalsIsAwayAndNotRetired() throws Exception {
-        try (var depot = TestServer.depot(dir, "depot");
-                var train = train(depot.listenAddress())) {
-            train.get("/v1/status?wait_for=current&timeout=60s").expect(200);
-            write(depot, 11, "?wait_for=peer&timeout=60s");
-        }
-        FileTrees.delete(dir.resolve("depot/store"));
-        FileTrees.delete(dir.resolve("depot/outbox"));
-        spoil(dir.resolve("depot/" + FIRST_SEGMENT), 50);
-        TestServer.depot(dir, "depot").close();
-        var lines = new StringWriter();
-        try (DataFolder folder = DataFolder.open(dir.resolve("depot"), "depot")) {
-            UnplacedWrites.print(folder, lines);
-            folder.quarantine().logs().forEach(SalvagedLog::markPrinted);
-        }
-        try (var depot = TestServer.depot(dir, "depot")) {
-            assertTrue(
-                    depot.call("POST", "/v1/accept-loss", "").expect(409).text().contains("on train."));
-            depot.call("POST", "/v1/batch", lines.toString()).expect(409);
-
-            depot.call("DELETE", "/v1/fleet/train", "").expect(200);
-
-            depot.call("POST", "/v1/accept-loss", "").expect(200);
-            depot.call("POST", "/v1/batch", lines.toString()).expect(200);
-        }
-    }
-
-    @Test
-    void aHealthyReplicaImportsNothingWhileAnotherDepotMayHoldTheOriginals() throws Exception {
-        try (var depot = TestServer.depot(dir, "depot")) {
-            try (var fellow = new TestServer(config("fellow", Role.DEPOT, 1L << 30, depot.listenAddress()));
-                    var train = train(fellow.listenAddress())) {
-                train.get("/v1/status?wait_for=current&timeout=60s").expect(200);
-                eventually(
-                        "the depot knows the train",
-                        () -> depot.get("/v1/fleet").text().contains("train"));
-            }
-            try (var train = train(NOBODY)) {
-                write(train, 11, "");
-            }
-            loseFlushes();
-            spoil(file(FIRST_SEGMENT), 50);
-            train(NOBODY).close();
-
-            eventually(
-                    "the depot misses its fellow",
-                    () -> depot.get("/v1/fleet").json().get("unreported_depots").size() == 1);
-
-            assertTrue(depot.call("POST", "/v1/batch", printed())
-                    .expect(409)
-                    .text()
-                    .contains("on fellow."));
-
-            depot.call("DELETE", "/v1/fleet/fellow", "").expect(200);
-            depot.call("POST", "/v1/batch", printed()).expect(200);
-        }
-    }
-
-    @Test
     void aTableThatWasSetAsideIsReadWithTheCopyOfItsEnd() throws Exception {
         try (var train = train(NOBODY)) {
             write(train, 1, "");
@@ -715,7 +656,6 @@ class RecoveryFromDamageTest {
             assertEquals(2, UnplacedWrites.print(folder, lines));
         }
         try (var depot = TestServer.depot(dir, "depot")) {
-            depot.call("DELETE", "/v1/fleet/train", "").expect(200);
             depot.call("POST", "/v1/batch", lines.toString()).expect(200);
             assertEquals(List.of("{\"b\":1} []"), valuesIn(depot));
         }

@@ -458,26 +458,6 @@ class ReusedTagsTest {
         return replica.get("/v1/digest").json().path("records").asInt();
     }
 
-    /** A patch that sets no value says that its record exists, and only the train has the original of that. */
-    @Test
-    void aReissuedPatchThatOnlyRemovesAFieldDoesNotOutliveADeleteOnItsWriter() throws Exception {
-        tunnel.leave();
-        lastSent = Lineage.parse(train.put(note("sent") + "?wait_for=peer&timeout=60s", "{\"kind\":1,\"note\":2}")
-                .expect(200)
-                .tag());
-        tunnel.enter();
-        eventually("the train is cut off", () -> stateOf(train).equals("offline"));
-        forge(5);
-        train.call("PATCH", note("sent"), "{\"note\":null}").expect(200);
-        tunnel.leave();
-        awaitBothHold(2 + 5);
-        assertEquals("{\"kind\":1}", depot.get(note("sent")).json().get("body").toString());
-
-        depot.call("DELETE", note("sent"), "").expect(200);
-
-        awaitBothHold(1 + 5);
-    }
-
     /** A whole log would simply refill a new store. */
     private void enterTunnelWithALogThatWasCut() throws Exception {
         train.close();

@@ -32,7 +32,6 @@ import tideline.record.Key;
 import tideline.record.Merged;
 import tideline.record.merge.RecordState;
 import tideline.server.offline.UnplacedWrites;
-import tideline.store.RocksStore;
 import tideline.store.api.View;
 
 /**
@@ -63,7 +62,11 @@ class SalvageModelTest {
         try (var depot = TestServer.depot(dir, "depot")) {
             editApart(depot, "train", "other");
             meet(depot, "train", "other", "train");
-            writeWhatWillBeDestroyed();
+            try (var train = TestServer.train(dir, "train", NOBODY)) {
+                String noise = random.longs(50_000).mapToObj(Long::toHexString).collect(joining());
+                train.put("/v1/records/destroyed/1", "{\"a\":\"" + noise + "\"}")
+                        .expect(200);
+            }
             editApart(depot, "train", "other");
             editApart(depot, "train");
             meet(depot, "other");
@@ -114,47 +117,16 @@ class SalvageModelTest {
                 depot.call("DELETE", "/v1/records/c/" + id, "").expect(200);
                 model.put(new Key("c", "" + id), RecordState.EMPTY);
             }
-            var store = (RocksStore) depot.storage().store();
-            store.reclaim(store.applied());
-            store.sweep();
         }
         FileTrees.delete(dir.resolve("train"));
         Files.move(dir.resolve("sound"), dir.resolve("train"));
 
         try (var depot = TestServer.depot(dir, "depot")) {
             meet(depot, "train");
+            eventually(
+                    "nothing is owed",
+                    () -> FileTrees.children(dir.resolve("depot/owed")).isEmpty());
             assertAsModelled(depot);
-        }
-    }
-
-    /** A print of a copied folder leaves no note, so accept-loss reissues the very writes that are then imported, twice. */
-    @ParameterizedTest
-    @MethodSource("seeds")
-    void andIfAcceptLossCopiesTheSameWritesBeforeOrAfterTheImport(long seed) throws Exception {
-        random = new Random(seed);
-        try (var depot = TestServer.depot(dir, "depot")) {
-            editApart(depot, "train");
-            meet(depot, "train");
-            writeWhatWillBeDestroyed();
-            editApart(depot, "train", "train");
-            damage(1);
-            try (var train = TestServer.train(dir, "train", depot.listenAddress())) {
-                eventually("it has caught up", () -> holdsAllOf(depot, train));
-            }
-            List<String> lines = printed();
-            FileTrees.children(dir.resolve("train/salvage")).forEach(log -> FileTrees.delete(log.resolve("printed")));
-            if (seed % 2 == 0) {
-                importInto(depot, lines);
-            }
-            try (var train = TestServer.train(dir, "train", depot.listenAddress())) {
-                eventually("it has caught up", () -> holdsAllOf(depot, train));
-                train.call("POST", "/v1/accept-loss?force=true", "").expect(200);
-                importInto(train, lines);
-                importInto(train, lines);
-                eventually("they agree", () -> holdsAllOf(depot, train) && holdsAllOf(train, depot));
-                assertAsModelled(depot);
-                assertAsModelled(train);
-            }
         }
     }
 
@@ -174,7 +146,7 @@ class SalvageModelTest {
                 }
                 List<String> lines = printed();
                 try (var train = TestServer.train(dir, "train", NOBODY)) {
-                    train.call("POST", "/v1/accept-loss?force=true", "").expect(200);
+                    train.call("POST", "/v1/accept-loss", "").expect(200);
                     importInto(train, lines);
                     assertAsModelled(train);
                     eventually(
@@ -182,13 +154,6 @@ class SalvageModelTest {
                             () -> train.storage().salvage().stream().allMatch(SalvagedLog::wasGivenUp));
                 }
             }
-        }
-    }
-
-    private void writeWhatWillBeDestroyed() throws Exception {
-        try (var train = TestServer.train(dir, "train", NOBODY)) {
-            String noise = random.longs(50_000).mapToObj(Long::toHexString).collect(joining());
-            train.put("/v1/records/destroyed/1", "{\"a\":\"" + noise + "\"}").expect(200);
         }
     }
 
@@ -275,7 +240,7 @@ class SalvageModelTest {
     private List<String> printed() throws Exception {
         var lines = new StringWriter();
         try (DataFolder folder = DataFolder.open(dir.resolve("train"), "train")) {
-            UnplacedWrites.print(folder, lines, null, random.nextBoolean() ? 50_000 : 1 << 30);
+            UnplacedWrites.print(folder, lines, random.nextBoolean() ? 50_000 : 1 << 30);
             folder.quarantine().logs().forEach(SalvagedLog::markPrinted);
         }
         return lines.toString().lines().toList();

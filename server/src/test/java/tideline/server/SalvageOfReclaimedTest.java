@@ -1,12 +1,8 @@
 package tideline.server;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertThrows;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.StringWriter;
-import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -61,41 +57,6 @@ class SalvageOfReclaimedTest {
         assertEquals(before, afterTheRunbook());
     }
 
-    @Test
-    void evenIfItHasLostItsManifest() throws Exception {
-        loseManifest();
-        assertEquals(before, afterTheRunbook());
-    }
-
-    @Test
-    void aValueInAnOldTableIsNotPrintedThoughTheManifestIsLost() throws Exception {
-        emptyTheDepot();
-        loseManifest();
-        assertEquals(before, afterTheRunbook());
-    }
-
-    /** As a crash leaves the output of a compaction. */
-    @Test
-    void aTableThatTheListDoesNotNameLeavesNothingInDoubt() throws Exception {
-        emptyTheDepot();
-        Files.copy(RecoveryFromDamageTest.largestTable(store), store.resolve("999999.sst"));
-        assertEquals(before, afterTheRunbook());
-    }
-
-    @Test
-    void withNoCopyOfTheListEitherOldValuesArePrintedOnlyOnRequestAndApart() throws Exception {
-        emptyTheDepot();
-        loseBothLists();
-        var lines = new StringWriter();
-        var doubtful = new StringWriter();
-        try (DataFolder folder = withTheStoreSetAside()) {
-            assertThrows(UnplacedWrites.IncompleteException.class, () -> UnplacedWrites.print(folder, lines));
-            UnplacedWrites.print(folder, lines, doubtful);
-        }
-        assertFalse(lines.toString().contains("open"), lines.toString());
-        assertTrue(doubtful.toString().contains("untouched"));
-    }
-
     /** As after a kill that came before its first flush. */
     @Test
     void evenFromRecordsThatOnlyTheDepotsLogHas() throws Exception {
@@ -113,7 +74,7 @@ class SalvageOfReclaimedTest {
             new TableEnds(store).review();
         }
         if (!hasItsList) {
-            loseBothLists();
+            Files.delete(store.resolve("CURRENT"));
         }
 
         assertEquals("untouched " + OPEN + " {}", afterTheRunbook().getLast());
@@ -127,38 +88,20 @@ class SalvageOfReclaimedTest {
         bytes[10] ^= 1;
         Files.write(table, bytes);
         if (!hasItsList) {
-            loseBothLists();
+            Files.delete(store.resolve("CURRENT"));
         }
 
         assertEquals("untouched " + OPEN + " {}", afterTheRunbook().getLast());
     }
 
-    private void loseManifest() throws Exception {
-        Files.write(store.resolve(Files.readString(store.resolve("CURRENT")).strip()), new byte[64]);
-    }
-
-    private void loseBothLists() throws Exception {
-        Files.delete(store.resolve("CURRENT"));
-        Files.delete(store.resolve("list-copy"));
-    }
-
-    private void emptyTheDepot() throws Exception {
-        FileTrees.delete(dir.resolve("depot"));
-        TestServer.depot(dir, "depot").close();
-    }
-
-    private DataFolder withTheStoreSetAside() throws Exception {
-        DataFolder folder = DataFolder.open(dir.resolve("depot"), "depot");
-        folder.quarantine()
-                .awaitWrites(StoreRemains.byLabels(TableRemains.tablesIn(store)).writes());
-        folder.quarantine().takeStore(store);
-        return folder;
-    }
-
     private List<String> afterTheRunbook() throws Exception {
         var lines = new StringWriter();
-        try (DataFolder folder = withTheStoreSetAside()) {
-            UnplacedWrites.print(folder, lines, Writer.nullWriter());
+        try (DataFolder folder = DataFolder.open(dir.resolve("depot"), "depot")) {
+            folder.quarantine()
+                    .awaitWrites(
+                            StoreRemains.byLabels(TableRemains.tablesIn(store)).writes());
+            folder.quarantine().takeStore(store);
+            UnplacedWrites.print(folder, lines);
         }
         try (var depot = TestServer.depot(dir, "depot")) {
             depot.call("POST", "/v1/accept-loss?force=true", "").expect(200);

@@ -7,23 +7,23 @@ import tideline.testkit.link.Direction;
 import tideline.testkit.link.LinkProxy;
 
 /** A way to a replica's link port that can be cut. Both ends learn of a cut at once, so no test waits for a timeout. */
-public final class Tunnel implements AutoCloseable {
+final class Tunnel implements AutoCloseable {
     private final LinkProxy proxy;
 
-    public Tunnel(String target) throws IOException {
+    Tunnel(String target) throws IOException {
         Address address = Address.parse(target);
         proxy = LinkProxy.to(new InetSocketAddress(address.host(), address.port()));
     }
 
-    public String address() {
+    String address() {
         return "127.0.0.1:" + proxy.address().getPort();
     }
 
-    public void enter() {
+    void enter() {
         proxy.setRefusing(true);
     }
 
-    public void leave() {
+    void leave() {
         proxy.setRefusing(false);
     }
 

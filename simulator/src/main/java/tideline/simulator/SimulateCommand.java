@@ -50,15 +50,6 @@ public final class SimulateCommand implements Callable<Integer> {
     @Option(names = "--damage", description = "Also damage logs and lose stores, again and again.")
     boolean damages;
 
-    @Option(names = "--reverts", description = "Also revert machines with their memory, again and again.")
-    boolean reverts;
-
-    @Option(names = "--files", description = "Also upload, read and remove files, and let their copies rot.")
-    boolean hasFiles;
-
-    @Option(names = "--counters", description = "Also change counters and sets, and require exact sums.")
-    boolean hasCounters;
-
     @Option(names = "--messages", description = "In a single seed's story, show every message too.")
     boolean showsMessages;
 
@@ -118,16 +109,7 @@ public final class SimulateCommand implements Callable<Integer> {
 
     private Simulation simulation() {
         if (runsStore) {
-            return hasCounters ? Simulation.STORE_WITH_COUNTERS : Simulation.STORE;
-        }
-        if (hasCounters) {
-            return Simulation.COUNTERS;
-        }
-        if (hasFiles) {
-            return Simulation.FILES;
-        }
-        if (reverts) {
-            return Simulation.REVERTS;
+            return Simulation.STORE;
         }
         return damages ? Simulation.DAMAGE : revokes ? Simulation.REVOCATIONS : Simulation.PROTOCOL;
     }

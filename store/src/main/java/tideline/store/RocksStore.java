@@ -25,17 +25,13 @@ import tideline.record.Edit;
 import tideline.record.Write;
 import tideline.record.block.Block;
 import tideline.record.entry.TombstoneWatch;
-import tideline.record.range.RangeSet;
-import tideline.record.update.UpdatedFields;
 import tideline.store.api.Draft;
 import tideline.store.api.PreparedSnapshot;
 import tideline.store.api.SnapshotCost;
 import tideline.store.api.SnapshotInstaller;
 import tideline.store.api.SnapshotReader;
-import tideline.store.api.SnapshotRequest;
 import tideline.store.api.Store;
 import tideline.store.api.StoreDamagedException;
-import tideline.store.api.StoreScope;
 import tideline.store.api.View;
 import tideline.store.memtable.AppliedMaps;
 import tideline.store.memtable.HotRecordCache;
@@ -110,7 +106,6 @@ public final class RocksStore implements Store {
         // RocksDB starts its compaction threads here, and they inherit the worker's low priority.
         this.database = WorkerPool.await(workers.supply(() -> RocksDatabase.open(folder, host)));
         this.memtables = new MemtableSet(database, lineage, workers, host);
-        liveValueCache.tombstones().reportNamesTo(memtables.updatedFields()::note);
         this.deletionCompactor = new DeletionCompactor(memtables, host);
         this.overflows = new OverflowCompactor(memtables, deletionCompactor, host);
         this.sweeper = new TombstoneSweeper(memtables, lineage, overflows, deletionCompactor, host);
@@ -140,17 +135,6 @@ public final class RocksStore implements Store {
     @Override
     public ClockMap flushed() {
         return memtables.contents().disk().flushed().map();
-    }
-
-    @Override
-    public StoreScope scope() {
-        return memtables.contents().applied().scope();
-    }
-
-    @Override
-    public void rescope(RangeSet ranges, ClockMap logged) {
-        memtables.rescope(ranges, logged).forEach(deletionCompactor::noteEmptied);
-        memtables.listener().afterInstall();
     }
 
     @Override
@@ -196,18 +180,12 @@ public final class RocksStore implements Store {
     }
 
     @Override
-    public UpdatedFields updatedFields() {
-        return memtables.updatedFields();
-    }
-
-    @Override
     public void applyLocal(List<Write> writes, List<TickRanges> spans) {
         long highestStamp = writes.stream().mapToLong(Write::stamp).max().orElse(0);
-        writes.forEach(write -> memtables.updatedFields().note(write.key(), write.fields()));
         List<SortedRun> runs = List.of(WriteSorter.writes(writes));
-        List<SortedRun> kept = memtables.add(runs, applied -> applied.advance(spans, highestStamp));
+        memtables.add(runs, applied -> applied.advance(spans, highestStamp));
         flushIfDue();
-        memtables.listener().afterWrites(kept, false);
+        memtables.listener().afterWrites(runs, false);
     }
 
     @Override
@@ -248,11 +226,16 @@ public final class RocksStore implements Store {
     }
 
     @Override
-    public SnapshotReader readSnapshot(SnapshotRequest request) {
+    public SnapshotReader readSnapshot(ClockMap base, byte[] fromKey) {
+        return readSnapshot(base, fromKey, ClockMap.EMPTY);
+    }
+
+    @Override
+    public SnapshotReader readSnapshot(ClockMap base, byte[] fromKey, ClockMap knownClocks) {
         var scanner = new SnapshotScanner(
                 openLastingView(),
                 lineage,
-                request,
+                new SnapshotScanner.Wanted(base, fromKey, knownClocks),
                 new SnapshotScanner.Limits(budget.snapshotThreads(), budget.pageBytes()),
                 host);
         scanners.removeIf(SnapshotScanner::isClosed);
@@ -271,22 +254,11 @@ public final class RocksStore implements Store {
                     }
 
                     @Override
-                    public void install(
-                            StagedFiles staging,
-                            ClockMap map,
-                            long highestStamp,
-                            ClockMap reclaimed,
-                            StoreScope scope) {
+                    public void install(StagedFiles staging, ClockMap map, long highestStamp, ClockMap reclaimed) {
                         memtables.install(
-                                staging,
-                                new AppliedMaps(map, highestStamp, new ReclaimProgress(reclaimed, false), scope));
+                                staging, new AppliedMaps(map, highestStamp, new ReclaimProgress(reclaimed, false)));
                         sweeper.request();
                         memtables.listener().afterInstall();
-                    }
-
-                    @Override
-                    public StoreScope scope() {
-                        return RocksStore.this.scope();
                     }
 
                     @Override
@@ -304,12 +276,11 @@ public final class RocksStore implements Store {
     }
 
     @Override
-    public SnapshotCost estimateSnapshot(ClockMap base, RangeSet ranges) {
+    public SnapshotCost estimateSnapshot(ClockMap base) {
         try (StoreView view = openView()) {
             Estimate estimate = SnapshotCostEstimator.estimate(
                     view,
                     new CausalContext(lineage, coversReclaimed(base) ? base : ClockMap.EMPTY),
-                    ranges,
                     budget.pageBytes());
             return new SnapshotCost(
                     estimate.packedBytes(), NANOSECONDS.toMillis(estimate.workNanos() / budget.snapshotThreads()));
@@ -317,9 +288,9 @@ public final class RocksStore implements Store {
     }
 
     @Override
-    public @Nullable PreparedSnapshot preparedSnapshot(ClockMap base, byte[] fromKey, RangeSet ranges) {
+    public @Nullable PreparedSnapshot preparedSnapshot(ClockMap base, byte[] fromKey) {
         PreparedSnapshot prepared = preparation instanceof PreparationTask started
-                ? started.preparer().open(base, fromKey, ranges)
+                ? started.preparer().open(base, fromKey)
                 : null;
         // Asked afterwards, when the map covers whatever had been swept at the time of any scan that it was made from.
         if (prepared != null && !coversReclaimed(base)) {
@@ -343,11 +314,6 @@ public final class RocksStore implements Store {
     /** As {@link #view}, with the rows as they are stored. */
     public RowSource rows() {
         return openView();
-    }
-
-    /** A view whose {@link View#step} is at least this shows the users as they are now. From any thread, without blocking. */
-    public long usersChangedAtStep() {
-        return memtables.usersChangedAtStep();
     }
 
     /** Replaces the listener. Any step that the new one misses is in a view that is taken after this call. */
@@ -464,9 +430,9 @@ public final class RocksStore implements Store {
         List<TickRanges> spans = blocks.stream().map(Block::ranges).toList();
         long highestStamp = blocks.stream().mapToLong(Block::highestStamp).max().orElse(0);
         List<SortedRun> runs = parallelBlockSorter.fold(blocks);
-        List<SortedRun> kept = memtables.add(runs, applied -> applied.advance(spans, highestStamp));
+        memtables.add(runs, applied -> applied.advance(spans, highestStamp));
         flushIfDue();
-        memtables.listener().afterWrites(kept, true);
+        memtables.listener().afterWrites(runs, true);
     }
 
     /** A backlog is gathered for longer: each row on disk then stands for more writes, and reads search fewer files. */

@@ -29,14 +29,13 @@ public record StoreRemains(ClockMap writes, boolean isWhole) {
         }
     }
 
-    /** The writes that the rows add up to, by a label. */
-    public static ClockMap appliedIn(byte[] label) {
-        return AppliedMaps.fromLabel(label).map();
-    }
-
-    /** The writes whose tombstones the rows may lack, by a label. */
-    public static ClockMap reclaimedIn(byte[] label) {
-        return AppliedMaps.fromLabel(label).reclaimProgress().map();
+    /** The writes whose tombstones those tables may lack. Likewise. */
+    public static ClockMap reclaimedByLabels(List<Path> tables) {
+        try (var remains = new TableRemains(tables)) {
+            return ClockMap.of(remains.labels().stream()
+                    .flatMap(label -> AppliedMaps.fromLabel(label).reclaimProgress().map().heads().stream())
+                    .toList());
+        }
     }
 
     /** Reads all of them, since the newest label may be what is missing. Only the labels speak for large records. */

@@ -21,7 +21,6 @@ import tideline.clock.CausalContext;
 import tideline.clock.Clock;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
-import tideline.clock.Rank;
 import tideline.clock.Tag;
 import tideline.record.Edit;
 import tideline.record.Field;
@@ -212,7 +211,7 @@ class MergeModelTest {
 
                 List<Edit> copies = draft.copies();
                 List<Write> writes = new ArrayList<>();
-                Rank[] stamps = new StampChooser().outrankingAll(copies.size(), highestStamp(), random.nextInt(20));
+                long[] stamps = new StampChooser().outrankingAll(copies.size(), highestStamp(), random.nextInt(20));
                 List<Tag> tags = draft.write(next.tick(), stamps, writes::add);
                 next = new Tag(next.clock(), next.tick() + writes.size());
                 for (int i = 0; i < writes.size(); i++) {

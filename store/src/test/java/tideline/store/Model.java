@@ -69,15 +69,8 @@ final class Model {
             body.add(rivals.getFirst().field());
             Event winner = events.get(rivals.getFirst().tag());
             for (Value loser : rivals.subList(1, rivals.size())) {
-                Event lost = events.get(loser.tag());
-                conflicts.add(new Merged.Conflict(
-                        loser.field(),
-                        loser.tag(),
-                        lost.stamp(),
-                        lost.edit().author(),
-                        winner.tag(),
-                        winner.stamp(),
-                        winner.edit().author()));
+                long stamp = events.get(loser.tag()).stamp();
+                conflicts.add(new Merged.Conflict(loser.field(), loser.tag(), stamp, winner.tag(), winner.stamp()));
             }
         }
         return values.isEmpty()
@@ -86,7 +79,6 @@ final class Model {
                         key,
                         values.getFirst().tag(),
                         events.get(values.getFirst().tag()).stamp(),
-                        events.get(values.getFirst().tag()).edit().author(),
                         body,
                         conflicts);
     }

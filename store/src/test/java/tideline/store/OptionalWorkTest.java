@@ -22,7 +22,6 @@ import tideline.clock.ClockMap;
 import tideline.record.Edit;
 import tideline.record.Merge;
 import tideline.record.Op;
-import tideline.record.range.RangeSet;
 import tideline.store.api.PreparedSnapshot;
 import tideline.store.snapshot.prepared.PreparationPolicy;
 import tideline.store.snapshot.prepared.SnapshotPreparer;
@@ -93,7 +92,7 @@ class OptionalWorkTest {
             depot.store.flush();
             preparer.advance(step);
         }
-        try (PreparedSnapshot prepared = depot.store.preparedSnapshot(base, new byte[0], RangeSet.ALL)) {
+        try (PreparedSnapshot prepared = depot.store.preparedSnapshot(base, new byte[0])) {
             return prepared.sizeBytes();
         }
     }

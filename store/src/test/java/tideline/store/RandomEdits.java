@@ -50,8 +50,7 @@ public final class RandomEdits {
                         .map(Merged.Conflict::tag)
                         .filter(_ -> random.nextInt(4) == 0)
                         .toList();
-        return new Edit(op, random.nextInt(5) == 0 ? Merge.LATEST : Merge.KEEP, key, fields, resolves)
-                .withAuthor(fields.hashCode() % 3 == 0 ? null : "user" + fields.hashCode() % 10);
+        return new Edit(op, random.nextInt(5) == 0 ? Merge.LATEST : Merge.KEEP, key, fields, resolves);
     }
 
     /** Makes some values so long that a few of them need an overflow, and a few more make a large record. */
@@ -63,7 +62,7 @@ public final class RandomEdits {
                                 field.name(),
                                 '"' + (random.nextInt(1000, 9999) + " ").repeat(random.nextInt(70_000)) + '"'))
                 .toList();
-        return new Edit(edit.op(), edit.merge(), edit.key(), fields, edit.resolves()).withAuthor(edit.author());
+        return new Edit(edit.op(), edit.merge(), edit.key(), fields, edit.resolves());
     }
 
     private static String value(Random random) {

@@ -38,12 +38,9 @@ import tideline.record.Merge;
 import tideline.record.Op;
 import tideline.record.Write;
 import tideline.record.block.Blocks;
-import tideline.record.range.RangeSet;
 import tideline.store.api.SnapshotChunk;
 import tideline.store.api.SnapshotInstaller;
-import tideline.store.api.SnapshotRanges;
 import tideline.store.api.SnapshotReader;
-import tideline.store.api.SnapshotRequest;
 import tideline.store.memtable.StoreView;
 import tideline.store.row.RowKeys;
 
@@ -103,8 +100,7 @@ class SnapshotInstallTest {
         depot.write(List.of(put("s", "n", "1")), 0);
 
         long sizeBytes = 0;
-        try (SnapshotReader rest = depot.store.readSnapshot(
-                new SnapshotRequest(ClockMap.EMPTY, RowKeys.of(key("s")), firstPiece, SnapshotRanges.EVERYTHING))) {
+        try (SnapshotReader rest = depot.store.readSnapshot(ClockMap.EMPTY, RowKeys.of(key("s")), firstPiece)) {
             while (rest.nextChunk() instanceof SnapshotChunk chunk) {
                 sizeBytes += chunk.bytes().length;
             }
@@ -163,8 +159,7 @@ class SnapshotInstallTest {
             long sizeBytes = depot.snapshot(base).stream()
                     .mapToLong(chunk -> chunk.length)
                     .sum();
-            assertEquals(
-                    sizeBytes, depot.store.estimateSnapshot(base, RangeSet.ALL).sizeBytes(), 0.15 * sizeBytes);
+            assertEquals(sizeBytes, depot.store.estimateSnapshot(base).sizeBytes(), 0.15 * sizeBytes);
         }
     }
 
@@ -186,7 +181,7 @@ class SnapshotInstallTest {
                 0);
         long sizeBytes =
                 depot.snapshot(base).stream().mapToLong(chunk -> chunk.length).sum();
-        assertEquals(sizeBytes, depot.store.estimateSnapshot(base, RangeSet.ALL).sizeBytes(), 0.15 * sizeBytes);
+        assertEquals(sizeBytes, depot.store.estimateSnapshot(base).sizeBytes(), 0.15 * sizeBytes);
     }
 
     @Test

@@ -92,7 +92,6 @@ public final class TestReplica implements AutoCloseable {
                         record.key(),
                         record.tag(),
                         record.stamp(),
-                        record.author(),
                         List.copyOf(record.body()),
                         List.copyOf(record.conflicts()));
     }

@@ -7,34 +7,26 @@ package tideline.base.budget;
  */
 public enum HeapShare {
     /** Writes that the store has yet to flush, and the threads that fold them or that make and merge snapshots. */
-    RUNS(246),
+    RUNS(280),
     /** All that peers make a replica hold, whatever their number. {@link LinkShare} divides it. */
     LINKS(120),
 
     /** The store's caches of the records that are read and written most. */
-    CACHES(34),
+    CACHES(35),
 
     /** The shard that a depot is making into a prepared snapshot. */
     PREPARING(47),
-    /** The writes that a depot is sorting by key for scoped replicas. */
-    SORTING(24),
-    /** The users' tokens that have been checked, with their rights. */
-    USERS(4),
 
     INDEXES(98),
-    /** The latest changed records, as text that all live syncs share. */
-    SYNCS(20),
 
     /** Clients' writes, from when their bodies are parsed until they are saved. */
     EDITS(70),
 
     /** The lists of the values that one commit replaces. */
-    REPLACED(75),
-    /** The list of the files that a replica holds, and chunks that are on their way. */
-    FILES(40),
+    REPLACED(125),
 
     /** The head and the buffers of each HTTP connection, and the text of its query. */
-    CONNECTIONS(137),
+    CONNECTIONS(140),
 
     /** Bodies that are still arriving. They are apart from answers so that no reader can hold up a write. */
     BODY_SPOOLS(10),

@@ -23,14 +23,6 @@ public enum Limit {
             "This replica has %s requests under way whose conditions cover many or large records."
                     + " Try again, or split the request."),
 
-    UPDATE_CHANGES(100_000, 413, "A request may have %s increments and set elements. Split it."),
-    UPDATED_NAME_BYTES(128, 400, "The name of a counter or a set, and a client's $by, may have %s bytes. Shorten it."),
-    SET_BYTES(
-            1 << 20,
-            413,
-            "The elements added to a set may have %s bytes, with 16 more for each. Pull some, or use a record for each."),
-    COUNTER_SOURCES(
-            100_000, 413, "A counter may be changed by %s clients and runs of replicas in all. Go on in a new record."),
     QUERY_BYTES(256 << 10, 413, "A query may have %s bytes. Split it."),
     QUERY_VALUES(40_000, 400, "A query may hold %s JSON values. Split it."),
     QUERY_DEPTH(64, 400, "JSON in a query may be nested %s deep. Flatten it."),
@@ -52,25 +44,11 @@ public enum Limit {
     INDEX_FIELDS(8, 400, "An index may have %s fields. Give fewer."),
     INDEX_DEFINITION_BYTES(16 << 10, 413, "An index's definition may have %s bytes. Use shorter names."),
 
-    USER_BYTES(16 << 10, 413, "A user's rights may have %s bytes. Give fewer ranges."),
-    USER_RANGES(256, 400, "A user may read %s ranges, and write as many. Give wider ones."),
-    USER_TOKENS(1_000, 409, "A user may have %s tokens. Remove the user to end them all, and make it again."),
-
-    COPYING_WRITE_BYTES(
-            256 << 10,
-            413,
-            "A user's write that copies a file from another record may have %s bytes. Patch that field by itself."),
-    REFERENCE_SEARCHES(32, 503, "This replica is checking %s writes that copy a file from another record. Try again."),
-
-    SYNC_BYTES(1 << 20, 413, "The request for a sync may have %s bytes. Send its checkpoint unchanged."),
-    SYNC_RANGES(256, 400, "A sync may have %s ranges. Give wider ones."),
     READS(1_600, 503, "This replica has %s reads under way. Try again, or try another replica."),
     WAITING_READS(1_024, 503, "This replica has %s reads that wait_for something. Try again, or try another replica."),
     LARGE_QUERIES(16, 503, "This replica has %s queries of over 72 KiB under way. Try again, or split the query."),
     FEEDS(256, 503, "This replica serves %s change feeds at once. Try later."),
     LIVE_QUERIES(256, 503, "This replica serves %s live queries at once. Try later."),
-    SYNCS(1_024, 503, "This replica serves %s syncs at once. Try later, or try another replica."),
-    UPLOADS(256, 503, "This replica takes %s files at once. Try again."),
     WEBSOCKET_PINGS(10, 1008, "A WebSocket may send %s pings a second.");
 
     private final int max;

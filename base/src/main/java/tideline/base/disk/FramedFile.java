@@ -1,8 +1,6 @@
 package tideline.base.disk;
 
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
@@ -46,15 +44,6 @@ public final class FramedFile implements AutoCloseable {
                         && header.fixedInt() == Checksums.of(contents, from, from + length)
                 ? Arrays.copyOfRange(contents, from, from + length)
                 : null;
-    }
-
-    /** For a file that has been read whole: its frames, up to the first that is not sound. */
-    public static List<byte[]> framesIn(byte[] contents) {
-        List<byte[]> frames = new ArrayList<>();
-        for (int at = 0; frameAt(contents, at) instanceof byte[] frame; at += HEADER_BYTES + frame.length) {
-            frames.add(frame);
-        }
-        return frames;
     }
 
     /** What goes in front of a frame. */

@@ -4,7 +4,6 @@ import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import tideline.client.Tideline;
@@ -20,26 +19,12 @@ public final class AcceptLossCommand extends DataCommand {
      */
     @Option(
             names = "--force",
-            description =
-                    "Even if salvage/ has intact writes that 'tideline salvage' has not printed, or an absent member may hold the lost writes.")
+            description = "Even if salvage/ has intact writes that 'tideline salvage' has not printed.")
     private boolean force;
-
-    /**
-     * Frees writes whose proof is lost, a gain that has no figure. Off because a thief's forgeries look the same. Name only a
-     * train that you know was not stolen. See journal/seals.md.
-     */
-    @Option(
-            names = "--trust",
-            paramLabel = "TRAIN",
-            description = "Gives up no writes, and only takes those that this train cannot prove.")
-    private @Nullable String trusted;
 
     @Override
     ExitCode run(Tideline replica) throws IOException {
-        if (trusted != null && force) {
-            throw new IllegalArgumentException("--trust does not go with --force");
-        }
-        JsonNode answer = trusted == null ? replica.acceptLoss(force) : replica.trust(trusted);
+        JsonNode answer = replica.acceptLoss(force);
         String givenUp = answer.path("given_up")
                 .valueStream()
                 .map(what -> "gave up " + what.asText() + "\n")

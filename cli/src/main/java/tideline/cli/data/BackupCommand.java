@@ -66,9 +66,7 @@ public final class BackupCommand extends DataCommand {
                 copiedBytes.addAndGet(bytes.length);
                 progress.advance(bytes.length);
             });
-            backup.readToEnd()
-                    .forEach(damaged -> System.err.println("warning: the replica's copy of the file " + damaged
-                            + " is damaged, so the backup has only part of it"));
+            backup.readToEnd();
             return backup.header().replica();
         }
     }

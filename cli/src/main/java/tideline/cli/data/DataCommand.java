@@ -92,6 +92,7 @@ abstract class DataCommand implements Callable<Integer> {
     }
 
     static ExitCode fail(ExitCode exit, @Nullable Object reason) {
-        return exit.because(reason);
+        System.err.println("tideline: " + HumanText.harmless(String.valueOf(reason)));
+        return exit;
     }
 }

@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import tideline.client.FleetStatus;
 import tideline.client.FleetStatus.Entry;
 
@@ -58,8 +57,6 @@ final class FleetReport {
         var lines = new ArrayList<String>();
         lines.add("As %s sees the fleet: %s".formatted(fleet.depot(), tally(replicas, Standing::of)));
         lines.add("Releases: " + tally(replicas, replica -> "on " + release(replica)));
-        long scoped =
-                replicas.stream().filter(replica -> !scopeOf(replica).isEmpty()).count();
         if (!fleet.unreportedDepots().isEmpty()) {
             lines.add("WARNING: there is no news from %s, so any trains there may be missing or shown as last heard."
                     .formatted(String.join(", ", fleet.unreportedDepots())));
@@ -69,9 +66,7 @@ final class FleetReport {
         }
         lines.addAll(warnings(replicas, mostRows));
         lines.add("");
-        var rows = new ArrayList<List<String>>();
-        rows.add(Stream.concat(HEADINGS.stream(), Stream.of(scoped > 0 ? "SCOPE" : " "))
-                .toList());
+        var rows = new ArrayList<>(List.of(HEADINGS));
         replicas.stream().sorted(URGENCY).limit(mostRows).forEach(replica -> rows.add(cells(replica)));
         lines.addAll(aligned(rows));
         if (replicas.size() > mostRows) {
@@ -125,16 +120,7 @@ final class FleetReport {
                 HumanText.count(replica.unsentWrites()),
                 replica.secondsUntilSnapshot() instanceof Long left
                         ? left > 0 ? "in " + HumanText.duration(left) : "needs a snapshot"
-                        : "-",
-                scopeOf(replica));
-    }
-
-    /** Empty for a full replica. */
-    private static String scopeOf(Entry replica) {
-        return replica.health() instanceof FleetStatus.Health health
-                        && !health.scope().contains("*")
-                ? String.join(" ", health.scope())
-                : "";
+                        : "-");
     }
 
     private static String release(Entry replica) {
@@ -142,7 +128,7 @@ final class FleetReport {
     }
 
     private static List<String> aligned(List<List<String>> rows) {
-        String format = IntStream.range(0, rows.getFirst().size())
+        String format = IntStream.range(0, HEADINGS.size())
                 .map(column -> rows.stream()
                         .mapToInt(row -> row.get(column).length())
                         .max()

@@ -62,24 +62,15 @@ final class HumanText {
             List<Stored.Conflict> rivals = values.stream()
                     .filter(conflict -> !Objects.equals(conflict.value(), shown.get(field)))
                     .toList();
-            if (!rivals.isEmpty()
-                    && record.winners().get(field) instanceof Stored.Winner(Tag tag, long millis, var user)) {
-                lines.append("\n  shown:    %s = %s  (%s)"
-                        .formatted(field, shown.get(field), origin(tag, millis) + by(user)));
+            if (!rivals.isEmpty() && record.winners().get(field) instanceof Stored.Winner(Tag tag, long millis)) {
+                lines.append("\n  shown:    %s = %s  (%s)".formatted(field, shown.get(field), origin(tag, millis)));
             }
             for (Stored.Conflict rival : rivals) {
                 lines.append("\n  conflict: %s = %s  (%s)"
-                        .formatted(
-                                field,
-                                rival.value(),
-                                origin(rival.tag(), rival.writtenAtMillis()) + by(rival.writtenBy())));
+                        .formatted(field, rival.value(), origin(rival.tag(), rival.writtenAtMillis())));
             }
         });
         return lines.toString();
-    }
-
-    static String by(@Nullable String user) {
-        return user == null ? "" : " by " + user;
     }
 
     private static String origin(Tag tag, @Nullable Long millis) {

@@ -90,14 +90,11 @@ public final class ImportCommand extends DataCommand {
             batches.saveThrough(read);
         } catch (IOException | RuntimeException e) {
             String unit = records == null ? "lines" : "records";
-            if (batches.saved() > 0) {
-                System.err.printf(
-                        "tideline: the first %1$d %2$s are saved; --skip %1$d goes on from there%n",
-                        batches.saved(), unit);
-            }
+            System.err.printf(
+                    "tideline: the first %1$d %2$s are saved; --skip %1$d goes on from there%n", batches.saved(), unit);
             if (isInDoubt(e)) {
                 System.err.printf(
-                        "tideline: %s %d to %d may have been saved%n",
+                        "tideline: %s %d to %d may have been saved too%n",
                         unit, batches.saved() + 1, Math.max(batches.sent(), batches.saved() + 1));
             }
             throw e;
@@ -107,8 +104,7 @@ public final class ImportCommand extends DataCommand {
         }
         if (batches.heldAlready() > 0) {
             System.err.printf(
-                    "tideline: %d lines were left out, since the replica has their originals, or copies of them%n",
-                    batches.heldAlready());
+                    "tideline: %d lines were left out, since the replica has their originals%n", batches.heldAlready());
         }
         long writes = batches.writes() + indexes;
         printSaved(Map.of("writes", writes), "imported " + HumanText.count(writes) + " writes");

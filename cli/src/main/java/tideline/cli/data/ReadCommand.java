@@ -21,13 +21,7 @@ abstract class ReadCommand extends DataCommand {
     private @Nullable String waitFor;
 
     @Option(names = "--timeout", paramLabel = "DURATION", description = "How long to wait. Default: 10s.")
-    Duration timeout = Duration.ofSeconds(10);
-
-    @Option(
-            names = "--within-scope",
-            description =
-                    "Read only the ranges that the user may read and the replica holds, in place of being refused.")
-    private boolean isWithinScope;
+    private Duration timeout = Duration.ofSeconds(10);
 
     @Mixin
     private final PartialOption partial = new PartialOption();
@@ -41,7 +35,7 @@ abstract class ReadCommand extends DataCommand {
 
     @Override
     final ExitCode run(Tideline connected) throws IOException {
-        Tideline replica = partial.applyTo(isWithinScope ? connected.withinScope() : connected);
+        Tideline replica = partial.applyTo(connected);
         return read(
                 switch (waitFor) {
                     case null -> replica;

@@ -76,20 +76,14 @@ public final class StatusCommand extends DataCommand {
             return Optional.of("its release cannot tell whether it holds the only copy of a write; upgrade it first");
         }
         if (status.path("salvage_waiting").asBoolean()) {
-            return Optional.of(
-                    "salvage/ or outbox/outside-grant-* still holds writes that were set aside; see 'tideline salvage'");
+            return Optional.of("writes wait in salvage/; see 'tideline salvage'");
         }
         if (!status.path("state").asText().equals("current")) {
             return Optional.of("it is " + status.path("state").asText());
         }
         return agoMillis.isNumber() && agoMillis.asLong() <= waited.toMillis()
                 ? Optional.empty()
-                : Optional.of(
-                        status.path("unsent_files").asLong()
-                                                + status.path("damaged_files").asLong()
-                                        > 0
-                                ? "some of its files are damaged, or are not yet on two depots"
-                                : "this disk may have the only copy of some writes or files");
+                : Optional.of("this disk may have the only copy of some writes");
     }
 
     private void show(JsonNode status) throws IOException {

@@ -26,7 +26,6 @@ final class StatusReport {
                 .formatted(text(status, "name"), text(status, "role"), text(status, "state"), asOf(status)));
         lines.addAll(warnings(status));
         status.path("waiting_for").forEach(wait -> lines.add(line("held up", text(wait, "message"))));
-        lines.addAll(scope(status.path("scope")));
         if (status.hasNonNull("source")) {
             lines.add(line("writes from", text(status, "source")));
         }
@@ -56,19 +55,6 @@ final class StatusReport {
             lines.add(
                     line("parked", writes(number(status, "parked_writes")) + " saved, and waiting for earlier writes"));
         }
-        for (String kind : List.of("unsent", "kept", "cached")) {
-            if (number(status, kind + "_files") > 0) {
-                lines.add(line(
-                        kind + " files",
-                        HumanText.count(number(status, kind + "_files")) + ", "
-                                + HumanText.bytes(number(status, kind + "_file_bytes"))));
-            }
-        }
-        if (number(status, "damaged_files") > 0) {
-            lines.add(line(
-                    "damaged",
-                    HumanText.count(number(status, "damaged_files")) + " of its files, until a peer supplies them"));
-        }
         lines.add(line(
                 "received",
                 traffic(status.path("received")) + ", compacted " + number(status.path("received"), "compacted")));
@@ -96,39 +82,13 @@ final class StatusReport {
                 : "";
     }
 
-    /** A full replica has no such lines. */
-    private static List<String> scope(JsonNode scope) {
-        var lines = new ArrayList<String>();
-        if (isPart(scope.path("held"))) {
-            lines.add(line("holds only", ranges(scope.path("held"))));
-        }
-        if (!scope.path("wanted").equals(scope.path("held"))) {
-            lines.add(line("wants", ranges(scope.path("wanted"))));
-        }
-        if (isPart(scope.path("granted"))) {
-            lines.add(line("is granted", ranges(scope.path("granted"))));
-        }
-        return lines;
-    }
-
-    private static boolean isPart(JsonNode ranges) {
-        return ranges.isArray() && !ranges.path(0).asText().equals("*");
-    }
-
-    private static String ranges(JsonNode ranges) {
-        return String.join(" ", ranges.valueStream().map(JsonNode::asText).toList());
-    }
-
     private static List<String> warnings(JsonNode status) {
         var warnings = new ArrayList<String>();
         if (status.path("disk_full").asBoolean()) {
             warnings.add(line("WARNING", "the disk is full, so writes are refused"));
         }
         if (status.path("salvage_waiting").asBoolean()) {
-            warnings.add(
-                    line(
-                            "WARNING",
-                            "writes were set aside. Keep this disk until you have imported what 'tideline salvage' prints, and then move salvage/ or outbox/outside-grant-* away"));
+            warnings.add(line("WARNING", "intact writes wait in salvage/ for earlier ones; keep this disk"));
         }
         if (status.path("depot_cut_off").asBoolean()) {
             warnings.add(line("WARNING", "the depot is itself cut off from the other depots"));

@@ -5,28 +5,50 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tideline.base.text.UserText;
 import tideline.client.Edit;
 import tideline.client.Json;
 import tideline.client.Saved;
+import tideline.client.Tag;
 import tideline.client.Tideline;
 
-/** The commands that make one write and print its tag. */
+/** The three commands that make one write and print its tag. */
 public abstract sealed class WriteCommand extends DataCommand {
+    private enum WaitFor {
+        PEER
+    }
+
     @Parameters(index = "0", paramLabel = "COLLECTION")
     String collection = "";
 
     @Parameters(index = "1", paramLabel = "ID")
     String id = "";
 
-    @Mixin
-    private final EditOptions options = new EditOptions();
+    @Option(
+            names = "--merge",
+            paramLabel = "keep|latest",
+            description = "Whether a concurrent value survives as a conflict, or the newest hides it. Default: keep.")
+    private Edit.Merge merge = Edit.Merge.KEEP;
 
-    @Mixin
-    private final PeerOption peer = new PeerOption();
+    @Option(names = "--resolves", paramLabel = "TAG", split = ",", description = "Conflicting values to settle.")
+    private List<String> resolves = List.of();
+
+    @Option(names = "--if-match", paramLabel = "ETAG", description = "Only if the record is as `get` showed it.")
+    private @Nullable String ifMatch;
+
+    @Option(names = "--if-none-match", description = "Only if there is no such record.")
+    private boolean ifAbsent;
+
+    @Option(names = "--wait-for", paramLabel = "peer", description = "Wait until a second replica has the write.")
+    private @Nullable WaitFor waitFor;
+
+    @Option(names = "--timeout", paramLabel = "DURATION", description = "How long to wait. Default: 10s.")
+    private Duration timeout = Duration.ofSeconds(10);
 
     @Mixin
     private final PartialOption partial = new PartialOption();
@@ -36,12 +58,24 @@ public abstract sealed class WriteCommand extends DataCommand {
     @Override
     final ExitCode run(Tideline connected) throws IOException {
         Tideline replica = partial.applyTo(connected);
-        var batch = List.of(options.applyTo(edit()));
-        Saved saved = peer.timeout() instanceof Duration timeout
-                ? replica.writeThrough(batch, timeout)
-                : replica.write(batch);
+        var batch = List.of(withCondition(edit())
+                .merging(merge)
+                .resolving(resolves.stream().map(Tag::new).toList()));
+        Saved saved = waitFor == WaitFor.PEER ? replica.writeThrough(batch, timeout) : replica.write(batch);
         printSaved(Map.of("tag", saved.last()), saved.last().text());
-        return peer.outcomeOf(saved);
+        return waitFor == WaitFor.PEER && !saved.onPeer()
+                ? fail(ExitCode.NOT_YET, "saved here, but no peer has it yet; it is sent as soon as one can be reached")
+                : ExitCode.DONE;
+    }
+
+    private Edit withCondition(Edit edit) {
+        if (ifMatch == null) {
+            return ifAbsent ? edit.ifAbsent() : edit;
+        }
+        if (ifAbsent) {
+            throw new IllegalArgumentException("give --if-match or --if-none-match, not both");
+        }
+        return edit.ifUnchanged(ifMatch);
     }
 
     private static Json parse(String body) throws IOException {
@@ -71,20 +105,6 @@ public abstract sealed class WriteCommand extends DataCommand {
         @Override
         Edit edit() throws IOException {
             return Edit.patch(collection, id, parse(fields));
-        }
-    }
-
-    @Command(name = "update", description = "Changes a record's counters and sets, and prints the write's tag.")
-    public static final class Update extends WriteCommand {
-        @Parameters(
-                index = "2",
-                paramLabel = "JSON",
-                description = "Any of $inc, $addToSet, $pull, $set and $unset, or - as for put.")
-        private String operators = "";
-
-        @Override
-        Edit edit() throws IOException {
-            return new Edit(Edit.Op.UPDATE, collection, id, parse(operators), Edit.Merge.KEEP, List.of(), null, null);
         }
     }
 

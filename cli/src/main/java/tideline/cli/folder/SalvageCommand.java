@@ -7,22 +7,17 @@ import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStreamWriter;
-import java.io.Writer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tideline.base.disk.FileDisk;
 import tideline.base.disk.FileTrees;
 import tideline.log.SalvagedLog;
 import tideline.server.DataFolder;
 import tideline.server.StartupException;
-import tideline.server.offline.ForbiddenWritesPrinter;
 import tideline.server.offline.UnplacedWrites;
 
 @Command(
@@ -37,30 +32,14 @@ public final class SalvageCommand implements Callable<Integer> {
     @Parameters(paramLabel = "DIR", description = "The data folder of a stopped replica.")
     private Path data = Path.of("");
 
-    @Option(
-            names = "--doubtful",
-            paramLabel = "FILE",
-            description =
-                    "Takes the values that a damaged store may have removed long ago, and writes that a revert of their machine may have lost. They are never printed with the rest.")
-    private @Nullable Path doubtfulFile;
-
     @Override
     public Integer call() throws IOException, StartupException {
         try (DataFolder folder = DataFolder.open(data, DataFolder.ownerOf(data));
-                Closeable _ = this::giveFilesToTheService;
-                Writer doubtful = doubtfulFile == null ? null : Files.newBufferedWriter(doubtfulFile)) {
+                Closeable _ = this::giveFilesToTheService) {
             // Not System.out, which would hide a full disk.
             var out = new OutputStreamWriter(new FileOutputStream(FileDescriptor.out), UTF_8);
-            System.err.printf(
-                    "%,d writes%n",
-                    ForbiddenWritesPrinter.print(folder, out) + UnplacedWrites.print(folder, out, doubtful));
+            System.err.printf("%,d writes%n", UnplacedWrites.print(folder, out));
             syncOutput();
-            if (doubtfulFile != null && Files.isRegularFile(doubtfulFile)) {
-                try (FileChannel file = FileChannel.open(doubtfulFile)) {
-                    file.force(true);
-                }
-                syncFolderOf(doubtfulFile.toRealPath());
-            }
             folder.quarantine().logs().forEach(SalvagedLog::markPrinted);
             return 0;
         } catch (UnplacedWrites.IncompleteException incomplete) {
@@ -84,14 +63,10 @@ public final class SalvageCommand implements Callable<Integer> {
         Path output = Path.of("/proc/self/fd/1");
         if (Files.isRegularFile(output)) {
             FileDescriptor.out.sync();
-            syncFolderOf(Files.readSymbolicLink(output));
-        }
-    }
-
-    /** A shell may have opened the file in a folder that this user cannot read. */
-    private static void syncFolderOf(Path file) {
-        if (file.getParent() instanceof Path parent && Files.isReadable(parent)) {
-            new FileDisk(parent).syncFolder();
+            // A shell may have opened it in a folder that this user cannot read.
+            if (Files.readSymbolicLink(output).getParent() instanceof Path parent && Files.isReadable(parent)) {
+                new FileDisk(parent).syncFolder();
+            }
         }
     }
 }

@@ -67,13 +67,12 @@ public final class VerifyCommand implements Callable<Integer> {
         try (InputStream in = input.open();
                 var progress = input.meter("checking")) {
             counts.put("bytes", 0L);
-            return new BackupReader(in, bytes -> {
+            new BackupReader(in, bytes -> {
                         counts.merge("bytes", (long) bytes.length, Long::sum);
                         progress.advance(bytes.length);
                     })
-                    .readToEnd().stream()
-                            .map(file -> "the file " + file + " was already damaged when it was saved")
-                            .toList();
+                    .readToEnd();
+            return List.of();
         } catch (BackupReader.Unsound damage) {
             return List.of(String.valueOf(damage.getMessage()));
         }

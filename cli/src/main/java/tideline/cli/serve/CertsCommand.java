@@ -10,7 +10,6 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import tideline.record.range.ScopeText;
 import tideline.server.certs.CertificateAuthority;
 import tideline.server.certs.CertificateTerms;
 import tideline.server.text.PlainNames;
@@ -57,14 +56,6 @@ public final class CertsCommand {
             @Option(names = "--days", paramLabel = "N", description = "Validity (default for a new name: 730).")
                     @Nullable
                     Integer days,
-            @Option(
-                            names = "--grant",
-                            split = ",",
-                            paramLabel = "RANGE",
-                            description =
-                                    "The only records that this train may hold and write; repeatable. '*' lifts a grant.")
-                    @Nullable
-                    List<String> grant,
             @Parameters(paramLabel = "NAME", arity = "1..*", description = "The replicas.") List<String> names)
             throws IOException, GeneralSecurityException {
         if (days != null && days < 1) {
@@ -72,11 +63,7 @@ public final class CertsCommand {
         }
         names.forEach(name -> PlainNames.require("replica", name));
         CertificateAuthority authority = CertificateAuthority.open(folder.dir);
-        var request = new CertificateTerms.Request(
-                role,
-                hosts,
-                days == null ? null : Duration.ofDays(days),
-                grant == null ? null : ScopeText.parse(grant));
+        var request = new CertificateTerms.Request(role, hosts, days == null ? null : Duration.ofDays(days));
         for (String name : names) {
             CertificateAuthority.Issued issued = authority.issue(name, request);
             // Scripts read the folders from the standard output.
@@ -88,8 +75,7 @@ public final class CertsCommand {
     private static String describe(CertificateTerms terms) {
         return (terms.role() == null ? "no role (give one with --role)" : "role " + terms.role())
                 + ", valid for " + terms.validity().toDays() + " days"
-                + (terms.hosts().isEmpty() ? "" : ", hosts " + String.join(" ", terms.hosts()))
-                + (terms.grant().isAll() ? "" : ", granted only " + terms.grant());
+                + (terms.hosts().isEmpty() ? "" : ", hosts " + String.join(" ", terms.hosts()));
     }
 
     @Command(description = "Revokes every certificate issued to these replicas so far.")

@@ -16,9 +16,6 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 import tideline.base.ReleaseVersion;
-import tideline.files.catalog.FileSettings;
-import tideline.record.range.RangeSet;
-import tideline.record.range.ScopeText;
 import tideline.server.Config;
 import tideline.server.Server;
 import tideline.server.StartupException;
@@ -88,18 +85,6 @@ public final class ServeCommand implements Callable<Integer> {
             paramLabel = "HOST:PORT",
             description = "Another train to exchange writes with; repeatable. auto finds those on the local network.")
     List<String> neighbours = new ArrayList<>();
-
-    /**
-     * Shrinks a train's catch-ups, live traffic and disk in proportion to the ranges. Off because only the operator knows
-     * which records a crew needs. Turn it on where a train's link is slow. See journal/scope-api.md.
-     */
-    @Option(
-            names = "--scope",
-            split = ",",
-            paramLabel = "RANGE",
-            description = "Makes a train hold only these records, such as defects/D020..D039; repeatable.")
-    @Nullable
-    List<String> scope;
 
     /**
      * Keeps two fleets that can reach each other from merging their data, a gain that has no figure. Off because only
@@ -185,31 +170,6 @@ public final class ServeCommand implements Callable<Integer> {
      * it took 14 of a depot's 91 CPU-seconds in a storm. Off because it needs certificates, which a trial on loopback
      * can do without. Turn it on for any real fleet. See journal/revocation.md and journal/storm.md.
      */
-    @Option(
-            names = "--file-copies",
-            paramLabel = "N",
-            description = "How many depots keep each file; at least 2, and the same on all (default: 3).")
-    int fileCopies = FileSettings.DEFAULT.copies();
-
-    @Option(
-            names = "--file-cache",
-            paramLabel = "SIZE",
-            description = "What a train holds of the files that depots keep (default: 5G).")
-    String fileCache = "5G";
-
-    @Option(
-            names = "--prefetch-files",
-            split = ",",
-            paramLabel = "RANGE",
-            description = "Records whose files a train fetches ahead, such as defects/D020..D039; repeatable.")
-    List<String> prefetchFiles = new ArrayList<>();
-
-    @Option(
-            names = "--file-grace",
-            paramLabel = "TIME",
-            description = "How long a file outlives its last reference; at least 10s (default: 30d).")
-    String fileGrace = "30d";
-
     @Option(names = "--tls", paramLabel = "CERT_DIR", description = "Mutual TLS on links; see `tideline certs`.")
     @Nullable
     Path tls;
@@ -344,8 +304,7 @@ public final class ServeCommand implements Callable<Integer> {
                 retention,
                 maxBytes,
                 new Config.Security(
-                        tls, httpTls, tokens, insecure, allowedHosts, allowedOrigins, isolated, httpCertificate()),
-                fileSettings());
+                        tls, httpTls, tokens, insecure, allowedHosts, allowedOrigins, isolated, httpCertificate()));
     }
 
     private ReplicaSettings settings(@Nullable Address address) {
@@ -360,7 +319,6 @@ public final class ServeCommand implements Callable<Integer> {
                                 .toList(),
                         fleet == null ? null : parse("--fleet", fleet, text -> PlainNames.require("fleet", text)))
                 .withNeighbours(neighbours())
-                .withScope(scope == null ? RangeSet.ALL : scope(scope))
                 .withNewFleet(newFleet)
                 .withMinPeerVersion(minPeerVersion)
                 .withReclaimAfter(
@@ -372,42 +330,11 @@ public final class ServeCommand implements Callable<Integer> {
                         .withUplink(uplink == null ? 0 : parse("--uplink", uplink, Units::bytesPerSecond)));
     }
 
-    private FileSettings fileSettings() {
-        if (fileCopies < FileSettings.SAFE_COPIES) {
-            throw new ParameterException(
-                    command.commandLine(), "--file-copies must be at least 2, or one lost disk would lose files");
-        }
-        if (!prefetchFiles.isEmpty() && role == Role.DEPOT) {
-            throw new ParameterException(
-                    command.commandLine(), "--prefetch-files is for trains; depots take --file-copies");
-        }
-        return new FileSettings(
-                fileCopies,
-                parse("--file-cache", fileCache, Units::bytes),
-                prefetchFiles.stream()
-                        .map(text -> parse("--prefetch-files", text, range -> RangeSet.parse(List.of(range))))
-                        .reduce(RangeSet.NONE, RangeSet::union),
-                period("--file-grace", fileGrace).toMillis());
-    }
-
     private Config.@Nullable CertificateFiles httpCertificate() {
         if (httpCert == null && httpKey != null) {
             throw new ParameterException(command.commandLine(), "--http-key needs --http-cert");
         }
         return httpCert == null ? null : new Config.CertificateFiles(httpCert, httpKey == null ? httpCert : httpKey);
-    }
-
-    private RangeSet scope(List<String> ranges) {
-        if (role == Role.DEPOT) {
-            throw new ParameterException(command.commandLine(), "--scope is for trains; a depot holds every record");
-        }
-        if (!neighbours.isEmpty()) {
-            throw new ParameterException(
-                    command.commandLine(),
-                    "--scope cannot go with --neighbour, since neighbours serve each other every record");
-        }
-        ranges.forEach(text -> parse("--scope", text, range -> RangeSet.parse(List.of(range))));
-        return parse("--scope", "as a whole", _ -> ScopeText.parse(ranges));
     }
 
     private List<String> neighbours() {

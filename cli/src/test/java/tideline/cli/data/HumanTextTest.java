@@ -14,8 +14,7 @@ class HumanTextTest {
     @Test
     void aConcurrentValueThatEqualsTheOneShownIsNoConflictForAPerson() {
         var concurrent = List.of(
-                new Conflict(Json.of(3), new Tag("b:1:1"), null, null),
-                new Conflict(Json.of(4), new Tag("c:1:1"), null, null));
+                new Conflict(Json.of(3), new Tag("b:1:1"), null), new Conflict(Json.of(4), new Tag("c:1:1"), null));
         var record = new Stored<>(
                 "defects",
                 "D1",
@@ -23,7 +22,6 @@ class HumanTextTest {
                 new Tag("a:1:1"),
                 Map.of("severity", concurrent),
                 Map.of(),
-                null,
                 null,
                 null);
 
@@ -37,15 +35,14 @@ class HumanTextTest {
                 "D1",
                 Json.parse("{\"severity\":1}"),
                 new Tag("a:1:9"),
-                Map.of("severity", List.of(new Conflict(Json.of(5), new Tag("b:1:1"), 1_000L, "ann"))),
-                Map.of("severity", new Stored.Winner(new Tag("c:1:1"), 2_000, null)),
-                null,
+                Map.of("severity", List.of(new Conflict(Json.of(5), new Tag("b:1:1"), 1_000L))),
+                Map.of("severity", new Stored.Winner(new Tag("c:1:1"), 2_000)),
                 null,
                 null);
 
         assertEquals(
                 "\n  shown:    severity = 1  (c:1:1 at 1970-01-01T00:00:02Z)"
-                        + "\n  conflict: severity = 5  (b:1:1 at 1970-01-01T00:00:01Z by ann)",
+                        + "\n  conflict: severity = 5  (b:1:1 at 1970-01-01T00:00:01Z)",
                 HumanText.conflicts(record));
     }
 }

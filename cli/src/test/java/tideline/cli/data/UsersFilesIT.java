@@ -100,8 +100,9 @@ class UsersFilesIT {
         String said = run(2, text.getBytes(UTF_8), "import");
 
         assertSays("tideline: line 10: ", said);
-        assertEquals(-1, said.indexOf("--skip"), "nothing was saved, so nothing may be skipped");
-        assertEquals(said, run(2, text.replace("not JSON", "").getBytes(UTF_8), "import"));
+        assertSays("--skip 0 goes on", said);
+        said = run(2, text.replace("not JSON", "").getBytes(UTF_8), "import");
+        assertSays("--skip 0 goes on", said);
         run(3, NO_INPUT, "get", "stopped", "5002");
     }
 

@@ -4,26 +4,19 @@ import picocli.CommandLine.Command;
 import tideline.lab.bench.catchup.CatchUpBench;
 import tideline.lab.bench.catchup.FlappingBench;
 import tideline.lab.bench.catchup.GapsBench;
-import tideline.lab.bench.catchup.RunsBench;
 import tideline.lab.bench.catchup.SnapshotBench;
 import tideline.lab.bench.catchup.WeekendBench;
-import tideline.lab.bench.files.FilesBench;
 import tideline.lab.bench.handshake.RestartsBench;
 import tideline.lab.bench.handshake.VerdictsBench;
-import tideline.lab.bench.mirror.PostgresBench;
-import tideline.lab.bench.mirror.SyncBench;
 import tideline.lab.bench.neighbour.TunnelBench;
 import tideline.lab.bench.neighbour.YardBench;
-import tideline.lab.bench.peers.CouchDbBench;
-import tideline.lab.bench.peers.PostgresReplicaBench;
-import tideline.lab.bench.peers.TarantoolBench;
 import tideline.lab.bench.query.QueriesBench;
 import tideline.lab.bench.reclaim.QueueBench;
 import tideline.lab.bench.reclaim.ReclaimBench;
 import tideline.lab.bench.storm.EveningBench;
 import tideline.lab.bench.storm.StormBench;
+import tideline.lab.bench.tarantool.TarantoolBench;
 import tideline.lab.bench.writes.LocalWritesBench;
-import tideline.lab.bench.writes.ScopesBench;
 import tideline.lab.bench.writes.SteadyBench;
 import tideline.lab.prepare.HistoryCommand;
 
@@ -46,18 +39,11 @@ import tideline.lab.prepare.HistoryCommand;
             SnapshotBench.class,
             WeekendBench.class,
             SteadyBench.class,
-            ScopesBench.class,
             FlappingBench.class,
             LocalWritesBench.class,
             QueriesBench.class,
             ReclaimBench.class,
             QueueBench.class,
-            FilesBench.class,
-            SyncBench.class,
-            PostgresBench.class,
-            RunsBench.class,
-            TarantoolBench.class,
-            CouchDbBench.class,
-            PostgresReplicaBench.class
+            TarantoolBench.class
         })
 public final class BenchCommand {}

@@ -8,9 +8,7 @@ import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.SimpleFileServer;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -25,9 +23,6 @@ import tideline.testkit.link.LinkProxy;
 public final class CrewSite implements AutoCloseable {
     private final HttpServer server = HttpServer.create(ReplicaSpec.loopback(0), 0);
     private final Map<String, Boolean> inTunnel = new ConcurrentSkipListMap<>();
-
-    /** A browser may still have a tablet's copy of an earlier fleet. */
-    private final long startedAtMillis = System.currentTimeMillis();
 
     public CrewSite() throws IOException {
         server.createContext("/", exchange -> {
@@ -47,25 +42,13 @@ public final class CrewSite implements AutoCloseable {
     public void add(String train, String replicaUrl, LinkProxy radio) {
         inTunnel.put(train, false);
         addPage(train, Map.of("url", replicaUrl));
-        addPage(
-                train + "/tablet",
-                Map.of(
-                        "url",
-                        replicaUrl,
-                        "offline",
-                        Map.of("name", train + "-" + startedAtMillis, "scope", List.of("line-defects/L012"))));
         server.createContext("/" + train + "/tunnel", tunnelSwitch(train, radio));
     }
 
     /** @param replica its {@code url}, and its {@code token} if it needs one */
-    public void addPage(String train, Map<String, ?> replica) {
-        Path home = Path.of(System.getProperty("tideline.home", ".")).toAbsolutePath();
-        server.createContext("/" + train + "/", SimpleFileServer.createFileHandler(home.resolve("examples/crew")));
-        // Only a tablet needs the TypeScript client, which Maven does not build.
-        Path client = home.resolve("client-js/dist");
-        if (Files.isDirectory(client)) {
-            server.createContext("/" + train + "/client/", SimpleFileServer.createFileHandler(client));
-        }
+    public void addPage(String train, Map<String, String> replica) {
+        Path files = Path.of(System.getProperty("tideline.home", "."), "examples", "crew");
+        server.createContext("/" + train + "/", SimpleFileServer.createFileHandler(files.toAbsolutePath()));
         server.createContext("/" + train + "/replica.json", exchange -> answer(exchange, replica));
     }
 

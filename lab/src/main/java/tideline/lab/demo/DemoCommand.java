@@ -16,7 +16,7 @@ import tideline.lab.fleet.LocalFleet;
         name = "demo",
         mixinStandardHelpOptions = true,
         description =
-                "Starts two depots and five trains, takes the trains through tunnels, and checks that all converge. Takes under a minute.")
+                "Starts two depots and four trains, takes the trains through tunnels, and checks that all converge. Takes under a minute.")
 public final class DemoCommand implements Callable<Integer> {
     private static final String INDEX = "{\"fields\":[\"line\",\"status\",\"logged_at\"]}";
 
@@ -31,8 +31,7 @@ public final class DemoCommand implements Callable<Integer> {
         long seed = new SecureRandom().nextLong(1L << 48);
         try (CrewSite site = new CrewSite();
                 LocalFleet fleet = new LocalFleet()) {
-            System.out.printf(
-                    "Starting seven replicas, each its own process, in %s (seed %d).%n", fleet.folder(), seed);
+            System.out.printf("Starting six replicas, each its own process, in %s (seed %d).%n", fleet.folder(), seed);
             fleet.closeOnExit();
             DemoFleet railway = new DemoFleet(fleet, site.origin());
             fleet.startAll();
@@ -53,7 +52,7 @@ public final class DemoCommand implements Callable<Integer> {
                 Objects.requireNonNull(DemoCommand.class.getResourceAsStream("line-defects.ndjson"))) {
             depot.batch(defects.readAllBytes(), "").json();
         }
-        for (String train : List.of("train-1", "train-2", "train-5")) {
+        for (String train : List.of("train-1", "train-2")) {
             site.add(train, railway.replica(train).api().url(), railway.radio(train));
         }
     }
@@ -62,7 +61,7 @@ public final class DemoCommand implements Callable<Integer> {
         System.out.printf(
                 """
 
-                The fleet is still running, until you press Ctrl-C here. For three crews' phones, each with a tunnel, open
+                The fleet is still running, until you press Ctrl-C here. For two crews' phones, each with a tunnel, open
 
                   %3$s/
 

@@ -9,18 +9,13 @@ import java.util.Objects;
 import tideline.lab.fleet.LocalFleet;
 import tideline.lab.fleet.ReplicaProcess;
 import tideline.lab.fleet.ReplicaSpec;
-import tideline.record.range.RangeSet;
 import tideline.sync.model.Role;
 import tideline.testkit.link.LinkProxy;
 import tideline.testkit.link.LinkShape;
 
-/** The demo's fleet: two linked depots, and five trains that each reach one of them over a slow radio. The third and fourth are neighbours, and the last is scoped. */
+/** The demo's fleet: two linked depots, and four trains that each reach one of them over a slow radio. The last two are neighbours. */
 final class DemoFleet {
     static final int RETENTION_SECONDS = 20;
-
-    /** Twenty lines of the 400, and the crews' page for one of them. */
-    static final RangeSet SCOPE =
-            RangeSet.parse(List.of("assets/A000..A019", "defects/D000..D019", "alerts", "line-defects/L012"));
 
     /** Slow enough to watch a train catch up. */
     private static final LinkShape RADIO = new LinkShape(2, 40);
@@ -42,8 +37,6 @@ final class DemoFleet {
         addTrain("train-2", second);
         addTrain("train-3", second);
         addTrain("train-4", second);
-        addTrain("train-5", first);
-        replica("train-5").respecify(spec -> spec.withScope(SCOPE));
         introduce(replica("train-3"), replica("train-4"));
         introduce(replica("train-4"), replica("train-3"));
     }

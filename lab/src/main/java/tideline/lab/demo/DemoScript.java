@@ -5,12 +5,13 @@ import com.fasterxml.jackson.databind.node.MissingNode;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import tideline.lab.fleet.Fingerprint;
 import tideline.lab.fleet.ReplicaProcess;
-import tideline.record.range.RangeSet;
 
 /** The demo's story, told as it happens. All that it says about a replica comes from that replica's HTTP API. */
 final class DemoScript {
@@ -18,7 +19,6 @@ final class DemoScript {
     private static final int LONG_TUNNEL_SECONDS = DemoFleet.RETENTION_SECONDS * 3 / 2;
     private static final long POLL_MILLIS = 250;
     private static final long PATIENCE_MILLIS = 60_000;
-    private static final String SCOPED = "train-5";
     private static final String DEFECT = "/v1/records/defects/cracked-rail";
     private static final String SHARED_DEFECT = "/v1/records/defects/loose-fishplate";
 
@@ -42,26 +42,17 @@ final class DemoScript {
                 "neighbours did not link");
         traffic.start();
         announce(
-                "Everyone writes. Depots keep their log for %d s. train-1 and train-5 enter a %d s tunnel, and train-2 a %d s one."
+                "Everyone writes. Depots keep their log for %d s. train-1 enters a %d s tunnel, and train-2 a %d s one."
                         .formatted(DemoFleet.RETENTION_SECONDS, SHORT_TUNNEL_SECONDS, LONG_TUNNEL_SECONDS));
         long enteredMillis = System.currentTimeMillis();
         railway.radio("train-1").cut();
         railway.radio("train-2").cut();
-        railway.radio(SCOPED).cut();
         disagree();
         shareInTunnel();
-        long fullBytes = leaveTunnel(
+        leaveTunnel(
                 "train-1",
                 enteredMillis + SHORT_TUNNEL_SECONDS * 1000L,
                 "The log covers its gap: it needs just the missing writes.");
-        long scopedBytes = leaveTunnel(SCOPED, 0, "It holds only 20 lines of the 400, so it needs only their writes.");
-        tell(
-                SCOPED,
-                "caught up with %,d kB, where train-1 took %,d kB".formatted(scopedBytes / 1000, fullBytes / 1000));
-        tell(
-                SCOPED,
-                "answers %d for a defect outside its scope, and never 404"
-                        .formatted(railway.replica(SCOPED).api().get(DEFECT).status()));
         leaveTunnel(
                 "train-2",
                 enteredMillis + LONG_TUNNEL_SECONDS * 1000L,
@@ -100,17 +91,14 @@ final class DemoScript {
         pair.forEach(train -> railway.radio(train).heal());
     }
 
-    /** Returns the bytes that it received until it was current. */
-    private long leaveTunnel(String train, long atMillis, String need) throws IOException, InterruptedException {
+    private void leaveTunnel(String train, long atMillis, String need) throws IOException, InterruptedException {
         while (System.currentTimeMillis() < atMillis) {
             watch();
         }
         announce("%s leaves its tunnel with %,d writes of its own. %s"
                 .formatted(train, status(train).path("unsent_writes").asLong(), need));
-        long bytesBefore = status(train).at("/received/bytes").asLong();
         railway.radio(train).heal();
         watchUntilCurrent(train);
-        return status(train).at("/received/bytes").asLong() - bytesBefore;
     }
 
     private boolean compare() throws IOException, InterruptedException {
@@ -121,14 +109,15 @@ final class DemoScript {
                     "/v1/records/logbook/" + replica.spec().name(),
                     "{\"done\":true}"));
         }
-        boolean isIdentical = true;
+        Set<Fingerprint> distinct = new HashSet<>();
         for (ReplicaProcess replica : railway.replicas()) {
             for (String tag : lastTags) {
-                replica.api().get("/v1/status?timeout=60s&wait_for=" + tag).json();
+                replica.api()
+                        .get("/v1/records/logbook?timeout=60s&wait_for=" + tag)
+                        .json();
             }
-            RangeSet held = replica.api().heldScope();
-            Fingerprint data = replica.api().fingerprint(held);
-            isIdentical &= data.equals(railway.replica("depot-1").api().fingerprint(held));
+            Fingerprint data = replica.api().fingerprint();
+            distinct.add(data);
             tell(
                     replica.spec().name(),
                     "%,d records, whose export hashes to %s".formatted(data.records(), data.hash()));
@@ -136,8 +125,8 @@ final class DemoScript {
         announce(
                 "In the tunnels, both trains edited one defect. Every field survived, and the clash is kept as a conflict:");
         System.out.println("  " + railway.replica("train-3").api().get(DEFECT).json());
-        announce(isIdentical ? "All replicas hold identical data, train-5 within its scope." : "THE REPLICAS DIFFER.");
-        return isIdentical;
+        announce(distinct.size() == 1 ? "All replicas hold identical data." : "THE REPLICAS DIFFER.");
+        return distinct.size() == 1;
     }
 
     private void watchUntilCurrent(String name) throws IOException, InterruptedException {

@@ -7,7 +7,6 @@ import java.util.concurrent.atomic.LongAdder;
 import tideline.lab.fleet.ReplicaProcess;
 import tideline.lab.measure.FixedRateCalls;
 import tideline.lab.workload.LoadGenerator;
-import tideline.lab.workload.RecordShape;
 import tideline.lab.workload.Workload;
 import tideline.record.Edit;
 
@@ -24,7 +23,7 @@ final class Traffic {
 
     Traffic(List<ReplicaProcess> replicas, long seed, int writesPerSecond) {
         this.replicas = replicas;
-        this.workload = new Workload(seed, ASSETS, RecordShape.LINES);
+        this.workload = new Workload(seed, ASSETS);
         this.batchWrites = Math.clamp(writesPerSecond / BATCHES_PER_SECOND / replicas.size(), 1, 10_000);
     }
 

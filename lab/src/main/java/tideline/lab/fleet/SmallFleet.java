@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import tideline.client.Endpoint;
 import tideline.client.Tideline;
 import tideline.sync.model.Role;
@@ -26,17 +25,11 @@ public final class SmallFleet implements AutoCloseable {
 
     /** Returns once every train is current. */
     public static SmallFleet start(int trainCount, String... trainFlags) throws IOException, InterruptedException {
-        return startWithToken(trainCount, null, trainFlags);
-    }
-
-    /** @param token for the trains' clients, if the flags make the trains ask for one */
-    public static SmallFleet startWithToken(int trainCount, @Nullable String token, String... trainFlags)
-            throws IOException, InterruptedException {
         var fleet = new SmallFleet();
         try {
             fleet.depot.start();
             for (int number = 1; number <= trainCount; number++) {
-                fleet.addTrain("train-" + number, token, trainFlags);
+                fleet.addTrain("train-" + number, trainFlags);
             }
             return fleet;
         } catch (IOException | InterruptedException | RuntimeException e) {
@@ -68,17 +61,16 @@ public final class SmallFleet implements AutoCloseable {
         processes.close();
     }
 
-    private void addTrain(String name, @Nullable String token, String... flags)
-            throws IOException, InterruptedException {
+    private void addTrain(String name, String... flags) throws IOException, InterruptedException {
         LinkProxy link = processes.linkTo(depot.spec());
         var process = processes.add(processes
                 .spec(name, Role.TRAIN)
                 .withPeers(List.of(link.address()))
                 .withFlags(flags));
-        var train = new Train(
-                process, Tideline.connect(Endpoint.at(process.api().url()).withToken(token)), link);
+        var train =
+                new Train(process, Tideline.connect(Endpoint.at(process.api().url())), link);
         trains.add(train);
         process.start();
-        train.client().whenCurrent(START_TIMEOUT).awaitStatus();
+        train.client().whenCurrent(START_TIMEOUT).digest();
     }
 }

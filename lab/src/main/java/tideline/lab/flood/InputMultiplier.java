@@ -59,7 +59,7 @@ record InputMultiplier(int valueBytes, String joint, JsonPointer repeated, int c
             return value;
         }
         if (value.isTextual()) {
-            String unit = (value.asText().isEmpty() ? CostlyRecords.NAME : value.asText()) + joint;
+            String unit = value.asText() + joint;
             return NODES.textNode(unit.repeat(valueBytes / unit.length()) + value.asText());
         }
         // As raw text, since the library has limits of its own on digits and on depth.

@@ -14,17 +14,13 @@ import tideline.base.disk.FileDisk;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.lab.measure.Parallel;
-import tideline.lab.measure.Progress;
 import tideline.log.Log;
 import tideline.log.LogLimits;
-import tideline.log.run.RunShelf;
 import tideline.record.block.Block;
-import tideline.record.range.RangeSet;
 import tideline.store.RocksStore;
 import tideline.store.api.SnapshotChunk;
 import tideline.store.api.SnapshotReader;
 import tideline.store.api.Store;
-import tideline.sync.host.Scopes;
 import tideline.sync.wire.Membership;
 
 /**
@@ -96,15 +92,6 @@ public final class PreparedFolder implements AutoCloseable {
         log.raise(map);
     }
 
-    /** Sorts the log into runs, as a depot with scoped trains does while its log grows. An hour's writes take minutes. */
-    public void sortLog() {
-        RunShelf runs = new RunShelf(log, lineage);
-        runs.want();
-        while (runs.maintain(false)) {
-            Progress.update("%s has %,d writes left to sort", path.getFileName(), runs.unsealedWrites());
-        }
-    }
-
     /** Lets the store drop the tombstones of all that was applied. */
     public void reclaim() {
         flush();
@@ -163,14 +150,6 @@ public final class PreparedFolder implements AutoCloseable {
                 target.resolve("log"),
                 file -> file.toString().endsWith(".log") && !file.equals(open));
         share(source.resolve("store"), target.resolve("store"), PreparedFolder::isImmutableInStore);
-    }
-
-    /** Leaves a folder with only a scope's records, as if it had never held others. Its log must be empty. */
-    public static void narrow(Path folder, RangeSet scope) throws IOException {
-        try (var prepared = new PreparedFolder(folder, folder.getFileName().toString(), new Lineage())) {
-            prepared.store.rescope(Scopes.stored(scope, RangeSet.ALL), ClockMap.EMPTY);
-            prepared.settle();
-        }
     }
 
     @Override

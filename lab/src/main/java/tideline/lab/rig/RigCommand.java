@@ -46,14 +46,6 @@ import tideline.server.certs.CertificateAuthority;
             "On several machines, run it on each with --hosts, --index and --start, gather the records, and run 'rig report' on them."
         })
 public final class RigCommand implements Callable<Integer> {
-    static final class Timing {
-        @Option(names = "--start", description = "When the load begins, in seconds since 1970.")
-        long startEpochSeconds;
-
-        @Option(names = "--prepare", description = "Only fills the folders in --data from --history, for the next run.")
-        boolean onlyPrepares;
-    }
-
     static final class Shared {
         @Option(names = "--hosts", required = true, split = ",", description = "Every host, in the same order on all.")
         List<String> hosts = List.of();
@@ -61,8 +53,8 @@ public final class RigCommand implements Callable<Integer> {
         @Option(names = "--index", required = true, description = "This host's place in that list, from 0.")
         int index;
 
-        @ArgGroup(multiplicity = "1")
-        Timing timing = new Timing();
+        @Option(names = "--start", required = true, description = "When the load begins, in seconds since 1970.")
+        long startEpochSeconds;
 
         @Option(names = "--first-port", description = "Replicas take two ports each from here (default: 12000).")
         int firstPort = 12_000;
@@ -129,13 +121,11 @@ public final class RigCommand implements Callable<Integer> {
                         .map(set -> "\n" + set.getKey() + " " + set.getValue())
                         .collect(joining());
         long runSeed = Objects.requireNonNullElseGet(
-                seed, () -> shared == null ? new SecureRandom().nextLong(1L << 48) : shared.timing.startEpochSeconds);
+                seed, () -> shared == null ? new SecureRandom().nextLong(1L << 48) : shared.startEpochSeconds);
         Scenario scenario = ScenarioText.parse(text, runSeed);
         LongFunction<Run> run = start -> new Run(name, text, runSeed, start, shared == null ? 1 : shared.hosts.size());
         Path folder = data == null ? Files.createTempDirectory("tideline-rig") : data;
-        return shared == null
-                ? runAlone(scenario, runSeed, run, folder)
-                : runShare(scenario, runSeed, run, folder, shared);
+        return shared == null ? runAlone(scenario, run, folder) : runShare(scenario, run, folder, shared);
     }
 
     private Releases releases(Scenario scenario) {
@@ -152,12 +142,11 @@ public final class RigCommand implements Callable<Integer> {
         return history == null ? null : new FolderPreparer(history);
     }
 
-    private int runAlone(Scenario scenario, long runSeed, LongFunction<Run> run, Path folder)
+    private int runAlone(Scenario scenario, LongFunction<Run> run, Path folder)
             throws IOException, InterruptedException, GeneralSecurityException {
         int firstPort = Ports.freeBlock(2 * scenario.layout().replicas().size());
         try (RigHost host = new RigHost(
                 scenario,
-                runSeed,
                 new Placement(List.of("127.0.0.1"), 0, firstPort, false, folder, releases(scenario), authority()),
                 preparer(scenario),
                 out,
@@ -173,7 +162,7 @@ public final class RigCommand implements Callable<Integer> {
         return exitCode;
     }
 
-    private int runShare(Scenario scenario, long runSeed, LongFunction<Run> run, Path folder, Shared shared)
+    private int runShare(Scenario scenario, LongFunction<Run> run, Path folder, Shared shared)
             throws IOException, InterruptedException, GeneralSecurityException {
         Placement placement = new Placement(
                 shared.hosts,
@@ -183,13 +172,8 @@ public final class RigCommand implements Callable<Integer> {
                 folder,
                 releases(scenario),
                 authority());
-        try (RigHost host = new RigHost(scenario, runSeed, placement, preparer(scenario), out, console)) {
-            if (shared.timing.onlyPrepares) {
-                host.prepare();
-                console.println("The folders are ready in " + folder);
-                return 0;
-            }
-            host.runWithOthers(run.apply(shared.timing.startEpochSeconds * 1000));
+        try (RigHost host = new RigHost(scenario, placement, preparer(scenario), out, console)) {
+            host.runWithOthers(run.apply(shared.startEpochSeconds * 1000));
         }
         console.println("The record is in " + out + ", and the replicas' data and logs are in " + folder);
         return 0;

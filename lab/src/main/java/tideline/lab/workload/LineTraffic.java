@@ -59,14 +59,6 @@ final class LineTraffic {
             lines = weighted(first, REGION_LINES);
         }
 
-        IntStream lines() {
-            return IntStream.of(lines).distinct();
-        }
-
-        double shareOfWrites() {
-            return (double) lines.length / everywhere.length;
-        }
-
         int drawLine(RandomGenerator random) {
             return drawFrom(lines, random);
         }

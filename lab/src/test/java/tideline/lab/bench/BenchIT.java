@@ -33,22 +33,6 @@ class BenchIT {
     }
 
     @Test
-    void filesEndWithTheirFiguresAndACutCostsUnderAMegabyte() throws IOException {
-        JsonNode report = bench("files", "--megabytes=40", "--mbit=200", "--small-files=40", "--backlog=20000");
-
-        assertTrue(report.at("/upload/times_its_bytes").asDouble() >= 1);
-        assertTrue(report.path("extra_bytes_per_cut").asLong(Long.MAX_VALUE) < 1_000_000);
-    }
-
-    @Test
-    void liveSyncsEndWithTheirLagAndWithCheckedCopies() throws IOException {
-        JsonNode report = bench("sync", "--tablets=20", "--held=20000", "--warm-up=1", "--seconds=5");
-
-        assertTrue(report.path("lag_samples").asInt() > 0);
-        assertTrue(report.path("tablet_records_checked").asInt() > 0);
-    }
-
-    @Test
     void aGapIsSetAgainstItsTrimmedSnapshot() throws IOException {
         JsonNode trial = bench("gaps", "--gaps=1h", "--mbit=0").at("/trials/0");
 
@@ -93,33 +77,8 @@ class BenchIT {
     }
 
     @Test
-    void scopedTrainsReturnBySnapshotAndByDeltaWithTheDepotsDigests() throws IOException {
-        JsonNode report = bench("evening", "--trains=2", "--scale=0.2", "--within=1s", "--scoped", "--give-up=2m");
-
-        assertEquals("snapshot", report.at("/trains/0/came").asText());
-        assertEquals("delta", report.at("/trains/1/came").asText());
-        assertEquals(3, report.path("scopes_digested").asInt());
-    }
-
-    @Test
-    void stubTrainsTakeLiveSlicesAndAScopedStoreIsSmall() throws IOException {
-        JsonNode report = bench("scopes", "--trains=3", "--seconds=3", "--held=50000");
-
-        assertTrue(report.path("median_mbit").asDouble() > 0);
-        assertTrue(report.path("train_percent_of_store").asDouble(100) < 50);
-    }
-
-    @Test
     void aStubTrainFetchesTheOneWriteThatItLacks() throws IOException {
         assertTrue(bench("verdicts", "--writes=6000", "--asks=50").has("one_old_write_read_mb"));
-    }
-
-    @Test
-    void aSliceOfARunHasOnlyItsScopesWrites() throws IOException {
-        JsonNode report = bench("runs", "--writes=3000", "--scope=defects");
-
-        assertEquals(18_000, report.at("/joined/writes").asInt());
-        assertEquals(0.15 * 18_000, report.at("/joined_slice/writes").asInt(), 500);
     }
 
     private JsonNode bench(String... args) throws IOException {

@@ -23,7 +23,6 @@ class DemoIT {
         assertEquals(0, demo.waitFor(), story);
         assertTrue(story.contains("train-2  current, by way of a snapshot"), story);
         assertFalse(story.contains("train-1  current, by way of a snapshot"), story);
-        assertTrue(story.contains("train-5  answers 421"), story);
         assertTrue(story.contains("repaired") && story.contains("worse"), story);
         assertTrue(story.contains("train-4  sees the defect that train-3 logged"), story);
         assertFalse(Files.exists(Path.of(story.replaceFirst("(?s).*? in (\\S+) \\(seed.*", "$1"))), story);

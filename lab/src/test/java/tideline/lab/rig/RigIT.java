@@ -8,19 +8,17 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import tideline.lab.LabCommand;
 
 @Tag("timeline")
 class RigIT {
-    @ParameterizedTest
-    @ValueSource(strings = {"scoped=", "scoped=train-1..3"})
-    void realProcessesKeepThePromisesThroughEveryKindOfFault(String setting, @TempDir Path out) throws IOException {
+    @Test
+    void realProcessesKeepThePromisesThroughEveryKindOfFault(@TempDir Path out) throws IOException {
         Path scenario = Path.of(System.getProperty("tideline.home"), "scenarios", "smoke.rig");
 
-        assertEquals(0, LabCommand.run("rig", scenario.toString(), "--set", setting, "--out", out.toString()));
+        assertEquals(0, LabCommand.run("rig", scenario.toString(), "--out", out.toString()));
 
         JsonNode summary =
                 new ObjectMapper().readTree(out.resolve("summary.json").toFile());

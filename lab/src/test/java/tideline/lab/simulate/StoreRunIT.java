@@ -19,12 +19,6 @@ class StoreRunIT {
 
     @Test
     @Timeout(300)
-    void everyIncrementCountsOnceOnTheShippedStore() throws Exception {
-        simulate("--counters", "--seeds", "8");
-    }
-
-    @Test
-    @Timeout(300)
     void aSeedReplaysExactly() throws Exception {
         assertEquals(simulate("--seeds", "1"), simulate("--seeds", "1"));
     }

@@ -17,7 +17,6 @@ import tideline.client.Query;
 import tideline.client.Records;
 import tideline.client.Stored;
 import tideline.client.Tag;
-import tideline.client.Update;
 import tideline.lab.demo.CrewSite;
 import tideline.lab.fleet.SmallFleet;
 
@@ -78,16 +77,6 @@ class CrewPageIT {
         browser.awaitText("#defects [data-severity='5']", "Crack");
         awaitDepot();
         assertEquals(Map.of(), office.get("D1").orElseThrow().conflicts());
-    }
-
-    @Test
-    void theBoltsThatTwoCrewsUseOutOfTouchAllCount() {
-        enterTunnel();
-        office.apply("D1", Update.EMPTY.increment("bolts_used", 4));
-        browser.click(".bolts");
-        browser.awaitText(".bolts", "1 so far");
-        train.link().heal();
-        browser.awaitText(".bolts", "5 so far");
     }
 
     @Test

@@ -68,10 +68,7 @@ class OpenApiIT {
 
     @Test
     void everyOperationAnswersAsDescribed() throws Exception {
-        Operation upload = api.operation("putFile");
-        call(200, upload, depot + pathTo(upload, "D1"), NO_HEADERS);
         for (Operation operation : api.operations()) {
-            makeUser(depot, NO_HEADERS);
             String path = operation.method().equals("get") ? pathTo(operation, "D1") : pathTo(operation, "D2");
             call(200, operation, depot + path, NO_HEADERS);
         }
@@ -89,17 +86,14 @@ class OpenApiIT {
                 String refusal = call(400, operation, depot + pathTo(operation, "D2") + "?unknown=1", NO_HEADERS)
                         .getFirst();
                 String taken = refusal.substring(refusal.indexOf('[') + 1, refusal.indexOf(']'));
-                assertEquals(
-                        api.queryParameters(operation),
-                        taken.isEmpty() ? Set.of() : Set.of(taken.split(", ")),
-                        operation.path());
+                assertEquals(api.queryParameters(operation), Set.of(taken.split(", ")), operation.path());
             }
         }
     }
 
     @Test
     void generatedClientsMustSendAnIdempotencyKeyThoughOthersNeedNot() throws Exception {
-        for (String id : List.of("putRecord", "patchRecord", "updateRecord", "deleteRecord", "writeBatch")) {
+        for (String id : List.of("putRecord", "patchRecord", "deleteRecord", "writeBatch")) {
             Operation write = api.operation(id);
             assertTrue(api.requires(write, "Idempotency-Key"), id);
             call(200, write, depot + pathTo(write, "D2"), NO_HEADERS);
@@ -133,10 +127,9 @@ class OpenApiIT {
     void tokensAreAskedForWhereDescribed(@TempDir Path folder) throws Exception {
         try (var guarded = GuardedDepot.start(folder, "http")) {
             for (Operation operation : api.operations()) {
-                makeUser(guarded.url(), Map.of("Authorization", "Bearer " + GuardedDepot.ADMIN_TOKEN));
                 String url = guarded.url() + pathTo(operation, "D1");
                 call(operation.description().has("security") ? 200 : 401, operation, url, NO_HEADERS);
-                if (operation.description().at("/responses/403/$ref").asText().endsWith("WeakToken")) {
+                if (operation.description().path("responses").has("403")) {
                     call(403, operation, url, Map.of("Authorization", "Bearer " + GuardedDepot.READ_TOKEN));
                 }
                 if (operation.description().path("responses").has("202")) {
@@ -150,18 +143,11 @@ class OpenApiIT {
         }
     }
 
-    /** One operation needs the user that another removes. */
-    private static void makeUser(String replica, Map<String, String> headers) throws Exception {
-        Operation put = api.operation("putUser");
-        call(200, put, replica + pathTo(put, ""), headers);
-    }
-
     private static String pathTo(Operation operation, String id) {
         return operation
                 .path()
                 .replace("{collection}", "defects")
                 .replace("{id}", id)
-                .replace("{field}", "photo")
                 .replace("{name}", "by-line");
     }
 

@@ -10,7 +10,6 @@ import java.util.TreeSet;
 import tideline.base.bytes.ByteReader;
 import tideline.base.disk.Disk;
 import tideline.clock.ClockMap;
-import tideline.record.block.Blocks;
 
 /** What a start finds in the journal. It reads both copies of every segment, and changes nothing. */
 final class JournalScan {
@@ -93,7 +92,7 @@ final class JournalScan {
                     }
                     case Item.Stored stored -> {
                         if (bases.contains(stored.baseOffset()) && listed.counts(offset)) {
-                            ClockMap lastTags = Blocks.lastTags(Parcel.blocksIn(stored.parcel()));
+                            ClockMap lastTags = Parcel.lastTagsOf(Parcel.blocksIn(stored.parcel()));
                             segments.add(Position.of(number, offset), lastTags, stored.parcel().length);
                         }
                     }

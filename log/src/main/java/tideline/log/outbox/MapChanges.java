@@ -1,7 +1,6 @@
 package tideline.log.outbox;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
@@ -18,7 +17,7 @@ import tideline.clock.Tag;
  * <p>A size of 0 means the same map. A changed head is {@code 2 * rise + 1} if it follows the previous changed head, and
  * otherwise {@code 2 * rise + 2} and the number of unchanged heads between the two. A rise of 0 drops the head.
  */
-public final class MapChanges {
+final class MapChanges {
     private static final int FEW = 8;
 
     private MapChanges() {}
@@ -37,7 +36,7 @@ public final class MapChanges {
         return differences + map.size() - i + base.size() - j <= FEW;
     }
 
-    public static void write(ClockMap map, ClockMap base, ByteWriter out) {
+    static void write(ClockMap map, ClockMap base, ByteWriter out) {
         if (map.equals(base)) {
             out.varLong(0);
             return;
@@ -69,23 +68,28 @@ public final class MapChanges {
     }
 
     /** Returns {@code base} itself if nothing has changed. */
-    public static ClockMap read(ClockMap base, ByteReader from) {
+    static ClockMap read(ClockMap base, ByteReader from) {
         byte[] bytes = from.sized();
         if (bytes.length == 0) {
             return base;
         }
         var in = new ByteReader(bytes);
-        long[] ticks = new long[base.size()];
-        Arrays.setAll(ticks, base::tick);
+        List<Tag> old = base.heads();
+        List<Tag> heads = new ArrayList<>(old.size());
         int next = 0;
         for (long code; (code = in.upTo(2 * ByteReader.MAX_TICK + 2)) != 0; next++) {
-            next += code % 2 == 0 ? (int) in.upTo(ticks.length) : 0;
-            MalformedException.unless(next < ticks.length, "a map changes a head that its base lacks");
+            int unchanged = code % 2 == 0 ? (int) in.upTo(old.size()) : 0;
+            MalformedException.unless(next + unchanged < old.size(), "a map changes a head that its base lacks");
+            heads.addAll(old.subList(next, next + unchanged));
+            next += unchanged;
             long rise = (code - 1) / 2;
-            MalformedException.unless(ticks[next] + rise <= ByteReader.MAX_TICK, "a tick is too large");
-            ticks[next] = rise == 0 ? 0 : ticks[next] + rise;
+            if (rise > 0) {
+                MalformedException.unless(base.tick(next) + rise <= ByteReader.MAX_TICK, "a tick is too large");
+                heads.add(new Tag(base.clock(next), base.tick(next) + rise));
+            }
         }
-        ClockMap map = base.withTicks(ticks).union(ClockMap.readFrom(in));
+        heads.addAll(old.subList(next, old.size()));
+        ClockMap map = ClockMap.of(heads).union(ClockMap.readFrom(in));
         in.expectEnd();
         return map;
     }

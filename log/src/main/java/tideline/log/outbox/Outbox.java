@@ -15,7 +15,6 @@ import tideline.base.disk.DiskFullException;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
-import tideline.clock.TickSet;
 import tideline.log.UnknownFormatException;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
@@ -131,16 +130,6 @@ public final class Outbox implements AutoCloseable {
     /** The last write of each clock that has a parcel here. Does no IO. */
     public ClockMap lastTags() {
         return segments.lastTags().values().stream().reduce(ClockMap.EMPTY, ClockMap::union);
-    }
-
-    /** No parcel before this position has any of these writes. Does no IO. */
-    public long firstPositionOf(TickSet writes) {
-        return segments.lastTags().entrySet().stream()
-                .filter(segment -> !writes.within(CausalContext.ofTicks(segment.getValue()))
-                        .isEmpty())
-                .findFirst()
-                .map(segment -> Position.of(segment.getKey(), 0))
-                .orElseGet(this::end);
     }
 
     /** Roughly what the parcels take in each copy. Does no IO. */

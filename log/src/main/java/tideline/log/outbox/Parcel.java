@@ -8,7 +8,6 @@ import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
 import tideline.base.bytes.Checksums;
 import tideline.base.bytes.MalformedException;
-import tideline.clock.Clock;
 import tideline.clock.ClockMap;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
@@ -17,10 +16,9 @@ import tideline.record.block.Blocks;
  * Writes, with the map that a replica must hold before it applies them. So any replica can keep a parcel at once, and
  * apply it when it can. Immutable, and the same on disk and on the wire:
  *
- * <pre>flags:1  blocks  needs, as changes  [hash before:8  hash after:8]  [claimants]  signature</pre>
+ * <pre>flags:1  blocks  needs, as changes  [hash before:8  hash after:8]  signature</pre>
  *
- * <p>Flag 1 marks a blind parcel, flag 2 one with hashes, flag 4 one that lacks needs, and
- * flag 16 one with claimants. The others are for contents other than blocks.
+ * <p>Flag 1 marks a blind parcel, flag 2 one with hashes, and flag 4 one that lacks needs. The others are for contents other than blocks.
  *
  * @param needs besides the earlier ticks of the blocks' own clocks, which it may or may not name
  * @param blocks in log order
@@ -28,8 +26,6 @@ import tideline.record.block.Blocks;
  * @param hashAfter likewise, after them
  * @param isBlind whether the writer lacked some of the needs, and so could not list the values that it replaced
  * @param lacksNeeds whether an operator has given up some of the needs, which are then left out
- * @param claimants those of its writers that remove writes of which nobody else had told, when a replica
- *     parked it
  * @param signature over {@link #signedBytes}, or empty. It is not copied.
  */
 public record Parcel(
@@ -39,11 +35,7 @@ public record Parcel(
         long hashAfter,
         boolean isBlind,
         boolean lacksNeeds,
-
-        List<Claimant> claimants,
         byte[] signature) {
-    public record Claimant(String writer, String certificate) {}
-
     /** The running hash of a clock that has no writes yet. */
     public static final long FIRST_HASH = 1;
 
@@ -53,20 +45,17 @@ public record Parcel(
     private static final int BLIND = 1;
     private static final int HASHED = 2;
     private static final int LACKS_NEEDS = 4;
-
-    private static final int CLAIMED = 16;
     private static final byte[] UNSIGNED = {};
 
     public Parcel {
         blocks = List.copyOf(blocks);
-        claimants = List.copyOf(claimants);
         MalformedException.unless(!blocks.isEmpty(), "a parcel has no writes");
-        MalformedException.unless(!isBlind || Blocks.lastTags(blocks).size() == 1, "a blind parcel has several clocks");
+        MalformedException.unless(!isBlind || lastTagsOf(blocks).size() == 1, "a blind parcel has several clocks");
     }
 
     public Parcel(
             ClockMap needs, List<Block> blocks, long hashBefore, long hashAfter, boolean isBlind, byte[] signature) {
-        this(needs, blocks, hashBefore, hashAfter, isBlind, false, List.of(), signature);
+        this(needs, blocks, hashBefore, hashAfter, isBlind, false, signature);
     }
 
     /** With no hashes and no signature. */
@@ -92,7 +81,7 @@ public record Parcel(
 
     /** The last write of each clock that has any here. */
     public ClockMap lastTags() {
-        return Blocks.lastTags(blocks);
+        return lastTagsOf(blocks);
     }
 
     public long writeCount() {
@@ -103,54 +92,34 @@ public record Parcel(
         return blocks.stream().mapToLong(Block::highestStamp).max().orElseThrow();
     }
 
-    /** Everything but the claimants and the signature, in a form that depends on no base. */
+    /** Everything but the signature, in a form that depends on no base. */
     public byte[] signedBytes() {
         var out = new ByteWriter();
-        withClaimants(List.of()).withSignature(UNSIGNED).writeTo(out, ClockMap.EMPTY);
+        withSignature(UNSIGNED).writeTo(out, ClockMap.EMPTY);
         return out.toBytes();
     }
 
     Parcel withNeeds(ClockMap equal) {
-        return new Parcel(equal, blocks, hashBefore, hashAfter, isBlind, lacksNeeds, claimants, signature);
+        return new Parcel(equal, blocks, hashBefore, hashAfter, isBlind, lacksNeeds, signature);
     }
 
     /** Unsigned. */
     public Parcel withLoweredNeeds(ClockMap lowered) {
-        return new Parcel(lowered, blocks, hashBefore, hashAfter, isBlind, true, claimants, UNSIGNED);
-    }
-
-    /** Unsigned, unless there are no more. */
-    public Parcel alsoNeeding(ClockMap more) {
-        return more.isEmpty() ? this : withNeeds(needs.union(more)).withSignature(UNSIGNED);
-    }
-
-    /** The same writes, with other seals. Unsigned. */
-    public Parcel withBlocks(List<Block> resealed) {
-        return new Parcel(needs, resealed, hashBefore, hashAfter, isBlind, lacksNeeds, claimants, UNSIGNED);
-    }
-
-    public Parcel withClaimants(List<Claimant> others) {
-        return new Parcel(needs, blocks, hashBefore, hashAfter, isBlind, lacksNeeds, others, signature);
+        return new Parcel(lowered, blocks, hashBefore, hashAfter, isBlind, true, UNSIGNED);
     }
 
     public Parcel withSignature(byte[] signed) {
-        return new Parcel(needs, blocks, hashBefore, hashAfter, isBlind, lacksNeeds, claimants, signed);
+        return new Parcel(needs, blocks, hashBefore, hashAfter, isBlind, lacksNeeds, signed);
     }
 
     /** @param base any map that the reader will have. The nearer it is to the needs, the fewer bytes they take. */
     public void writeTo(ByteWriter out, ClockMap base) {
         boolean isHashed = hashBefore != NO_HASH || hashAfter != NO_HASH;
-        out.oneByte((isBlind ? BLIND : 0)
-                | (isHashed ? HASHED : 0)
-                | (lacksNeeds ? LACKS_NEEDS : 0)
-                | (claimants.isEmpty() ? 0 : CLAIMED));
+        out.oneByte((isBlind ? BLIND : 0) | (isHashed ? HASHED : 0) | (lacksNeeds ? LACKS_NEEDS : 0));
         out.list(blocks, (block, to) -> to.sized(block.bytes()));
         MapChanges.write(needs, base, out);
         if (isHashed) {
             out.fixedLong(hashBefore).fixedLong(hashAfter);
-        }
-        if (!claimants.isEmpty()) {
-            out.list(claimants, (each, to) -> to.string(each.writer()).string(each.certificate()));
         }
         out.sized(signature);
     }
@@ -167,16 +136,7 @@ public record Parcel(
         long hashBefore = (flags & HASHED) == 0 ? NO_HASH : in.fixedLong();
         long hashAfter = (flags & HASHED) == 0 ? NO_HASH : in.fixedLong();
         return new Parcel(
-                needs,
-                blocks,
-                hashBefore,
-                hashAfter,
-                (flags & BLIND) != 0,
-                (flags & LACKS_NEEDS) != 0,
-                (flags & CLAIMED) == 0
-                        ? List.of()
-                        : in.list(from -> new Claimant(Clock.readWriter(from), from.string())),
-                in.sized());
+                needs, blocks, hashBefore, hashAfter, (flags & BLIND) != 0, (flags & LACKS_NEEDS) != 0, in.sized());
     }
 
     /** For a reader who lacks the base. */
@@ -186,10 +146,16 @@ public record Parcel(
         return readBlocks(in);
     }
 
+    static ClockMap lastTagsOf(List<Block> blocks) {
+        return ClockMap.of(blocks.stream()
+                .flatMap(block -> block.ranges().lastTags().stream())
+                .toList());
+    }
+
     private static int readFlags(ByteReader in) {
         int flags = in.oneByte();
         MalformedException.unless(
-                (flags & ~(BLIND | HASHED | LACKS_NEEDS | CLAIMED)) == 0, "a parcel has contents of an unknown kind");
+                (flags & ~(BLIND | HASHED | LACKS_NEEDS)) == 0, "a parcel has contents of an unknown kind");
         return flags;
     }
 
@@ -206,7 +172,6 @@ public record Parcel(
                 && hashAfter == parcel.hashAfter
                 && isBlind == parcel.isBlind
                 && lacksNeeds == parcel.lacksNeeds
-                && claimants.equals(parcel.claimants)
                 && Arrays.equals(signature, parcel.signature);
     }
 

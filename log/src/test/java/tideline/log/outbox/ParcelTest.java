@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.util.Arrays;
-import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -18,10 +17,7 @@ import tideline.clock.Tag;
 
 class ParcelTest {
     private final Random random = new Random(1);
-    private final Parcel parcel = new MadeUpParcels(1, 5)
-            .next(20)
-            .withSignature(new byte[] {1, 2})
-            .withClaimants(List.of(new Parcel.Claimant("train-1", "1f ca")));
+    private final Parcel parcel = new MadeUpParcels(1, 5).next(20).withSignature(new byte[] {1, 2});
 
     @Test
     void needsSurviveCodingAgainstAnyBase() {

@@ -18,11 +18,9 @@ import tideline.record.projection.ProjectionVersion;
  *
  * <pre>
  * row       version...
- * version   columns with values, whether any are blank, and kind | [blank columns] | stamp (8) | [substamps] | clock | tick | value...
+ * version   columns with values, whether any are blank, and kind | [blank columns] | stamp (8) | clock | tick | value...
  * value     twice its number in the column's dictionary, or one more than twice its size and then its bytes
  * </pre>
- *
- * <p>A stamp is inverted, and so negative, if substamps follow it.
  */
 final class FieldRow {
     static final int NO_VALUE = -1;
@@ -66,9 +64,7 @@ final class FieldRow {
             version.kind = head & KIND_MASK;
             version.valued = head >>> VALUED_SHIFT;
             version.blank = (head & HAS_BLANKS) == 0 ? 0 : in.oneByte();
-            long stamp = in.fixedLong();
-            version.stamp = stamp < 0 ? ~stamp : stamp;
-            version.substamps = stamp < 0 ? in.string() : null;
+            version.stamp = in.fixedLong();
             version.clock = segment.clock((int) in.varLong());
             version.tick = in.varLong();
             for (int left = version.valued; left != 0; left &= left - 1) {
@@ -92,12 +88,9 @@ final class FieldRow {
             if (version.blank != 0) {
                 out.oneByte(version.blank);
             }
-            if (version.substamps instanceof String substamps) {
-                out.fixedLong(~version.stamp).string(substamps);
-            } else {
-                out.fixedLong(version.stamp);
-            }
-            out.varLong(segment.numberOfClock(version.clock)).varLong(version.tick);
+            out.fixedLong(version.stamp)
+                    .varLong(segment.numberOfClock(version.clock))
+                    .varLong(version.tick);
             for (int left = version.valued; left != 0; left &= left - 1) {
                 int column = Integer.numberOfTrailingZeros(left);
                 int from = values.from(version.values[column]);

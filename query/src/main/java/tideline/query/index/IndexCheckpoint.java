@@ -13,17 +13,15 @@ import tideline.query.segment.HeldLevels;
 import tideline.query.segment.IndexFailure;
 import tideline.query.segment.SegmentFolder;
 import tideline.query.segment.SegmentLevels;
-import tideline.store.api.StoreScope;
 import tideline.store.row.KeyRange;
 
 /**
  * The state from which an index goes on after a restart. It holds that state's segments, so their files stay. Thread-safe.
  *
- * <pre>format | [scope] | map | unbuilt ranges | each level's segments, with their dead rows | [tombstones' reach]</pre>
+ * <pre>format | map | unbuilt ranges | each level's segments, with their dead rows | [tombstones' reach]</pre>
  */
 final class IndexCheckpoint {
     private static final int FORMAT = 1;
-    private static final int FORMAT_WITH_SCOPE = 2;
 
     private final SegmentFolder folder;
     private final Path file;
@@ -34,10 +32,10 @@ final class IndexCheckpoint {
         this.file = folder.path().resolve("checkpoint");
     }
 
-    /** Null if it is missing, damaged or for another scope. Either way, the files that it does not name are deleted. */
-    synchronized @Nullable IndexState load(StoreScope scope) {
+    /** Null if it is missing or damaged. Either way, the files that it does not name are deleted. */
+    synchronized @Nullable IndexState load() {
         try {
-            ChecksummedFile.load(file, in -> readFrom(in, scope)).ifPresentOrElse(state -> saved = state, this::drop);
+            ChecksummedFile.load(file, this::readFrom).ifPresentOrElse(state -> saved = state, this::drop);
         } catch (IndexFailure _) {
             drop();
         }
@@ -46,11 +44,11 @@ final class IndexCheckpoint {
     }
 
     /** Takes over the state. If this fails, the checkpoint before stays. */
-    synchronized void save(IndexState state, StoreScope scope) {
+    synchronized void save(IndexState state) {
         IndexState unused = state;
         try {
             folder.makeDurable(state.levels());
-            ChecksummedFile.save(file, bodyOf(state, scope));
+            ChecksummedFile.save(file, bodyOf(state));
             unused = saved;
             saved = state;
         } catch (IOException e) {
@@ -70,11 +68,8 @@ final class IndexCheckpoint {
         }
     }
 
-    private static ByteWriter bodyOf(IndexState state, StoreScope scope) {
-        ByteWriter out = new ByteWriter().varLong(scope.isFull() ? FORMAT : FORMAT_WITH_SCOPE);
-        if (!scope.isFull()) {
-            scope.writeTo(out);
-        }
+    private static ByteWriter bodyOf(IndexState state) {
+        ByteWriter out = new ByteWriter().varLong(FORMAT);
         state.map().writeTo(out);
         out.list(
                 state.unbuilt(),
@@ -87,9 +82,8 @@ final class IndexCheckpoint {
         return out;
     }
 
-    private IndexState readFrom(ByteReader in, StoreScope scope) {
-        MalformedException.unless(in.varLong() == (scope.isFull() ? FORMAT : FORMAT_WITH_SCOPE), "another format");
-        MalformedException.unless(scope.isFull() || StoreScope.readFrom(in).equals(scope), "another scope");
+    private IndexState readFrom(ByteReader in) {
+        MalformedException.unless(in.varLong() == FORMAT, "unknown format");
         ClockMap map = ClockMap.readFrom(in);
         List<KeyRange> unbuilt = in.list(_ -> {
             byte[] from = in.sized();

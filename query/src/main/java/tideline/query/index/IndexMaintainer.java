@@ -12,7 +12,6 @@ import tideline.clock.Lineage;
 import tideline.log.Log;
 import tideline.query.segment.IndexFailure;
 import tideline.store.RocksStore;
-import tideline.store.api.StoreScope;
 import tideline.store.work.StoreHost;
 
 /** Decides when one index is joined, tidied, saved and built, and what becomes of it after a failure. Thread-safe. */
@@ -75,7 +74,7 @@ final class IndexMaintainer {
 
     /** Goes on from the files of an earlier run, if they are of use. Nothing may be writing to the store yet. */
     void resume(Lineage lineage, Lock replayTurn) {
-        if (checkpoint.load(store.scope()) instanceof IndexState state
+        if (checkpoint.load() instanceof IndexState state
                 && LogReplay.between(state.map(), store.applied(), log, lineage, replayTurn)
                         instanceof LogReplay since) {
             index.resume(state, since);
@@ -120,14 +119,13 @@ final class IndexMaintainer {
         boolean isCheckpointDue = isCheckpointDue(isHurried);
         hasUnloggedWork &= !isCheckpointDue;
         return attempt(() -> {
-            StoreScope scope = store.scope();
             index.changes().sift();
             if (isCheckpointDue
                     || index.changes().heapBytes() >= (isHurried ? space.batchBytes() : worthJoiningBytes())) {
                 index.read(store::view).close();
             }
             if (isCheckpointDue) {
-                save(scope);
+                save();
             }
             return rewriter.step(isHurried);
         });
@@ -204,9 +202,8 @@ final class IndexMaintainer {
     /** Saves it, so that the next start has nothing to replay. No query may be under way. */
     void close() {
         attempt(() -> {
-            StoreScope scope = store.scope();
             index.read(store::view).close();
-            save(scope);
+            save();
             return true;
         });
         index.folder().close();
@@ -225,11 +222,10 @@ final class IndexMaintainer {
                 || hasUnloggedWork;
     }
 
-    /** @param scope the store's, from before the index was brought level with it */
-    private void save(StoreScope scope) {
+    private void save() {
         saved = new Saved(host.nanoTime(), log.extent().end());
         try {
-            checkpoint.save(index.hold(), scope);
+            checkpoint.save(index.hold());
         } catch (IndexFailure failure) {
             // The index itself is sound. If it runs out of room too, it will find that out.
             LOG.debug("no checkpoint was taken: {}", failure.getMessage());

@@ -43,7 +43,6 @@ import tideline.clock.CausalContext;
 import tideline.clock.Clock;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
-import tideline.clock.Rank;
 import tideline.clock.Tag;
 import tideline.log.Log;
 import tideline.log.LogLimits;
@@ -107,23 +106,6 @@ class QueryEngineTest {
         @BeforeEach
         void start() {
             open(RocksStore.open(dir.resolve("store"), lineage), (_, blocks) -> store.apply(blocks));
-        }
-
-        @Test
-        void anIndexThatIsReadBackFromItsFilesRanksWritesOfOneStampByTheirSubstamps() {
-            store.apply(substamped(21, 200, 7));
-            define();
-            ask();
-            reopenWith(1 << 26);
-            store.apply(substamped(22, 100, 8));
-
-            assertEquals(new Result<>(BY_INDEX.found() + 1, "by-line"), ask());
-        }
-
-        private List<Block> substamped(long clock, long substamp, int line) {
-            lineage.add(new Clock(clock, "train-" + clock, List.of()));
-            var rank = new Rank(1L << 60, List.of(substamp));
-            return Blocks.encode(List.of(Write.of(put("ahead", line), new Tag(clock, 1), rank, List.of())), lineage);
         }
 
         @Test

@@ -3,14 +3,10 @@ package tideline.record.block;
 import java.lang.ref.Reference;
 import java.lang.ref.SoftReference;
 import java.lang.ref.WeakReference;
-import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
@@ -18,7 +14,6 @@ import tideline.base.bytes.Checksums;
 import tideline.base.bytes.MalformedException;
 import tideline.clock.Stamps;
 import tideline.clock.TickRanges;
-import tideline.record.Key;
 import tideline.record.Write;
 import tideline.record.column.BitPacker;
 import tideline.record.column.BitUnpacker;
@@ -26,12 +21,10 @@ import tideline.record.column.BitUnpacker;
 /**
  * A run of writes in log order, packed for disk and wire alike. Immutable, and readable with no other block at hand.
  *
- * <p>The header says which writes are inside, so a source can choose and send a block without opening it. Any {@link Seal}s come before the header:
- *
- * <pre>[0x80  seals  CRC-32C:4]  header  body  CRC-32C:4</pre>
+ * <p>The header says which writes are inside, so a source can choose and send a block without opening it.
  */
 public final class Block {
-    /** No block is longer, apart from its seals, and none is larger when decoded. */
+    /** No block is longer, and none is larger when decoded. */
     public static final int MAX_BYTES = 32 << 20;
 
     public static final int MAX_WRITES = 1 << 16;
@@ -39,16 +32,10 @@ public final class Block {
     /** Whoever bounds the bytes of the blocks that it holds thereby bounds their spare batches too. */
     private static final int MAX_SPARE_GROWTH = 24;
 
-    static final int LEAST_BYTES_A_CLOCK = 5;
-
+    private static final int LEAST_BYTES_A_CLOCK = 5;
     private static final int MOST_PARENTS = 100_000;
 
-    /** No header begins with this byte. */
-    private static final int SEALED = 0x80;
-
     private final byte[] bytes;
-    private final List<Seal> seals;
-    private final int headerOffset;
     private final BlockHeader header;
     private final int writeCount;
     private final int bodyOffset;
@@ -59,13 +46,8 @@ public final class Block {
      */
     private volatile @Nullable Reference<DecodedBlock> spare;
 
-    /** Null until the block has been decoded. */
-    private volatile @Nullable Boolean hasAnyForDepotsOnly;
-
-    private Block(byte[] bytes, List<Seal> seals, int headerOffset, BlockHeader header, int bodyOffset) {
+    private Block(byte[] bytes, BlockHeader header, int bodyOffset) {
         this.bytes = bytes;
-        this.seals = seals;
-        this.headerOffset = headerOffset;
         this.header = header;
         this.writeCount = (int) header.ranges().writeCount();
         this.bodyOffset = bodyOffset;
@@ -77,85 +59,34 @@ public final class Block {
      * @throws MalformedException if either is bad
      */
     public static Block parse(byte[] bytes) {
-        return parse(bytes, true);
-    }
-
-    private static Block parse(byte[] bytes, boolean mayBeSparse) {
-        var in = new ByteReader(bytes);
-        if (bytes.length == 0 || in.oneByte() != SEALED) {
-            return parse(bytes, List.of(), 0, mayBeSparse);
-        }
-        List<Seal> seals = LongStream.range(0, in.upTo(Seal.MOST_ON_A_BLOCK))
-                .mapToObj(_ -> Seal.readFrom(in))
-                .toList();
-        MalformedException.unless(
-                Checksums.of(bytes, 0, in.position()) == in.fixedInt() && !seals.isEmpty(),
-                "seals fail their checksum");
-        Block block = parse(bytes, seals, in.position(), false);
-        Seal.requireBounded(seals, block);
-        return block;
-    }
-
-    /** For the block inside a seal, which has no seals of its own. */
-    static Block parseOriginal(byte[] bytes) {
-        return parse(bytes, List.of(), 0, false).requireFewClocks();
-    }
-
-    private static Block parse(byte[] bytes, List<Seal> seals, int from, boolean mayBeSparse) {
         int end = bytes.length - Integer.BYTES;
-        MalformedException.unless(end > from && bytes.length - from <= MAX_BYTES, "block is too short or too long");
+        MalformedException.unless(end > 0 && bytes.length <= MAX_BYTES, "block is too short or too long");
         int expected = new ByteReader(bytes, end, Integer.BYTES).fixedInt();
-        MalformedException.unless(Checksums.of(bytes, from, end) == expected, "block fails its checksum");
-        try (BitUnpacker unpacker = new BitUnpacker(bytes, from, end)) {
-            return new Block(bytes, seals, from, BlockHeader.readFrom(unpacker, mayBeSparse), unpacker.in.position());
+        MalformedException.unless(Checksums.of(bytes, 0, end) == expected, "block fails its checksum");
+        try (BitUnpacker unpacker = new BitUnpacker(bytes, 0, end)) {
+            return new Block(bytes, BlockHeader.readFrom(unpacker), unpacker.in.position());
         }
     }
 
-    /** As {@link #parse}, for one of many that a peer has sent at once. A sparse block is refused. */
+    /** As {@link #parse}, for one of many that a peer has sent at once. */
     public static Block parseFromPeer(byte[] bytes) {
-        return parse(bytes, false).requireFewClocks();
-    }
-
-    private Block requireFewClocks() {
-        MalformedException.unless(!hasTooManyClocks(), "a block has more clocks than its bytes can name");
-        return this;
+        Block block = parse(bytes);
+        MalformedException.unless(!block.hasTooManyClocks(), "a block has more clocks than its bytes can name");
+        return block;
     }
 
     static Block encode(DecodedBlock decoded) {
-        return encode(
-                decoded,
-                decoded.highestStamp(),
-                null,
-                packer -> BlockBody.write(decoded, new LogOrder(decoded.ranges()), packer));
-    }
-
-    /** @param offsets see {@link #offsetsOfRows} */
-    static Block encodeSparse(DecodedBlock decoded, long highestStamp, int[] offsets, boolean isContinued) {
-        Block block = encode(decoded, highestStamp, new BlockHeader.Sparse(decoded.size(), isContinued), packer -> {
-            packer.numbers(IntStream.range(0, offsets.length)
-                    .map(row -> offsets[row] - (row == 0 ? 0 : offsets[row - 1] + 1))
-                    .toArray());
-            if (decoded.size() > 0) {
-                BlockBody.write(decoded, new SparseOrder(decoded.ranges()), packer);
-            }
-        });
-        block.spare = new WeakReference<>(decoded);
-        return block;
-    }
-
-    private static Block encode(
-            DecodedBlock decoded, long highestStamp, BlockHeader.@Nullable Sparse sparse, Consumer<BitPacker> body) {
         long rawBytes = decoded.rawBytes();
         MalformedException.unless(rawBytes <= MAX_BYTES, "a write is too large for a block");
-        BlockHeader header = new BlockHeader((int) rawBytes, highestStamp, decoded.ranges(), sparse);
+        BlockHeader header = new BlockHeader((int) rawBytes, decoded.highestStamp(), decoded.tags.ranges);
         ByteWriter out = new ByteWriter(256 + 20 * decoded.size());
         try (BitPacker packer = new BitPacker(out)) {
             header.writeTo(packer);
             int bodyOffset = out.size();
-            body.accept(packer);
+            BlockBody.write(decoded, packer);
             out.fixedInt(Checksums.of(out.buffer(), 0, out.size()));
             MalformedException.unless(out.size() <= MAX_BYTES, "a write is too large for a block");
-            return new Block(out.toBytes(), List.of(), 0, header, bodyOffset);
+            return new Block(out.toBytes(), header, bodyOffset);
         }
     }
 
@@ -164,92 +95,8 @@ public final class Block {
         return bytes;
     }
 
-    public List<Seal> seals() {
-        return seals;
-    }
-
-    public boolean isSealed() {
-        return !seals.isEmpty();
-    }
-
-    public Block withSeal(Seal more) {
-        return withSeals(Stream.concat(seals.stream(), Stream.of(more)).toList());
-    }
-
-    public Block unsealed() {
-        return isSealed() ? withSeals(List.of()) : this;
-    }
-
-    public Block withSeals(List<Seal> others) {
-        var front = new ByteWriter();
-        if (!others.isEmpty()) {
-            front.oneByte(SEALED).list(others, Seal::writeTo);
-            front.fixedInt(Checksums.of(front.buffer(), 0, front.size()));
-        }
-        byte[] all = Arrays.copyOf(front.buffer(), front.size() + unsealedBytes());
-        System.arraycopy(bytes, headerOffset, all, front.size(), unsealedBytes());
-        var block = new Block(all, others, front.size(), header, bodyOffset - headerOffset + front.size());
-        block.spare = spare;
-        return block;
-    }
-
-    /** This and the next two leave the seals out. */
-    public int unsealedBytes() {
-        return bytes.length - headerOffset;
-    }
-
-    public int checksum() {
-        return new ByteReader(bytes, bytes.length - Integer.BYTES, Integer.BYTES).fixedInt();
-    }
-
-    /** SHA-256. */
-    public byte[] digest() {
-        MessageDigest sha = Checksums.sha256();
-        sha.update(bytes, headerOffset, unsealedBytes());
-        return sha.digest();
-    }
-
-    /** Whether it has a write in a collection that no train may change. Costs nothing once the block has been verified. */
-    public boolean hasAnyForDepotsOnly() {
-        return hasAnyForDepotsOnly instanceof Boolean known ? known : hasAnyForDepotsOnly(decode());
-    }
-
-    private static boolean hasAnyForDepotsOnly(DecodedBlock decoded) {
-        return decoded.shapes().stream().anyMatch(shape -> Key.isForDepotsOnly(shape.collection()));
-    }
-
-    /** The ticks of its ranges, each of which takes one position in a log. */
     public int writeCount() {
         return writeCount;
-    }
-
-    /** Fewer than {@link #writeCount} only if it is sparse. */
-    public int rowCount() {
-        return header.sparse() instanceof BlockHeader.Sparse sparse ? sparse.rows() : writeCount;
-    }
-
-    /** See {@link SparseBlocks}. */
-    public boolean isSparse() {
-        return header.sparse() != null;
-    }
-
-    /** Whether the next block in its log may have causes of its writes, so that the two must be shown together. */
-    public boolean isContinued() {
-        return header.sparse() instanceof BlockHeader.Sparse sparse && sparse.isContinued();
-    }
-
-    /** Each row's position in the log, counted from the block's. Repacking leaves every row at its position. */
-    public int[] offsetsOfRows() {
-        int[] offsets = new int[rowCount()];
-        if (isSparse()) {
-            try (BitUnpacker unpacker = openBody()) {
-                offsets = unpacker.numbers(rowCount()).allBelow(writeCount);
-            }
-        }
-        for (int row = 1; row < offsets.length; row++) {
-            offsets[row] += offsets[row - 1] + 1;
-        }
-        return offsets;
     }
 
     /** About how much memory {@link #decoded} takes, with names counted once for every write that has them. */
@@ -272,7 +119,7 @@ public final class Block {
      * @throws MalformedException if not
      */
     public void verify() {
-        DecodedBlock decoded = peek();
+        DecodedBlock decoded = decode();
         if (rawBytes() <= (long) MAX_SPARE_GROWTH * bytes.length) {
             spare = new SoftReference<>(decoded);
         }
@@ -283,7 +130,7 @@ public final class Block {
      * a block is neither made nor taken from a peer.
      */
     boolean hasTooManyClocks() {
-        return ranges().size() > unsealedBytes() / LEAST_BYTES_A_CLOCK;
+        return ranges().size() > bytes.length / LEAST_BYTES_A_CLOCK;
     }
 
     /**
@@ -308,7 +155,7 @@ public final class Block {
     public void requireReachableStamps(LongSupplier writesBefore) {
         if (Stamps.isReserved(highestStamp())) {
             // Row by row, so that it passes again however it is cut and joined on its way.
-            long writes = writesBefore.getAsLong() + writeCount - rowCount();
+            long writes = writesBefore.getAsLong();
             DecodedBlock decoded = decoded();
             for (int row = 0; row < decoded.size(); row++) {
                 MalformedException.unless(Stamps.isReachable(decoded.stamp(row), ++writes), "illegal stamp");
@@ -327,16 +174,9 @@ public final class Block {
         return decoded == null ? decode() : decoded;
     }
 
-    /** As {@link #decoded}, but it leaves the work of {@link #verify} for the next caller. */
-    public DecodedBlock peek() {
-        return spare instanceof Reference<DecodedBlock> kept && kept.get() instanceof DecodedBlock decoded
-                ? decoded
-                : decode();
-    }
-
     /** As {@link #decoded}, as objects. */
     public List<Write> writes() {
-        return IntStream.range(0, rowCount()).mapToObj(decoded()::write).toList();
+        return IntStream.range(0, writeCount).mapToObj(decoded()::write).toList();
     }
 
     @Override
@@ -354,25 +194,11 @@ public final class Block {
         return "block of " + writeCount + " writes in " + bytes.length + " bytes";
     }
 
-    private BitUnpacker openBody() {
-        return new BitUnpacker(bytes, bodyOffset, bytes.length - Integer.BYTES);
-    }
-
-    private DecodedBlock readSparse(BitUnpacker unpacker) {
-        unpacker.numbers(rowCount());
-        return rowCount() == 0
-                ? SparseBlocks.gather(ranges(), List.of())
-                : BlockBody.read(rowCount(), rawBytes(), new SparseOrder(ranges()), unpacker);
-    }
-
     private DecodedBlock decode() {
-        try (BitUnpacker unpacker = openBody()) {
-            DecodedBlock decoded = isSparse()
-                    ? readSparse(unpacker)
-                    : BlockBody.read(writeCount, rawBytes(), new LogOrder(ranges()), unpacker);
-            MalformedException.unless(
-                    isSparse() || decoded.highestStamp() == highestStamp(), "stamps do not match the header");
-            hasAnyForDepotsOnly = hasAnyForDepotsOnly(decoded);
+        try (BitUnpacker unpacker = new BitUnpacker(bytes, bodyOffset, bytes.length - Integer.BYTES)) {
+            DecodedBlock decoded = BlockBody.read(header, unpacker);
+            MalformedException.unless(decoded.rawBytes() == rawBytes(), "size does not match the header");
+            MalformedException.unless(decoded.highestStamp() == highestStamp(), "stamps do not match the header");
             return decoded;
         }
     }

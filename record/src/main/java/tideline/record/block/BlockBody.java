@@ -6,13 +6,13 @@ import java.util.List;
 import tideline.base.bytes.ByteWriter;
 import tideline.base.bytes.MalformedException;
 import tideline.clock.Stamps;
-import tideline.record.Byline;
 import tideline.record.Key;
 import tideline.record.Op;
 import tideline.record.block.BlockLayout.Column;
-import tideline.record.column.AuthorColumn;
 import tideline.record.column.BitPacker;
 import tideline.record.column.BitUnpacker;
+import tideline.record.column.IdColumn;
+import tideline.record.column.IdColumnWriter;
 import tideline.record.column.RowOrigins;
 import tideline.record.column.TextBuffer;
 import tideline.record.column.TextCells;
@@ -20,6 +20,7 @@ import tideline.record.column.TextColumn;
 import tideline.record.column.TextReader;
 import tideline.record.column.TextSlices;
 import tideline.record.column.TextWriter;
+import tideline.record.column.ValueKind;
 
 /**
  * Turns a {@link DecodedBlock} into columns and back. In order: the literals, each row's shape, clock and stamp, what the
@@ -28,11 +29,11 @@ import tideline.record.column.TextWriter;
 final class BlockBody {
     private BlockBody() {}
 
-    static void write(DecodedBlock decoded, RowOrder order, BitPacker packer) {
+    static void write(DecodedBlock decoded, BitPacker packer) {
         ByteWriter literals = new ByteWriter(128 + decoded.size());
         ByteWriter columns = new ByteWriter(128 + 16 * decoded.size());
         try (BitPacker columnPacker = new BitPacker(columns)) {
-            writeColumns(decoded, order, columnPacker, literals);
+            writeColumns(decoded, columnPacker, literals);
         }
         packer.out.varLong(literals.size()).varLong(decoded.textBytes());
         packer.bytes(literals.buffer(), literals.size());
@@ -40,49 +41,43 @@ final class BlockBody {
     }
 
     /** Returns only legal writes. What it allocates is bounded, whatever the body claims. */
-    static DecodedBlock read(int rows, int rawBytes, RowOrder order, BitUnpacker unpacker) {
+    static DecodedBlock read(BlockHeader header, BitUnpacker unpacker) {
         // A character of a name counts once in rawBytes, and may take three bytes.
-        int maxLiteralBytes = (int) Math.min(3L * rawBytes, Block.MAX_BYTES);
-        TextReader reader = new TextReader(unpacker, maxLiteralBytes, rawBytes, new TextBuffer());
-        FieldNameLists names = new FieldNameLists(reader.literalText, reader.literals, order.knownNames());
-        BlockLayout layout = readLayout(names, rows, unpacker);
-        MalformedException.unless(layout.rawBytes() <= rawBytes, "more fields than the block declares");
-        long[] stamps = new long[rows];
-        RowTags tags = order.readTagsAndStamps(layout, unpacker, stamps);
-        int maxReplaced = rawBytes / ReplacedLists.ENTRY_BYTES;
-        ReplacedLists replacements =
-                new ReplacedColumns(tags, layout, order.replacedReach()).read(unpacker, names, maxReplaced);
+        int maxLiteralBytes = (int) Math.min(3L * header.rawBytes(), Block.MAX_BYTES);
+        TextReader reader = new TextReader(unpacker, maxLiteralBytes, header.rawBytes(), new TextBuffer());
+        FieldNameLists names = new FieldNameLists(reader.literalText, reader.literals);
+        BlockLayout layout = readLayout(names, (int) header.ranges().writeCount(), unpacker);
+        MalformedException.unless(layout.rawBytes() <= header.rawBytes(), "more fields than the block declares");
+        RowTags tags = RowTags.readFrom(unpacker, header.ranges());
+        long[] stamps = StampColumns.read(tags, unpacker);
+        int maxReplaced = header.rawBytes() / ReplacedLists.ENTRY_BYTES;
+        ReplacedLists replacements = new ReplacedColumns(tags, layout).read(unpacker, names, maxReplaced);
         reader.origins = originsOf(tags, stamps);
-        TextColumn[][] columnsOfShape = openColumns(layout, order, reader);
+        TextColumn[][] columnsOfShape = openColumns(layout, reader);
         reader.literals.expectEnd();
         unpacker.in.expectEnd();
         int[] offsets = new int[layout.firstCells[tags.size()] + 1];
         for (int row = 0; row < tags.size(); row++) {
             readRow(row, columnsOfShape[layout.shapeOfRow[row]], layout, reader, offsets);
         }
-        var decoded = new DecodedBlock(tags, stamps, layout, replacements, reader.text, offsets);
-        MalformedException.unless(decoded.rawBytes() == rawBytes, "size does not match the header");
-        if (layout.shapes.stream().anyMatch(WriteShape::hasAuthor)) {
-            checkAuthors(decoded);
-        }
-        return decoded;
+        return new DecodedBlock(tags, stamps, layout, replacements, reader.text, offsets);
     }
 
-    private static void writeColumns(DecodedBlock decoded, RowOrder order, BitPacker packer, ByteWriter literals) {
+    private static void writeColumns(DecodedBlock decoded, BitPacker packer, ByteWriter literals) {
         BlockLayout layout = decoded.layout;
-        FieldNameLists.Writer names =
-                new FieldNameLists.Writer(literals.varLong(layout.shapes.size()), order.knownNames());
+        FieldNameLists.Writer names = new FieldNameLists.Writer(literals.varLong(layout.shapes.size()));
         layout.shapes.forEach(shape -> shape.writeTo(names));
         packer.numbers(layout.shapeOfRow);
-        order.writeTagsAndStamps(decoded, packer);
-        new ReplacedColumns(decoded.tags, layout, order.replacedReach()).write(decoded.replacements, packer, names);
+        decoded.tags.writeTo(packer);
+        StampColumns.write(decoded.stamps, decoded.tags, packer);
+        new ReplacedColumns(decoded.tags, layout).write(decoded.replacements, packer, names);
         TextWriter writer = new TextWriter(decoded.text(), originsOf(decoded.tags, decoded.stamps), packer, literals);
         TextCells[] cells = cellsByColumn(decoded);
         for (Column column : layout.columns) {
-            if (column.holdsAuthors) {
-                AuthorColumn.write(cells[column.number], writer);
+            if (column.holdsIds) {
+                IdColumnWriter.write(cells[column.number], writer);
             } else {
-                order.write(column, cells[column.number], writer);
+                writer.write(cells[column.number]);
             }
         }
     }
@@ -111,11 +106,11 @@ final class BlockBody {
         return new BlockLayout(shapes, unpacker.numbers(rowCount).allBelow(shapes.size()));
     }
 
-    private static TextColumn[][] openColumns(BlockLayout layout, RowOrder order, TextReader reader) {
+    private static TextColumn[][] openColumns(BlockLayout layout, TextReader reader) {
         TextColumn[] opened = new TextColumn[layout.columns.size()];
         for (Column column : layout.columns) {
             opened[column.number] =
-                    column.holdsAuthors ? AuthorColumn.open(column.size, reader) : order.open(column, reader);
+                    column.holdsIds ? IdColumn.open(column.size, reader) : reader.open(column.size, ValueKind.JSON);
         }
         TextColumn[][] ofShape = new TextColumn[layout.shapes.size()][];
         for (int shape = 0; shape < ofShape.length; shape++) {
@@ -139,14 +134,5 @@ final class BlockBody {
             }
         }
         MalformedException.unless(offsets[first + 1] - offsets[first] <= Key.MAX_ID_BYTES, "id is too long");
-    }
-
-    private static void checkAuthors(DecodedBlock decoded) {
-        for (int row = 0; row < decoded.size(); row++) {
-            MalformedException.unless(
-                    !decoded.shape(row).hasAuthor()
-                            || Byline.isLegal(decoded.text(), decoded.authorOffset(row), decoded.authorLength(row)),
-                    "illegal author");
-        }
     }
 }

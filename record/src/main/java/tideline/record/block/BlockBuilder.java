@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.MalformedException;
 import tideline.clock.Clock;
 import tideline.clock.Stamps;
-import tideline.record.Byline;
 import tideline.record.Field;
 import tideline.record.Key;
 import tideline.record.Op;
@@ -37,7 +36,7 @@ final class BlockBuilder {
 
     private static final byte[] TOMBSTONE = {};
 
-    private final RowTags.Gatherer tags;
+    private final RowTags.Builder tags;
     private final long[] stamps;
     private final int[] shapeIndexes;
     private final int[] firstReplaced;
@@ -60,12 +59,8 @@ final class BlockBuilder {
 
     /** @param writesLeft the most that it will take */
     BlockBuilder(long writesLeft) {
-        this(writesLeft, new RowTags.Builder((int) Math.min(writesLeft, Block.MAX_WRITES)));
-    }
-
-    BlockBuilder(long writesLeft, RowTags.Gatherer tags) {
         int capacity = (int) Math.min(writesLeft, Block.MAX_WRITES);
-        this.tags = tags;
+        tags = new RowTags.Builder(capacity);
         stamps = new long[capacity];
         shapeIndexes = new int[capacity];
         firstReplaced = new int[capacity + 1];
@@ -93,11 +88,6 @@ final class BlockBuilder {
             addCell(json == null ? TOMBSTONE : json);
             boolean legal = json == null ? write.op() == Op.PATCH : ValueSyntax.isJson(text, start, json.length);
             MalformedException.unless(legal, "illegal value");
-        }
-        if (write.byline() instanceof String byline) {
-            byte[] cell = FieldNameLists.utf8(byline);
-            MalformedException.unless(Byline.isLegal(cell, 0, cell.length), "illegal author");
-            addCell(cell);
         }
         return true;
     }
@@ -154,8 +144,7 @@ final class BlockBuilder {
     private static long rawBytesOf(Write write) {
         long total = (long) DecodedBlock.ROW_BYTES
                 + write.key().collection().length()
-                + write.key().id().length()
-                + (write.byline() instanceof String byline ? DecodedBlock.FIELD_BYTES + byline.length() : 0);
+                + write.key().id().length();
         for (Field field : write.fields()) {
             total += DecodedBlock.FIELD_BYTES
                     + field.name().length()

@@ -9,26 +9,20 @@ import tideline.base.bytes.MalformedException;
 
 /**
  * The rows' shapes, and what follows from them: where each row's cells are, and which column each belongs to. A
- * collection's ids are a column, and so is each of its fields, whatever shapes it occurs in. All the authors are one column.
+ * collection's ids are a column, and so is each of its fields, whatever shapes it occurs in.
  */
 final class BlockLayout {
     /** @param field null for the ids */
-    record Heading(String collection, @Nullable String field) {}
-
-    private static final Heading AUTHORS = new Heading("", "");
+    private record Heading(String collection, @Nullable String field) {}
 
     static final class Column {
         final int number;
-        final Heading heading;
         final boolean holdsIds;
-        final boolean holdsAuthors;
         int size;
 
-        private Column(int number, Heading heading) {
+        private Column(int number, boolean holdsIds) {
             this.number = number;
-            this.heading = heading;
-            this.holdsIds = heading.field() == null;
-            this.holdsAuthors = heading.equals(AUTHORS);
+            this.holdsIds = holdsIds;
         }
     }
 
@@ -87,15 +81,11 @@ final class BlockLayout {
     }
 
     private Column[] columnsOf(WriteShape shape, Map<Heading, Column> byHeading) {
-        int fields = shape.names().size();
-        Column[] found = new Column[1 + fields + (shape.hasAuthor() ? 1 : 0)];
+        Column[] found = new Column[1 + shape.names().size()];
         for (int cell = 0; cell < found.length; cell++) {
-            Heading heading = cell > fields
-                    ? AUTHORS
-                    : new Heading(
-                            shape.collection(), cell == 0 ? null : shape.names().get(cell - 1));
-            found[cell] = byHeading.computeIfAbsent(heading, _ -> {
-                columns.add(new Column(columns.size(), heading));
+            String field = cell == 0 ? null : shape.names().get(cell - 1);
+            found[cell] = byHeading.computeIfAbsent(new Heading(shape.collection(), field), _ -> {
+                columns.add(new Column(columns.size(), field == null));
                 return columns.getLast();
             });
         }

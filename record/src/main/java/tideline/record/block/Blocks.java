@@ -11,12 +11,10 @@ import java.util.function.LongUnaryOperator;
 import tideline.base.bytes.MalformedException;
 import tideline.clock.CausalContext;
 import tideline.clock.Clock;
-import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
-import tideline.clock.TickRanges;
 import tideline.record.Write;
 
-/** Makes blocks, from writes or from other blocks. The order of the writes is always kept, and so are their {@link Seal}s. */
+/** Makes blocks, from writes or from other blocks. The order of the writes is always kept. */
 public final class Blocks {
     /** A link can send nothing else, heartbeats included, until a block is through. */
     private static final int MAX_PACKED_BYTES = 3 << 20;
@@ -24,20 +22,10 @@ public final class Blocks {
     /** A few odd writes may pack a little worse together, and one block is still less work than several. */
     private static final int MOST_GROWTH_BYTES = 256 << 10;
 
-    /** Sealed blocks are joined only if they are small, since the result carries them all. */
-    private static final int MOST_JOINED_SEALED_BYTES = 1 << 20;
-
     private Blocks() {}
 
     public static long writeCount(List<Block> blocks) {
         return blocks.stream().mapToLong(Block::writeCount).sum();
-    }
-
-    /** The last write of each clock that has any here. */
-    public static ClockMap lastTags(List<Block> blocks) {
-        return ClockMap.of(blocks.stream()
-                .flatMap(block -> block.ranges().lastTags().stream())
-                .toList());
     }
 
     public static long sizeBytes(List<Block> blocks) {
@@ -72,9 +60,7 @@ public final class Blocks {
      * packs far better apart. Such blocks come back as they are, so the result is never much larger than they were.
      */
     public static List<Block> join(List<Block> blocks) {
-        return blocks.stream().anyMatch(Block::isSparse)
-                ? SparseBlocks.join(blocks)
-                : repack(blocks, writeCount(blocks), _ -> 0);
+        return repack(blocks, writeCount(blocks), _ -> 0);
     }
 
     /** As {@link #join}, leaving out the writes that are held. */
@@ -88,39 +74,11 @@ public final class Blocks {
                 missing += missingHere;
             }
         }
-        return needed.stream().anyMatch(Block::isSparse)
-                ? needed.stream()
-                        .flatMap(block -> without(block, held).stream())
-                        .toList()
-                : repack(needed, missing, held::tickOf);
-    }
-
-    private static List<Block> without(Block block, CausalContext held) {
-        if (!block.isSparse()) {
-            return without(List.of(block), held);
-        }
-        TickRanges rest = block.ranges().after(held);
-        return rest.size() == 0
-                ? List.of()
-                : List.of(rest.equals(block.ranges()) ? block : SparseBlocks.withRanges(block, rest));
-    }
-
-    /** The part of a block that is held. There must be some. */
-    public static List<Block> within(Block block, CausalContext held, Lineage lineage) {
-        return block.isSparse()
-                ? List.of(SparseBlocks.withRanges(block, block.ranges().within(held)))
-                : encode(
-                        block.writes().stream()
-                                .filter(write -> held.covers(write.tag()))
-                                .toList(),
-                        lineage);
+        return repack(needed, missing, held::tickOf);
     }
 
     /** The same writes, with other definitions of the clocks that they open. */
     public static List<Block> withOpenings(Block block, List<Clock> openings) {
-        if (block.isSparse()) {
-            return List.of(SparseBlocks.withRanges(block, block.ranges().withOpenings(openings)));
-        }
         Map<Long, Clock> byId = new HashMap<>();
         openings.forEach(opening -> byId.put(opening.id(), opening));
         DecodedBlock decoded = block.decoded();
@@ -132,7 +90,22 @@ public final class Blocks {
             }
             pack(part.build(clock -> Objects.requireNonNull(byId.get(clock))), packed);
         }
-        return withSealsOf(List.of(block), packed);
+        return packed;
+    }
+
+    /** Says of a write, by its tag, whether something holds. */
+    public interface TagTest {
+        boolean test(long clock, long tick);
+    }
+
+    /** The writes that come before the first to pass a test. */
+    public static List<Block> before(Block block, TagTest isEnd) {
+        DecodedBlock decoded = block.decoded();
+        int rows = 0;
+        while (rows < decoded.size() && !isEnd.test(decoded.clock(rows), decoded.tick(rows))) {
+            rows++;
+        }
+        return rows == 0 ? List.of() : repack(List.of(block), rows, _ -> 0);
     }
 
     /** So many of a block's writes, from the first that is not held. It must have that many. */
@@ -144,12 +117,6 @@ public final class Blocks {
     static List<Block> repack(List<Block> blocks, long wanted, LongUnaryOperator heldTickOf) {
         if (blocks.isEmpty() || (blocks.size() == 1 && blocks.getFirst().writeCount() == wanted)) {
             return List.copyOf(blocks);
-        }
-        if (blocks.size() > 1 && hasTooMuchSealed(blocks)) {
-            return blocks.stream()
-                    .flatMap(block ->
-                            repack(List.of(block), countAbove(block.ranges(), heldTickOf), heldTickOf).stream())
-                    .toList();
         }
         Map<Long, Clock> openings = new HashMap<>();
         LongFunction<Clock> openingOf = clock -> Objects.requireNonNull(openings.get(clock));
@@ -181,38 +148,7 @@ public final class Blocks {
         if (left < wanted) {
             pack(builder.build(openingOf), packed);
         }
-        return sizeBytes(packed) > mostBytes ? List.copyOf(blocks) : withSealsOf(blocks, packed);
-    }
-
-    private static List<Block> withSealsOf(List<Block> sources, List<Block> packed) {
-        List<Seal> seals = Seal.inheritedFrom(sources);
-        return seals.isEmpty()
-                ? packed
-                : packed.stream()
-                        .map(part -> part.withSeals(seals.stream()
-                                .filter(seal -> seal.concerns(part))
-                                .toList()))
-                        .toList();
-    }
-
-    private static boolean hasTooMuchSealed(List<Block> blocks) {
-        List<Block> signed = blocks.stream()
-                .flatMap(block -> block.seals().stream().map(seal -> seal.signedFor(block)))
-                .toList();
-        return signed.size() > Seal.MOST_ON_A_BLOCK / 2
-                || signed.stream()
-                                .mapToLong(block -> (long) block.bytes().length + block.rawBytes())
-                                .sum()
-                        > MOST_JOINED_SEALED_BYTES;
-    }
-
-    private static long countAbove(TickRanges ranges, LongUnaryOperator heldTickOf) {
-        long count = 0;
-        for (int i = 0; i < ranges.size(); i++) {
-            long after = Math.max(ranges.firstTick(i) - 1, heldTickOf.applyAsLong(ranges.clock(i)));
-            count += Math.max(0, ranges.lastTick(i) - after);
-        }
-        return count;
+        return sizeBytes(packed) > mostBytes ? List.copyOf(blocks) : packed;
     }
 
     /** A held tick that rose between two writes of one clock would leave a hole, and a block cannot have one. */

@@ -26,12 +26,8 @@ final class FieldNameLists {
     private int listed;
     private long listedBytes;
 
-    /**
-     * @param in reads from {@code text}
-     * @param spelt the names that count as spelt already
-     */
-    FieldNameLists(byte[] text, ByteReader in, List<String> spelt) {
-        known.addAll(spelt);
+    /** @param in reads from {@code text} */
+    FieldNameLists(byte[] text, ByteReader in) {
         this.text = text;
         this.in = in;
     }
@@ -40,8 +36,7 @@ final class FieldNameLists {
         final ByteWriter out;
         private final Map<String, Integer> known = new HashMap<>();
 
-        Writer(ByteWriter out, List<String> spelt) {
-            spelt.forEach(name -> known.put(name, known.size()));
+        Writer(ByteWriter out) {
             this.out = out;
         }
 

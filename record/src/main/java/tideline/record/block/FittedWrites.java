@@ -2,6 +2,7 @@ package tideline.record.block;
 
 import java.util.ArrayList;
 import java.util.List;
+import tideline.clock.Stamps;
 import tideline.clock.Tag;
 import tideline.record.Replaced;
 import tideline.record.Write;
@@ -30,9 +31,8 @@ public record FittedWrites(List<Write> writes, List<Tag> tags) {
                     : renumbered(write.replaces(), given.getFirst().tag(), tags);
             for (List<Replaced> share : sharesOf(replaces)) {
                 Tag tag = new Tag(write.tag().clock(), given.getFirst().tag().tick() + writes.size());
-                Write copy = write.withTag(tag).withReplaces(share);
-                int repeats = writes.size() - tags.size();
-                writes.add(repeats == 0 ? copy : copy.withRank(write.rank().plus(repeats)));
+                long stamp = Stamps.plus(write.stamp(), writes.size() - tags.size());
+                writes.add(new Write(tag, stamp, write.op(), write.merge(), write.key(), write.fields(), share));
             }
             tags.add(writes.getLast().tag());
         }

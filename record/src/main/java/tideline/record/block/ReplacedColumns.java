@@ -19,7 +19,6 @@ import tideline.record.column.NumberSeries;
  *
  * <p>A clock is its place in the spans, or among the <i>outsiders</i> that follow them, which have no write in this
  * block. A tick is counted back from that clock's latest write at that point, since what is replaced is often recent.
- * The lowest codes, as many as the <i>reach</i>, stand instead for the clock of the row that lies so far back.
  */
 final class ReplacedColumns {
     private record Scope(List<String> fields, boolean presence) {}
@@ -27,12 +26,8 @@ final class ReplacedColumns {
     private final TickRanges ranges;
     private final int[] spanOfRow;
     private final BlockLayout layout;
-    private final RowTags tags;
-    private final int reach;
 
-    ReplacedColumns(RowTags tags, BlockLayout layout, int reach) {
-        this.tags = tags;
-        this.reach = reach;
+    ReplacedColumns(RowTags tags, BlockLayout layout) {
         this.ranges = tags.ranges;
         this.spanOfRow = tags.spanOfRow;
         this.layout = layout;
@@ -93,18 +88,13 @@ final class ReplacedColumns {
         LongArrayList outsiders = new LongArrayList();
         long[] clocks = new long[replacements.entries().length];
         long[] ticks = new long[clocks.length];
-        int[] latestRows = new int[ranges.size()];
         long[] latestTicks = ticksBefore();
         for (int row = 0, i = 0; i < clocks.length; row++) {
-            latestTicks[spanOfRow[row]] = tags.tick(row);
-            latestRows[spanOfRow[row]] = row;
+            latestTicks[spanOfRow[row]]++;
             for (; i < replacements.firsts()[row + 1]; i++) {
                 Tag tag = replacements.entries()[i].tag();
                 int clock = placeOf(tag.clock(), clockNumbers, outsiders);
-                boolean isInReach = clock < ranges.size()
-                        && row - latestRows[clock] < reach
-                        && spanOfRow[latestRows[clock]] == clock;
-                clocks[i] = isInReach ? (long) row - latestRows[clock] : (long) reach + clock;
+                clocks[i] = clock;
                 ticks[i] = clock < ranges.size() ? NumberSeries.zigzag(latestTicks[clock] - tag.tick()) : tag.tick();
             }
         }
@@ -124,10 +114,9 @@ final class ReplacedColumns {
         long[] latestTicks = ticksBefore();
         for (int row = 0, i = 0; i < entries.length; i++) {
             for (; firsts[row] <= i; row++) {
-                latestTicks[spanOfRow[row]] = tags.tick(row);
+                latestTicks[spanOfRow[row]]++;
             }
-            int code = clocks.below(reach + ranges.size() + outsiders.length);
-            int clock = code < reach ? spanOfRow[NumberReader.below(row, row - 1L - code)] : code - reach;
+            int clock = clocks.below(ranges.size() + outsiders.length);
             Tag tag = clock < ranges.size()
                     ? new Tag(ranges.clock(clock), latestTicks[clock] - NumberSeries.unzigzag(ticks.next()))
                     : new Tag(outsiders[clock - ranges.size()], ticks.next());

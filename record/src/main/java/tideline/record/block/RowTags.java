@@ -6,7 +6,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongFunction;
-import org.agrona.collections.IntArrayList;
 import org.agrona.collections.LongArrayList;
 import tideline.base.bytes.MalformedException;
 import tideline.clock.Clock;
@@ -20,18 +19,11 @@ import tideline.record.column.NumberReader;
 import tideline.record.column.NumberSeries;
 import tideline.record.column.RowOrigins;
 
-/** The tag of every row. In log order, ticks need no storing: a clock's rows count up from the first tick of its span. */
+/** The tag of every row. Ticks need no storing: a clock's rows count up from the first tick of its span. */
 final class RowTags {
     final TickRanges ranges;
     final int[] spanOfRow;
-    final int[] placeInSpan;
-
-    /** For rows in any order, which need not fill the spans. */
-    RowTags(TickRanges ranges, int[] spanOfRow, int[] placeInSpan) {
-        this.ranges = ranges;
-        this.spanOfRow = spanOfRow;
-        this.placeInSpan = placeInSpan;
-    }
+    private final int[] placeInSpan;
 
     /** There must be as many rows as ticks in the spans, so that if no span overflows then each is exactly filled. */
     private RowTags(TickRanges ranges, int[] spanOfRow) {
@@ -114,38 +106,8 @@ final class RowTags {
         return ranges.lastTick(span) - ranges.firstTick(span) + 1;
     }
 
-    /** Takes the tags of a {@link BlockBuilder}'s rows. */
-    interface Gatherer {
-        void add(long clock, long tick);
-
-        RowTags build(LongFunction<Clock> openingOf);
-    }
-
-    /** Takes any of the tags of some ranges, in any order. */
-    static final class Scattered implements Gatherer {
-        private final TickRanges ranges;
-        private final IntArrayList spans = new IntArrayList();
-        private final IntArrayList places = new IntArrayList();
-
-        Scattered(TickRanges ranges) {
-            this.ranges = ranges;
-        }
-
-        @Override
-        public void add(long clock, long tick) {
-            int span = ranges.indexOf(clock);
-            spans.addInt(span);
-            places.addInt((int) (tick - ranges.firstTick(span)));
-        }
-
-        @Override
-        public RowTags build(LongFunction<Clock> openingOf) {
-            return new RowTags(ranges, spans.toIntArray(), places.toIntArray());
-        }
-    }
-
     /** Numbers clocks as they appear, and puts them in order at the end. */
-    static final class Builder implements Gatherer {
+    static final class Builder {
         private final LongTable numbers;
         private final LongArrayList clocks = new LongArrayList(4, LongArrayList.DEFAULT_NULL_VALUE);
         private final LongArrayList firstTicks = new LongArrayList(4, LongArrayList.DEFAULT_NULL_VALUE);
@@ -159,8 +121,7 @@ final class RowTags {
             placeOfRow = new int[capacity];
         }
 
-        @Override
-        public void add(long clock, long tick) {
+        void add(long clock, long tick) {
             int place = (int) numbers.get(clock) - 1;
             if (place < 0) {
                 place = clocks.size();
@@ -172,8 +133,7 @@ final class RowTags {
             placeOfRow[size++] = place;
         }
 
-        @Override
-        public RowTags build(LongFunction<Clock> openingOf) {
+        RowTags build(LongFunction<Clock> openingOf) {
             long[] sorted = clocks.toLongArray();
             Arrays.sort(sorted);
             long[] firsts = new long[sorted.length];

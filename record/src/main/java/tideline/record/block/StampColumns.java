@@ -29,7 +29,8 @@ final class StampColumns {
         NumberSeries.write(counters, rows, origins, packer);
     }
 
-    static void read(RowTags tags, BitUnpacker unpacker, long[] stamps) {
+    static long[] read(RowTags tags, BitUnpacker unpacker) {
+        long[] stamps = new long[tags.size()];
         RowOrigins origins = RowOrigins.untimed(tags.ranges.size(), tags.spanOfRow);
         NumberSeries millisColumn = new NumberSeries(stamps.length, origins, unpacker);
         NumberSeries counters = new NumberSeries(stamps.length, origins, unpacker);
@@ -41,6 +42,7 @@ final class StampColumns {
             stamps[row] = lastStamps[span] = millis << Stamps.COUNTER_BITS | counter;
             MalformedException.unless(Stamps.isLegal(stamps[row]), "illegal stamp");
         }
+        return stamps;
     }
 
     /** What the stamp is unless another writer's pushed it up, so that the stored counter is nearly always 0. */

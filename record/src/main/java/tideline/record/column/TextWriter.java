@@ -65,16 +65,11 @@ public final class TextWriter {
 
     /** Writes nothing, and returns false, if the {@link ColumnMemoryLimit} does not cover the column. */
     boolean begin(Style style, long parts, long numbers) {
-        boolean allowed = spend(parts, numbers);
+        boolean allowed = memoryLimit.take(parts, numbers);
         if (allowed) {
             packer.out.oneByte(style.ordinal());
         }
         return allowed;
-    }
-
-    /** See {@link ColumnMemoryLimit#take}. */
-    boolean spend(long parts, long numbers) {
-        return memoryLimit.take(parts, numbers);
     }
 
     /**

@@ -131,7 +131,7 @@ final class WordColumn extends TextColumn {
         return 3 * followedAgain > words.length;
     }
 
-    static boolean isQuoted(byte[] text, long value) {
+    private static boolean isQuoted(byte[] text, long value) {
         return TextSlices.length(value) >= 2
                 && text[TextSlices.offset(value)] == '"'
                 && text[TextSlices.end(value) - 1] == '"';
@@ -149,7 +149,7 @@ final class WordColumn extends TextColumn {
     }
 
     /** Looks at eight bytes at once, which spares a mispredicted branch for most words. */
-    static int nextSpace(byte[] text, int from, int limit) {
+    private static int nextSpace(byte[] text, int from, int limit) {
         for (int at = from; at < limit; at += Long.BYTES) {
             long found = TextSlices.matches((long) TextSlices.WORDS.get(text, at), ' ');
             if (found != 0) {

@@ -4,8 +4,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import tideline.clock.LongTable;
-import tideline.clock.Tag;
-import tideline.record.Origin;
 
 /**
  * The merge rules themselves. Walks a record's versions from the highest stamp down, and keeps each value unless
@@ -16,8 +14,7 @@ import tideline.record.Origin;
  *   <li>a tombstone reaches it.
  * </ul>
  *
- * A claim that the record exists is no field, so a {@code latest} patch never hides one. The values of a write that has an
- * {@link Origin} count as those of its identity's clock and tick, so the second rule leaves only the highest of some twins.
+ * A claim that the record exists is no field, so a {@code latest} patch never hides one.
  *
  * <p>Whatever does away with a value stays, or gives way to something that would also have done so. Any part of a record's
  * entries can therefore be reduced alone, in any order and any number of times.
@@ -73,15 +70,13 @@ public final class EntryReducer {
     }
 
     private boolean isRemovedFromEveryField(RecordVersion version) {
-        return tombstones.reachInEveryField(version.clock()) >= version.tick() && !version.hasOrigin();
+        return tombstones.reachInEveryField(version.clock()) >= version.tick();
     }
 
     private RecordVersion restOf(RecordVersion version, boolean hasOlder) {
         boolean isKeep = version.kind() == RecordVersion.KEEP;
-        boolean isAllRemoved =
-                (!isKeep || version.hasOrigin()) && tombstones.reachInEveryField(version.clock()) >= version.tick();
-        Tag identity = version.hasOrigin() ? version.identity() : null;
-        boolean hasSiblings = identity != null || versionCounts.get(version.clock()) > 1;
+        boolean isAllRemoved = !isKeep && isRemovedFromEveryField(version);
+        boolean hasSiblings = versionCounts.get(version.clock()) > 1;
         if (!hasSiblings
                 && !isAllRemoved
                 && !tombstones.anyNamesField()
@@ -93,20 +88,15 @@ public final class EntryReducer {
         FieldCursor cell = new FieldCursor(version);
         for (int field : slots.fields().numbersOf(version.names())) {
             cell.next();
+            long slot = firstSlot + field;
             if (hiddenFields.get(field)) {
                 cell.drop();
                 continue;
             }
-            Tag named = identity != null
-                            && Origin.appliesTo(slots.fields().name(field).text())
-                    ? identity
-                    : null;
-            long slot = (named == null ? firstSlot : slots.firstOf(named.clock())) + field;
-            long tick = named == null ? version.tick() : named.tick();
             boolean isReplaced = cell.hasValue()
-                    && ((named == null ? isAllRemoved : tombstones.reachInEveryField(named.clock()) >= tick)
-                            || (hasSiblings && overwrittenSlots.get(slot) >= tick)
-                            || tombstones.reachIn(slot) >= tick);
+                    && (isAllRemoved
+                            || (hasSiblings && overwrittenSlots.get(slot) > 0)
+                            || tombstones.reachIn(slot) >= version.tick());
             if (!isReplaced) {
                 cell.keep();
             } else if (version.kind() == RecordVersion.LATEST && !cell.isClaim()) {
@@ -118,8 +108,7 @@ public final class EntryReducer {
             if (!isKeep && !cell.isClaim()) {
                 hiddenFields.set(field);
             } else if (hasSiblings) {
-                // An earlier tick can rank higher, as a late twin or in a fork. The later one must then stay.
-                overwrittenSlots.raise(slot, tick);
+                overwrittenSlots.raise(slot, 1);
             }
         }
         return cell.rest();

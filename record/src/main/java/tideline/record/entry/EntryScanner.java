@@ -16,9 +16,6 @@ public final class EntryScanner {
     public long removerClock;
     public long removerTick;
 
-    /** Where a version's author starts. It ends at {@link #namesFrom}, and so an anonymous version has the two equal. */
-    public int authorFrom;
-
     /** A tombstone's names are its one field, and it has no values. */
     public int namesFrom;
 
@@ -35,12 +32,11 @@ public final class EntryScanner {
             return false;
         }
         from = in.position();
-        int storedKind = in.oneByte();
-        kind = storedKind & ~RecordVersion.HAS_AUTHOR;
+        kind = in.oneByte();
         if (isTombstone()) {
             readTombstone();
         } else {
-            readVersion(storedKind != kind);
+            readVersion();
         }
         end = in.position();
         return true;
@@ -48,18 +44,12 @@ public final class EntryScanner {
 
     /** Shares the bytes. Not for a tombstone. */
     public RecordVersion version() {
-        EntrySlice author = hasAuthor() ? new EntrySlice(bytes, authorFrom, namesFrom) : EntrySlice.NONE;
-        return new RecordVersion(kind, stamp, clock, tick, author, names(), new EntrySlice(bytes, valuesFrom, end));
+        return new RecordVersion(kind, stamp, clock, tick, names(), new EntrySlice(bytes, valuesFrom, end));
     }
 
     /** Shares the bytes. Only for a tombstone. */
     public Tombstone tombstone() {
         return new Tombstone(clock, tick, removerClock, removerTick, names());
-    }
-
-    /** Not for a tombstone. */
-    public boolean hasAuthor() {
-        return authorFrom < namesFrom;
     }
 
     public boolean isTombstone() {
@@ -75,16 +65,12 @@ public final class EntryScanner {
         return new EntrySlice(bytes, namesFrom, valuesFrom);
     }
 
-    private void readVersion(boolean hasAuthor) {
+    private void readVersion() {
         stamp = in.fixedLong();
         clock = in.fixedLong();
         tick = in.varLong();
         int namesSize = (int) in.varLong();
         int valuesSize = (int) in.varLong();
-        authorFrom = in.position();
-        if (hasAuthor) {
-            EntrySlice.skip(in);
-        }
         namesFrom = in.skip(namesSize);
         valuesFrom = in.skip(valuesSize);
     }

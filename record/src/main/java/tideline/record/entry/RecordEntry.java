@@ -1,12 +1,9 @@
 package tideline.record.entry;
 
 import tideline.clock.CachedCausalContext;
-import tideline.clock.Rank;
 
 /** One fact about a record, which one write brought. */
 public sealed interface RecordEntry permits RecordVersion, Tombstone {
-    Rank rank();
-
     /** Whether the write that brought it is among these. A tombstone was brought by its remover. */
     default boolean isKnownTo(CachedCausalContext held) {
         return switch (this) {

@@ -1,26 +1,16 @@
 package tideline.record.entry;
 
-import java.util.Comparator;
-import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.ByteWriter;
-import tideline.clock.Rank;
 import tideline.clock.Tag;
-import tideline.record.Byline;
-import tideline.record.Field;
-import tideline.record.Merged.Conflict;
-import tideline.record.Origin;
 
 /**
- * What is left of the fields that one write set. Sorts highest rank first.
+ * What is left of the fields that one write set. Sorts highest stamp first.
  *
- * <pre>kind (1) | stamp (8) | clock (8) | tick | size of names | size of values | [author] | names | values</pre>
+ * <pre>kind (1) | stamp (8) | clock (8) | tick | size of names | size of values | names | values</pre>
  *
  * Names lie together so that two writes to the same fields are recognised by one comparison.
- *
- * @param author its {@link Byline}, or none, which takes no bytes
  */
-public record RecordVersion(
-        int kind, long stamp, long clock, long tick, EntrySlice author, EntrySlice names, EntrySlice values)
+public record RecordVersion(int kind, long stamp, long clock, long tick, EntrySlice names, EntrySlice values)
         implements RecordEntry, Comparable<RecordVersion> {
     public static final int KEEP = 0;
 
@@ -30,16 +20,8 @@ public record RecordVersion(
     /** A {@code latest} put or delete, which hides everything older in the record. */
     public static final int LATEST_WHOLE = 2;
 
-    /** Added to the kind, where that is stored, if an author follows the sizes. The store has a use of its own for kind 4. */
-    public static final int HAS_AUTHOR = 8;
-
     /** The value of a claim that the record exists. */
     public static final EntrySlice EXISTS = EntrySlice.of("true");
-
-    /** A copy stands above an original of its own rank, which might otherwise go on hiding it once removed. */
-    private static final Comparator<RecordVersion> RISING = Comparator.comparing(RecordVersion::rank)
-            .thenComparing(RecordVersion::hasOrigin)
-            .thenComparing(RecordVersion::identity);
 
     public static void writeHead(
             int kind, long stamp, long clock, long tick, int namesSize, int valuesSize, ByteWriter out) {
@@ -48,17 +30,13 @@ public record RecordVersion(
     }
 
     public void writeTo(ByteWriter out) {
-        boolean hasAuthor = !author.isNone();
-        writeHead(hasAuthor ? kind | HAS_AUTHOR : kind, stamp, clock, tick, names.size(), values.size(), out);
-        if (hasAuthor) {
-            author.writeTo(out);
-        }
+        writeHead(kind, stamp, clock, tick, names.size(), values.size(), out);
         names.writeTo(out);
         values.writeTo(out);
     }
 
     public RecordVersion with(EntrySlice otherNames, EntrySlice otherValues) {
-        return new RecordVersion(kind, stamp, clock, tick, author, otherNames, otherValues);
+        return new RecordVersion(kind, stamp, clock, tick, otherNames, otherValues);
     }
 
     /** False only if it makes no claim that the record exists. A claim comes last, and its name is one zero byte. */
@@ -71,55 +49,14 @@ public record RecordVersion(
         return values.parts().stream().filter(value -> !value.isNone()).count();
     }
 
-    public @Nullable String byline() {
-        return author.isNone() ? null : author.text();
-    }
-
-    public @Nullable String authorName() {
-        return Byline.authorIn(byline());
-    }
-
-    @Override
-    public Rank rank() {
-        return Byline.rankOf(stamp, byline());
-    }
-
-    /** One of its values, as a conflict with the version that is shown in that field. */
-    public Conflict losingTo(RecordVersion winner, Field value) {
-        return new Conflict(value, tag(), stamp, authorName(), winner.tag(), winner.stamp, winner.authorName());
-    }
-
-    /** Of the write that brought it. */
     public Tag tag() {
         return new Tag(clock, tick);
-    }
-
-    public boolean hasOrigin() {
-        return !author.isNone() && author.bytes()[author.contentFrom()] == Byline.ORIGIN_MARK;
-    }
-
-    public @Nullable Origin origin() {
-        return hasOrigin() ? Byline.originIn(byline()) : null;
-    }
-
-    /** The tag that the merge rules know its plain values by. */
-    public Tag identity() {
-        return origin() instanceof Origin origin ? origin.identity() : tag();
-    }
-
-    /** The tag that a tombstone must reach to remove one of its cells. */
-    public Tag identityOf(EntrySlice name) {
-        return hasOrigin() && Origin.appliesTo(name.text()) ? identity() : tag();
     }
 
     @Override
     public int compareTo(RecordVersion other) {
         if (stamp != other.stamp) {
             return Long.compare(other.stamp, stamp);
-        }
-        int byByline = author.equals(other.author) ? 0 : RISING.compare(other, this);
-        if (byByline != 0) {
-            return byByline;
         }
         return clock != other.clock ? Long.compare(other.clock, clock) : Long.compare(other.tick, tick);
     }

@@ -6,7 +6,6 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tideline.base.budget.Thresholds;
 import tideline.clock.CachedCausalContext;
-import tideline.clock.Rank;
 import tideline.record.Key;
 import tideline.record.Merged;
 
@@ -28,12 +27,8 @@ public interface StoredRecord {
     /** Whether every entry came from these writes. If any other write to the record is held, it has changed nothing. */
     boolean isWithin(CachedCausalContext writes);
 
-    /** A write with a higher rank outranks all that is left here. */
-    Rank highestRank();
-
-    default long highestStamp() {
-        return highestRank().stamp();
-    }
+    /** A write with a higher stamp outranks all that is left here. */
+    long highestStamp();
 
     /** The entries, garbage included, in a form that serves for a record of any size. */
     List<EntrySource> sources();

@@ -26,7 +26,7 @@ public final class TombstoneSet {
                 add(tombstone, placesOfClocks, tombstone.clock());
             } else {
                 anyNamesField = true;
-                int field = slots.fields().numberOf(tombstone.cellName());
+                int field = slots.fields().numberOf(tombstone.field());
                 add(tombstone, placesOfSlots, slots.firstOf(tombstone.clock()) + field);
             }
         }

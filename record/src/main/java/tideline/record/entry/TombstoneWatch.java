@@ -1,7 +1,6 @@
 package tideline.record.entry;
 
 import java.util.List;
-import java.util.function.BiConsumer;
 import tideline.clock.Tag;
 import tideline.record.Replaced;
 
@@ -13,17 +12,6 @@ import tideline.record.Replaced;
 public final class TombstoneWatch {
     private volatile long clock;
     private long reachedTick;
-    private volatile BiConsumer<String, String> nameListener = (_, _) -> {};
-
-    /** All that comes from peers passes this watch, so it also tells of the fields that they write, by collection and name. */
-    public void reportNamesTo(BiConsumer<String, String> listener) {
-        nameListener = listener;
-    }
-
-    /** Before the value is shown. Only the parts of counters and sets must be reported. */
-    public void noteName(String collection, String name) {
-        nameListener.accept(collection, name);
-    }
 
     /** Before any peer can have heard of that clock. */
     public synchronized void watch(long writingClock) {

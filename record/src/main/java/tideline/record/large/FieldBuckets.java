@@ -58,7 +58,7 @@ public final class FieldBuckets {
         for (RecordEntry entry = entries.next(); entry != null && sizeBytes <= maxBytes; entry = entries.next()) {
             switch (entry) {
                 case Tombstone tombstone ->
-                    forEachWanting(tombstone.cellName(), firstBucket, bucket -> tombstone.writeTo(bucket.entries()));
+                    forEachWanting(tombstone.field(), firstBucket, bucket -> tombstone.writeTo(bucket.entries()));
                 case RecordVersion version when record.tombstones().hide(version) -> {}
                 case RecordVersion version -> deal(version, entries, firstBucket, open);
             }

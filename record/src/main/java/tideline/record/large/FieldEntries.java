@@ -6,7 +6,6 @@ import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import tideline.record.entry.EntryReducer;
 import tideline.record.entry.EntrySlice;
 import tideline.record.entry.RecordVersion;
@@ -54,14 +53,6 @@ public final class FieldEntries {
                 : cells.stream().filter(StoredCell::hasValue).toList();
     }
 
-    /** Once reduced, the {@code latest} write that hides all older ones, whether or not it has left a value. */
-    @Nullable
-    RecordVersion newestLatest() {
-        return cells.isEmpty() || cells.getLast().head().kind() == RecordVersion.KEEP
-                ? null
-                : cells.getLast().head();
-    }
-
     void add(StoredCell cell) {
         cells.add(cell);
         grow(cell.heapBytes());
@@ -69,11 +60,7 @@ public final class FieldEntries {
 
     void add(Tombstone tombstone, long number) {
         Tombstone sharingName = new Tombstone(
-                tombstone.clock(),
-                tombstone.tick(),
-                tombstone.removerClock(),
-                tombstone.removerTick(),
-                name.isNone() ? tombstone.field() : name);
+                tombstone.clock(), tombstone.tick(), tombstone.removerClock(), tombstone.removerTick(), name);
         tombstones.add(new StoredTombstone(sharingName, number));
         grow(TOMBSTONE_BYTES);
     }
@@ -81,7 +68,7 @@ public final class FieldEntries {
     void reduce() {
         List<Tombstone> aimed = new ArrayList<>(0);
         tombstones.forEach(stored -> aimed.add(stored.tombstone()));
-        cells.forEach(cell -> addTombstoneOf(cell.head().identityOf(name).clock(), aimed));
+        cells.forEach(cell -> addTombstoneOf(cell.head().clock(), aimed));
         tombstones.forEach(stored -> addTombstoneOf(stored.tombstone().clock(), aimed));
         if (aimed.isEmpty() && cells.size() <= 1) {
             return;

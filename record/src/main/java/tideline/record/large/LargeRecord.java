@@ -6,11 +6,11 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tideline.base.budget.HeapShare;
 import tideline.clock.CachedCausalContext;
-import tideline.clock.Rank;
 import tideline.record.Key;
 import tideline.record.Merged;
 import tideline.record.entry.EntrySource;
 import tideline.record.entry.RecordEntry;
+import tideline.record.entry.RecordVersion;
 import tideline.record.entry.StoredRecord;
 import tideline.record.entry.Tombstone;
 
@@ -77,11 +77,11 @@ public final class LargeRecord implements StoredRecord {
     }
 
     @Override
-    public Rank highestRank() {
-        Rank highest = Rank.LOWEST;
+    public long highestStamp() {
+        long highest = 0;
         EntryStream entries = entries();
         for (RecordEntry entry = entries.next(); entry != null; entry = entries.next()) {
-            highest = highest.max(entry.rank());
+            highest = entry instanceof RecordVersion version ? Math.max(highest, version.stamp()) : highest;
         }
         return highest;
     }

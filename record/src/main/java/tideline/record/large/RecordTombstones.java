@@ -4,7 +4,6 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import tideline.clock.Tag;
 import tideline.record.entry.EntrySlice;
 import tideline.record.entry.RecordEntry;
 import tideline.record.entry.RecordVersion;
@@ -33,11 +32,9 @@ public final class RecordTombstones {
     /** Whether nothing is left of a version. */
     public boolean hide(RecordVersion version) {
         return (newestWhole != null && version.compareTo(newestWhole) > 0)
-                || (version.kind() == RecordVersion.KEEP && reach(version.tag()) && reach(version.identity()));
-    }
-
-    private boolean reach(Tag tag) {
-        return tombstoneOf(tag.clock()) instanceof Tombstone tombstone && tombstone.tick() >= tag.tick();
+                || (version.kind() == RecordVersion.KEEP
+                        && tombstoneOf(version.clock()) instanceof Tombstone tombstone
+                        && tombstone.tick() >= version.tick());
     }
 
     @Nullable

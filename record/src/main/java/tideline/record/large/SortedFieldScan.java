@@ -114,8 +114,8 @@ public final class SortedFieldScan {
     }
 
     private void addTombstone(Tombstone tombstone, long number) {
-        if (!tombstone.field().isNone() && belongs(tombstone.cellName())) {
-            FieldEntries field = fieldOf(tombstone.cellName());
+        if (!tombstone.field().isNone() && belongs(tombstone.field())) {
+            FieldEntries field = fieldOf(tombstone.field());
             long before = field.heapBytes();
             field.add(tombstone, number);
             grow(field.heapBytes() - before);

@@ -1,7 +1,5 @@
 package tideline.record.large;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import org.jspecify.annotations.Nullable;
 import tideline.record.entry.EntrySlice;
 import tideline.record.entry.EntrySource;
@@ -24,23 +22,6 @@ public record StoredCell(
         int size,
         byte @Nullable [] kept) {
     private static final int OBJECT_BYTES = 112;
-    private static final int SLICE_BYTES = 56;
-
-    /** For a value that was worked out, and is stored nowhere. */
-    static StoredCell of(RecordVersion head, String json) {
-        byte[] bytes = json.getBytes(UTF_8);
-        return new StoredCell(head, 0, 0, EntrySource.of(bytes, 0, bytes.length), 0, bytes.length, bytes);
-    }
-
-    /** It must have a value. */
-    public byte[] read() {
-        if (kept != null) {
-            return kept;
-        }
-        var reader = new SourceReader(source);
-        reader.seek(position);
-        return reader.raw(size);
-    }
 
     boolean hasValue() {
         return size >= 0;
@@ -56,8 +37,6 @@ public record StoredCell(
     }
 
     int heapBytes() {
-        int authorBytes =
-                head.author().isNone() ? 0 : SLICE_BYTES + head.author().size();
-        return OBJECT_BYTES + authorBytes + (kept == null ? 0 : kept.length);
+        return OBJECT_BYTES + (kept == null ? 0 : kept.length);
     }
 }

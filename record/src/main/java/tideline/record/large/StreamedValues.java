@@ -15,7 +15,6 @@ import tideline.record.Key;
 import tideline.record.Merged;
 import tideline.record.Merged.Conflict;
 import tideline.record.StreamedList;
-import tideline.record.entry.EntrySlice;
 import tideline.record.entry.RecordVersion;
 
 /** Iterates a {@link LargeRecord}'s body or its conflicts, fetching each value only when its turn comes. */
@@ -23,27 +22,12 @@ final class StreamedValues<T> implements Iterator<T> {
     /** The reader holds this much for as long as it has the record, where a sweep holds its window only in passing. */
     private static final long MAX_REMEMBERED_BYTES = 1 << 20;
 
-    private static final int FIELD_BYTES = 160;
-
-    /** @param values the one that is shown, and then its conflicts */
-    private record Values(EntrySlice name, List<StoredCell> values) {
-        static @Nullable Values of(@Nullable FieldGroup group) {
-            return group == null ? null : new Values(group.name(), group.values());
-        }
-
-        long heapBytes() {
-            return FIELD_BYTES
-                    + name.size()
-                    + values.stream().mapToLong(StoredCell::heapBytes).sum();
-        }
-    }
-
     private interface Element<T> {
         /** @param winner the version whose value is shown in that field */
         T of(Field field, RecordVersion version, RecordVersion winner);
     }
 
-    private final Supplier<@Nullable Values> fields;
+    private final Supplier<@Nullable FieldEntries> fields;
     private final UnaryOperator<List<StoredCell>> choice;
     private final Element<T> element;
     private final Queue<StoredCell> chosen = new ArrayDeque<>();
@@ -53,7 +37,7 @@ final class StreamedValues<T> implements Iterator<T> {
 
     /** @param choice picks among a field's values, which come highest stamp first */
     private StreamedValues(
-            Supplier<@Nullable Values> fields, UnaryOperator<List<StoredCell>> choice, Element<T> element) {
+            Supplier<@Nullable FieldEntries> fields, UnaryOperator<List<StoredCell>> choice, Element<T> element) {
         this.fields = fields;
         this.choice = choice;
         this.element = element;
@@ -67,10 +51,10 @@ final class StreamedValues<T> implements Iterator<T> {
         RecordVersion newest = null;
         long fields = 0;
         long conflicts = 0;
-        List<Values> remembered = new ArrayList<>();
+        List<FieldEntries> remembered = new ArrayList<>();
         long roomBytes = Math.min(MAX_REMEMBERED_BYTES, record.windowBytes());
-        Supplier<@Nullable Values> sweep = sweepOf(record);
-        for (Values field = sweep.get(); field != null; field = sweep.get()) {
+        SortedFieldScan sweep = new SortedFieldScan(record, _ -> true, GarbageMarks.IGNORED);
+        for (FieldEntries field = sweep.next(); field != null; field = sweep.next()) {
             List<StoredCell> values = field.values();
             for (StoredCell value : values) {
                 newest = newest == null || value.head().compareTo(newest) < 0 ? value.head() : newest;
@@ -87,38 +71,34 @@ final class StreamedValues<T> implements Iterator<T> {
         if (newest == null) {
             return null;
         }
-        Supplier<Supplier<@Nullable Values>> passes =
-                roomBytes >= 0 ? () -> new ArrayDeque<>(remembered)::poll : () -> sweepOf(record);
+        Supplier<Supplier<@Nullable FieldEntries>> passes = roomBytes >= 0
+                ? () -> new ArrayDeque<>(remembered)::poll
+                : () -> new SortedFieldScan(record, name -> !name.isNone(), GarbageMarks.IGNORED)::next;
         return new Merged(
                 key,
                 newest.tag(),
                 newest.stamp(),
-                newest.authorName(),
                 new StreamedList<>(fields, () -> body(passes.get())),
                 new StreamedList<>(conflicts, () -> conflicts(passes.get())));
     }
 
-    private static Supplier<@Nullable Values> sweepOf(LargeRecord record) {
-        var groups = new FieldGroups(record, _ -> true);
-        return () -> Values.of(groups.next());
-    }
-
-    private static Iterator<Field> body(Supplier<@Nullable Values> fields) {
+    private static Iterator<Field> body(Supplier<@Nullable FieldEntries> fields) {
         return new StreamedValues<>(fields, values -> values.subList(0, 1), (field, _, _) -> field);
     }
 
-    private static Iterator<Conflict> conflicts(Supplier<@Nullable Values> fields) {
+    private static Iterator<Conflict> conflicts(Supplier<@Nullable FieldEntries> fields) {
         return new StreamedValues<>(
                 fields,
                 values -> values.subList(1, values.size()),
-                (field, loser, winner) -> loser.losingTo(winner, field));
+                (field, loser, winner) ->
+                        new Conflict(field, loser.tag(), loser.stamp(), winner.tag(), winner.stamp()));
     }
 
     @Override
     public boolean hasNext() {
-        while (chosen.isEmpty() && fields.get() instanceof Values field) {
+        while (chosen.isEmpty() && fields.get() instanceof FieldEntries field) {
             List<StoredCell> values = field.values();
-            if (!values.isEmpty() && !field.name().isNone()) {
+            if (!values.isEmpty()) {
                 chosen.addAll(choice.apply(values));
                 name = field.name().text();
                 winner = values.getFirst().head();

@@ -60,16 +60,8 @@ public final class Entries {
         int kind = kindOf(write.op(), write.merge());
         Tag tag = write.tag();
         if (names.size() > 0 || kind == RecordVersion.LATEST_WHOLE) {
-            String byline = write.byline();
-            int storedKind = byline == null ? kind : kind | RecordVersion.HAS_AUTHOR;
-            RecordVersion.writeHead(
-                    storedKind, write.stamp(), tag.clock(), tag.tick(), names.size(), values.size(), out);
-            if (byline != null) {
-                EntrySlice.write(byline.getBytes(UTF_8), out);
-            }
+            RecordVersion.writeHead(kind, write.stamp(), tag.clock(), tag.tick(), names.size(), values.size(), out);
             out.raw(names.buffer(), 0, names.size()).raw(values.buffer(), 0, values.size());
-        } else if (!write.rank().substamps().isEmpty()) {
-            Tombstone.keeping(write.rank(), tag).writeTo(out);
         }
         appendTombstones(tag.clock(), tag.tick(), write.replaces(), out);
     }

@@ -26,7 +26,6 @@ import tideline.record.large.StoredCell;
  * <p>A value that the peer's reclaimed map covers has reached the peer. If the peer no longer has it, and nothing that
  * the peer sent explains why, then a tombstone that has since been reclaimed did away with it. One is made up in its place.
  * Its remover is the value's own tag, which the reclaimed map covers, so it is itself reclaimed at the next sweep.
- * A value that goes by an origin needs none, since its tombstones are never reclaimed, and the peer may have its twin instead.
  */
 public final class ImpliedTombstones {
     private ImpliedTombstones() {}
@@ -64,7 +63,7 @@ public final class ImpliedTombstones {
             if (!version.equals(copy)) {
                 Set<EntrySlice> stillThere = copy == null ? Set.of() : new HashSet<>(namesWithValues(copy));
                 namesWithValues(version).stream()
-                        .filter(name -> !stillThere.contains(name) && goesByTag(version, name))
+                        .filter(name -> !stillThere.contains(name))
                         .forEach(name -> out.accept(tombstoneOf(version.tag(), name)));
             }
         }
@@ -86,17 +85,11 @@ public final class ImpliedTombstones {
                     : Set.of();
             for (StoredCell cell : field.values()) {
                 Tag tag = cell.head().tag();
-                if (reclaimed.covers(tag.clock(), tag.tick())
-                        && !stillThere.contains(tag)
-                        && goesByTag(cell.head(), field.name())) {
+                if (reclaimed.covers(tag.clock(), tag.tick()) && !stillThere.contains(tag)) {
                     out.accept(tombstoneOf(tag, field.name()));
                 }
             }
         }
-    }
-
-    private static boolean goesByTag(RecordVersion version, EntrySlice name) {
-        return version.identityOf(name).equals(version.tag());
     }
 
     private static List<EntrySlice> namesWithValues(RecordVersion version) {

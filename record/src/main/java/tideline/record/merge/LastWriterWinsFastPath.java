@@ -18,6 +18,7 @@ final class LastWriterWinsFastPath {
         int newestFrom = offset;
         int newestSize = 0;
         long newestStamp = -1;
+        long newestClock = 0;
         int namesFrom = 0;
         int namesTo = 0;
         for (EntryScanner entry = new EntryScanner(bytes, offset, length); entry.next(); ) {
@@ -32,27 +33,16 @@ final class LastWriterWinsFastPath {
                     : !Arrays.equals(bytes, namesFrom, namesTo, bytes, names.from(), names.to())) {
                 return false;
             }
-            if (version.stamp() > newestStamp || (version.stamp() == newestStamp && isAbove(bytes, from, newestFrom))) {
+            if (version.stamp() > newestStamp || (version.stamp() == newestStamp && version.clock() > newestClock)) {
                 newestFrom = from;
                 newestSize = entry.end - from;
                 newestStamp = version.stamp();
-
+                newestClock = version.clock();
                 namesFrom = names.from();
                 namesTo = names.to();
             }
         }
         out.raw(bytes, newestFrom, newestSize);
         return true;
-    }
-
-    /** Whether the version at one offset sorts before that at another. */
-    private static boolean isAbove(byte[] bytes, int one, int other) {
-        return versionAt(bytes, one).compareTo(versionAt(bytes, other)) < 0;
-    }
-
-    private static RecordVersion versionAt(byte[] bytes, int from) {
-        var entry = new EntryScanner(bytes, from, bytes.length - from);
-        entry.next();
-        return entry.version();
     }
 }

@@ -11,8 +11,6 @@ import tideline.base.bytes.ByteWriter;
 import tideline.clock.CachedCausalContext;
 import tideline.clock.CausalContext;
 import tideline.clock.LongTable;
-import tideline.clock.Rank;
-import tideline.clock.Tag;
 import tideline.record.Field;
 import tideline.record.Key;
 import tideline.record.Merged;
@@ -28,8 +26,6 @@ import tideline.record.entry.Reduction;
 import tideline.record.entry.StoredRecord;
 import tideline.record.entry.Tombstone;
 import tideline.record.entry.TombstoneSet;
-import tideline.record.large.LargeRecord;
-import tideline.record.update.PartName;
 
 /**
  * What some writes to one record add up to. Merging is commutative, associative and idempotent.
@@ -90,9 +86,6 @@ public record RecordState(byte[] bytes) implements StoredRecord {
                 EntrySlice value = new EntrySlice(values.bytes(), from, EntrySlice.endOf(values.bytes(), from));
                 from = value.to();
                 if (field == shown.size()) {
-                    if (PartName.parse(fields.name(field)) != null) {
-                        return visibleWithParts(key);
-                    }
                     shown.add(null);
                 }
                 newest = newest == null && !value.isNone() ? version : newest;
@@ -112,22 +105,10 @@ public record RecordState(byte[] bytes) implements StoredRecord {
         return newest == null ? null : merged(key, newest, shown);
     }
 
-    /** Counters and sets are added up in one place, for records of every size. */
-    private @Nullable Merged visibleWithParts(Key key) {
-        return new LargeRecord(sources(), Long.MAX_VALUE).visible(key) instanceof Merged record
-                ? new Merged(
-                        key,
-                        record.tag(),
-                        record.stamp(),
-                        record.author(),
-                        List.copyOf(record.body()),
-                        List.copyOf(record.conflicts()))
-                : null;
-    }
-
     private record Shown(Field field, RecordVersion version, List<Conflict> losers) {
         void addLoser(byte[] json, RecordVersion loser) {
-            losers.add(loser.losingTo(version, new Field(field.name(), json)));
+            losers.add(new Conflict(
+                    new Field(field.name(), json), loser.tag(), loser.stamp(), version.tag(), version.stamp()));
         }
     }
 
@@ -145,7 +126,7 @@ public record RecordState(byte[] bytes) implements StoredRecord {
             body.add(each.field());
             conflicts.addAll(each.losers());
         }
-        return new Merged(key, newest.tag(), newest.stamp(), newest.authorName(), body, conflicts);
+        return new Merged(key, newest.tag(), newest.stamp(), body, conflicts);
     }
 
     @Override
@@ -159,13 +140,9 @@ public record RecordState(byte[] bytes) implements StoredRecord {
     }
 
     @Override
-    public Rank highestRank() {
+    public long highestStamp() {
         List<RecordVersion> left = survivors();
-        Rank highest = left.isEmpty() ? Rank.LOWEST : left.getFirst().rank();
-        for (var entry = new EntryScanner(bytes, 0, bytes.length); entry.next(); ) {
-            highest = entry.isTombstone() ? highest.max(entry.tombstone().rank()) : highest;
-        }
-        return highest;
+        return left.isEmpty() ? 0 : left.getFirst().stamp();
     }
 
     @Override
@@ -246,13 +223,7 @@ public record RecordState(byte[] bytes) implements StoredRecord {
     private TombstoneSet tombstonesAimedAt(List<RecordVersion> versions, int from) {
         // Counted down from the top, as the table keeps the highest of the values that it is given.
         LongTable oldestTicks = new LongTable(versions.size());
-        for (RecordVersion version : versions) {
-            oldestTicks.raise(version.clock(), Long.MAX_VALUE - version.tick());
-            if (version.hasOrigin()) {
-                Tag identity = version.identity();
-                oldestTicks.raise(identity.clock(), Long.MAX_VALUE - identity.tick());
-            }
-        }
+        versions.forEach(version -> oldestTicks.raise(version.clock(), Long.MAX_VALUE - version.tick()));
         List<Tombstone> tombstones = new ArrayList<>();
         for (EntryScanner entry = new EntryScanner(bytes, from, bytes.length - from); entry.next(); ) {
             if (entry.isTombstone() && entry.tick >= Long.MAX_VALUE - oldestTicks.get(entry.clock)) {

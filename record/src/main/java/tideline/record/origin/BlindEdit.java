@@ -3,6 +3,7 @@ package tideline.record.origin;
 import java.util.ArrayList;
 import java.util.List;
 import tideline.clock.CausalContext;
+import tideline.clock.Lineage;
 import tideline.clock.Tag;
 import tideline.record.Edit;
 import tideline.record.Key;
@@ -10,6 +11,7 @@ import tideline.record.Merge;
 import tideline.record.Op;
 import tideline.record.Replaced;
 import tideline.record.Write;
+import tideline.record.merge.RecordState;
 
 /**
  * The outline of a {@code keep} edit that was made while its replica lacked writes which it had held before some damage.
@@ -31,16 +33,16 @@ public record BlindEdit(Op op, Key key, List<Touch> fields, List<Tag> resolves) 
      */
     public static List<Write> writesOf(
             List<Edit> edits, Tag first, CausalContext needs, long highestStamp, long wallMillis) {
-        // Not even the batch's own earlier values are listed, since that list could stand for all of this clock's.
-        List<Write> made = WritePreparer.prepare(
-                edits, first, new StampChooser().outrankingAll(edits.size(), highestStamp, wallMillis), _ -> {});
+        List<Write> made = new WritePreparer(new Lineage(), "", _ -> RecordState.EMPTY)
+                .prepare(edits, first, highestStamp, wallMillis);
         List<Write> writes = new ArrayList<>();
         for (Write write : made) {
             List<Replaced> replaces = new ArrayList<>(write.replaces());
             edits.get(writes.size()).resolves().stream()
                     .filter(tag -> write.merge() == Merge.KEEP && tag.tick() > 0 && needs.covers(tag))
                     .forEach(tag -> replaces.add(new Replaced(tag, List.of(), false)));
-            writes.add(write.withReplaces(replaces));
+            writes.add(new Write(
+                    write.tag(), write.stamp(), write.op(), write.merge(), write.key(), write.fields(), replaces));
         }
         return writes;
     }

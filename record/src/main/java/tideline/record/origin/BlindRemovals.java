@@ -5,26 +5,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.stream.Gatherers;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
-import tideline.clock.Rank;
 import tideline.clock.Stamps;
 import tideline.clock.Tag;
-import tideline.record.Field;
 import tideline.record.Key;
 import tideline.record.Merge;
 import tideline.record.Op;
 import tideline.record.Replaced;
 import tideline.record.Write;
 import tideline.record.block.FittedWrites;
-import tideline.record.entry.EntrySource;
-import tideline.record.entry.RecordEntry;
-import tideline.record.entry.RecordVersion;
 import tideline.record.entry.StoredRecord;
-import tideline.record.entry.Tombstone;
-import tideline.record.large.EntryStream;
-import tideline.record.large.LargeRecord;
 import tideline.record.merge.RecordState;
 
 /**
@@ -36,9 +26,6 @@ import tideline.record.merge.RecordState;
  * values of its clock, which is why removals need a clock of their own.
  */
 public final class BlindRemovals {
-    /** In one write, so that it fits a block. */
-    private static final int MOST_MARKS = 10_000;
-
     private final Function<Key, ? extends StoredRecord> stored;
     private final Tag first;
     private final long wallMillis;
@@ -48,8 +35,6 @@ public final class BlindRemovals {
     private final Map<Key, RecordState> added = new HashMap<>();
 
     private long lastStamp;
-    private @Nullable Key lastKey;
-    private StoredRecord lastRecord = RecordState.EMPTY;
 
     /**
      * @param stored has all the needs of the blind writes, apart from those writes themselves
@@ -66,31 +51,13 @@ public final class BlindRemovals {
      * For each blind write, in order.
      *
      * @param former its needs, to which it is then added
-     * @param choosesShown see {@link OwedRemovals#in}, as for the next
+     * @param choosesShown see {@link OwedRemovals#in}
      */
-    public void add(Write blind, FormerWrites former, boolean choosesShown, @Nullable FieldHistory history) {
-
-        StoredRecord before = withAdded(blind.key());
-        List<Field> marks =
-                (history == null ? new TotalsHistory() : history.totals()).marksOwedBy(blind, before, former);
+    public void add(Write blind, FormerWrites former, boolean choosesShown) {
         if (blind.merge() == Merge.KEEP) {
             var owed = new OwedRemovals();
-            owed.add(BlindEdit.of(blind), blind.rank());
-            owed.noteMadeAs(blind.identity());
-            add(blind.key(), owed, former, choosesShown, history);
-        } else {
-            var hidden = new ValuesWithOrigins();
-            hidden.expect(blind.fields());
-            hidden.read(before, former::include);
-            former.noteRemovalClock(first.clock());
-            remove(blind.key(), new OwedRemovals.Removal(hidden.hiddenBy(blind.op(), blind.fields()), false));
-        }
-        for (List<Field> some :
-                marks.stream().gather(Gatherers.windowFixed(MOST_MARKS)).toList()) {
-            // They outrank the write, since a latest put would hide them otherwise.
-            Rank rank = withAdded(blind.key()).highestRank().max(blind.rank()).plus(1);
-            removals.add(new Write(nextTag(), 0, Op.PATCH, Merge.KEEP, blind.key(), some, List.of()).withRank(rank));
-            note(removals.getLast());
+            owed.add(BlindEdit.of(blind), blind.stamp());
+            add(blind.key(), owed, former, choosesShown);
         }
         pass(blind, former);
     }
@@ -101,30 +68,19 @@ public final class BlindRemovals {
         former.add(write.tag());
     }
 
-    /** Without the writes that have been added here. */
-    public StoredRecord stored(Key key) {
-        if (!key.equals(lastKey)) {
-            lastRecord = stored.apply(key);
-            lastKey = key;
-        }
-        return lastRecord;
-    }
-
-    public void note(Write write) {
+    private void note(Write write) {
         added.merge(
                 write.key(),
                 RecordState.of(write),
                 (before, more) -> before.merge(more).reduced());
     }
 
-    public void add(
-            Key key, OwedRemovals owed, FormerWrites former, boolean choosesShown, @Nullable FieldHistory history) {
-        former.noteRemovalClock(first.clock());
-        StoredRecord record = stored(key);
+    public void add(Key key, OwedRemovals owed, FormerWrites former, boolean choosesShown) {
+        StoredRecord record = stored.apply(key);
         if (!(added.get(key) instanceof RecordState more)) {
-            remove(key, owed.in(record, former, choosesShown, history));
+            remove(key, owed.in(record, former, choosesShown));
         } else if (record instanceof RecordState small) {
-            remove(key, owed.in(small.merge(more), former, choosesShown, history));
+            remove(key, owed.in(small.merge(more), former, choosesShown));
         } else {
             // A large record cannot be merged on the heap, and neither part alone says which value is shown.
             OwedRemovals.Removal old = owed.in(record, former, false);
@@ -147,38 +103,15 @@ public final class BlindRemovals {
             return;
         }
         for (List<Replaced> share : FittedWrites.sharesOf(removal.replaces())) {
-            Tag tag = nextTag();
+            var tag = new Tag(first.clock(), first.tick() + removals.size());
             List<Replaced> replaces = new ArrayList<>(share);
             if (!removal.isGone()) {
-                replaces.add(
-                        hasMarksIn(key)
-                                ? new Replaced(tag, List.of(Tombstone.CLAIM), false)
-                                : new Replaced(tag, List.of(), true));
+                replaces.add(new Replaced(tag, List.of(), true));
             }
             lastStamp = Stamps.next(lastStamp, wallMillis);
             Op op = removal.isGone() ? Op.DELETE : Op.PATCH;
             removals.add(new Write(tag, lastStamp, op, Merge.KEEP, key, List.of(), replaces));
             note(removals.getLast());
         }
-    }
-
-    private Tag nextTag() {
-        return new Tag(first.clock(), first.tick() + removals.size());
-    }
-
-    public LargeRecord withAdded(Key key) {
-        List<EntrySource> sources = new ArrayList<>(stored(key).sources());
-        sources.addAll(added.getOrDefault(key, RecordState.EMPTY).sources());
-        return new LargeRecord(sources);
-    }
-
-    /** Whether this clock has cancelled increments there. Its marks must stay when a removal takes back its claim. */
-    private boolean hasMarksIn(Key key) {
-        for (EntryStream entries = withAdded(key).entries(); entries.next() instanceof RecordEntry entry; ) {
-            if (entry instanceof RecordVersion version && version.clock() == first.clock() && !version.mayClaim()) {
-                return true;
-            }
-        }
-        return false;
     }
 }

@@ -17,7 +17,6 @@ import tideline.record.Edit;
 import tideline.record.Field;
 import tideline.record.Merge;
 import tideline.record.Op;
-import tideline.record.Origin;
 import tideline.record.entry.EntrySlice;
 import tideline.record.entry.FieldNumbers;
 import tideline.record.entry.RecordVersion;
@@ -25,12 +24,10 @@ import tideline.record.large.FieldEntries;
 import tideline.record.large.SortedFieldScan;
 import tideline.record.large.StoredCell;
 import tideline.record.merge.RecordState;
-import tideline.record.update.PartName;
 
 /**
  * Whose values stand in each field of one record, as its origin makes one write after another. Each new write outranks
- * all that is here, so an edit costs only as much as the fields that it touches. It knows each value by its
- * {@linkplain RecordVersion#identityOf identity}.
+ * all that is here, so an edit costs only as much as the fields that it touches.
  */
 public final class LiveValueIndex {
     // Roughly what the collections below take for each.
@@ -52,9 +49,6 @@ public final class LiveValueIndex {
     /** How many values each write has left. */
     private final NavigableMap<Tag, Integer> valueCounts = new TreeMap<>();
 
-    /** Of the writes that have origins, by the tags that readers see. */
-    private final Map<Tag, Tag> identities = new TreeMap<>();
-
     private long fieldBytes = FIELD_BYTES;
 
     private @Nullable UnreadFields unread;
@@ -71,11 +65,7 @@ public final class LiveValueIndex {
                 if (field == rivals.size()) {
                     rivals.add(new ArrayList<>(2));
                 }
-                if (values[from] != 0 && version.hasOrigin()) {
-                    Tag identity = identityOf(version, fields.name(field));
-                    rivals.get(field).add(identity);
-                    valueCounts.merge(identity, 1, Integer::sum);
-                } else if (values[from] != 0) {
+                if (values[from] != 0) {
                     rivals.get(field).add(tag);
                     count++;
                 }
@@ -91,7 +81,7 @@ public final class LiveValueIndex {
                 fieldBytes += FIELD_BYTES + fields.name(field).size();
             }
         }
-        own = writtenBy(writer, lineage);
+        own = lineage.writtenBy(writer, List.copyOf(valueCounts.keySet()));
     }
 
     LiveValueIndex(UnreadFields unread, Lineage lineage, String writer, ReplacedBudget budget) {
@@ -102,10 +92,10 @@ public final class LiveValueIndex {
             // A first value costs no more than the edit that named its field.
             budget.spend((long) CONFLICT_BYTES * Math.max(0, values.size() - 1));
             for (StoredCell value : values.reversed()) {
-                add(List.of(field.name()), identityOf(value.head(), field.name()));
+                add(List.of(field.name()), shared(value.head().tag()));
             }
         }
-        own = writtenBy(writer, lineage);
+        own = lineage.writtenBy(writer, List.copyOf(valueCounts.keySet()));
     }
 
     /** Whether it knows every field, and so is good for later edits too. */
@@ -115,7 +105,7 @@ public final class LiveValueIndex {
 
     /** About how much memory it takes. It keeps no values, nor anything else of the state that it was made from. */
     public long sizeBytes() {
-        return fieldBytes + (long) WRITE_BYTES * (valueCounts.size() + identities.size());
+        return fieldBytes + (long) WRITE_BYTES * valueCounts.size();
     }
 
     /** Takes in an edit, and adds what its write must say that it replaces. */
@@ -125,16 +115,13 @@ public final class LiveValueIndex {
         boolean claimsExistence =
                 edit.op() != Op.DELETE && edit.fields().stream().allMatch(field -> field.json() == null);
         List<Loss> lost = new ArrayList<>();
-        Set<Tag> resolves = identitiesOf(edit.resolves());
-        Set<Tag> keeps = edit.origin() == null ? Set.of() : identitiesOf(edit.keeps());
+        Set<Tag> resolves = new HashSet<>(edit.resolves());
         own.removeIf(earlier -> earlier.clock() == tag.clock() || !valueCounts.containsKey(earlier));
         resolves.addAll(own);
-        Tag identity = edit.origin() instanceof Origin origin ? origin.identity() : tag;
-        Predicate<EntrySlice> isNamed = name -> edit.origin() != null && Origin.appliesTo(name.text());
         for (EntrySlice name : List.copyOf(edit.op() == Op.PATCH ? fields.keySet() : byField.keySet())) {
             Field field = fields.get(name);
             if (edit.merge() == Merge.KEEP && field != null && field.json() != null) {
-                overwrite(name, tag.clock(), isNamed.test(name), resolves, keeps, lost);
+                overwrite(name, tag.clock(), resolves, lost);
             } else if (!name.isNone() || edit.op() == Op.DELETE || edit.merge() == Merge.LATEST) {
                 noteLoss(remove(name, _ -> true), name, lost);
             }
@@ -143,48 +130,36 @@ public final class LiveValueIndex {
             replaceClaims(lost);
         }
         if (claimsExistence) {
-            remove(EntrySlice.NONE, claim -> claim.clock() == identity.clock());
-            add(List.of(EntrySlice.NONE), identity);
+            remove(EntrySlice.NONE, claim -> claim.clock() == tag.clock());
+            add(List.of(EntrySlice.NONE), tag);
         }
         fields.values().removeIf(field -> field.json() == null);
-        if (edit.origin() != null) {
-            add(fields.keySet().stream().filter(isNamed).toList(), identity);
-            fields.keySet().removeIf(isNamed);
-            identities.values().removeIf(earlier -> !valueCounts.containsKey(earlier));
-            identities.put(tag, identity);
-            own.add(identity);
-        }
         add(fields.keySet(), tag);
         UnreadFields removed = edit.op() == Op.PATCH ? null : unread;
         unread = edit.op() == Op.PATCH ? unread : null;
         if (edit.merge() == Merge.KEEP && (!lost.isEmpty() || removed != null)) {
-            addShortestForm(lost, removed, edit.op(), tag, out);
+            addShortestForm(lost, removed, tag, out);
         }
     }
 
     /** A value replaces the one shown, its own clock's, and those that it resolves, as it does its writer's. */
-    private void overwrite(
-            EntrySlice name, long ownClock, boolean isNamed, Set<Tag> resolves, Set<Tag> keeps, List<Loss> losses) {
+    private void overwrite(EntrySlice name, long ownClock, Set<Tag> resolves, List<Loss> losses) {
         List<Tag> rivals = byField.get(name);
         if (rivals == null) {
             return;
         }
         Tag shown = rivals.getLast();
-        // A part's new value has taken all its rivals into account.
-        boolean isPart = rivals.size() > 1 && PartName.parse(name) != null;
-        if (shown.clock() == ownClock && resolves.isEmpty() && !isPart && !isNamed) {
+        if (shown.clock() == ownClock && resolves.isEmpty()) {
             // A writer mostly overwrites its own value, and then thousands of conflicts need no looking at.
             rivals.removeLast();
             forgetValue(shown);
             return;
         }
-        Predicate<Tag> goes = rival -> isPart
-                || rival.equals(shown)
-                || rival.clock() == ownClock
-                || (!resolves.isEmpty() && resolves.contains(rival));
-        List<Tag> lost = remove(name, isNamed ? goes.and(rival -> !keeps.contains(rival)) : goes);
+        Predicate<Tag> goes = rival ->
+                rival.equals(shown) || rival.clock() == ownClock || (!resolves.isEmpty() && resolves.contains(rival));
+        List<Tag> lost = remove(name, goes);
         // A clock's next value replaces its last, so there is no need to say so.
-        lost.removeIf(each -> each.clock() == ownClock && !isNamed);
+        lost.removeIf(each -> each.clock() == ownClock);
         noteLoss(lost, name, losses);
     }
 
@@ -210,15 +185,9 @@ public final class LiveValueIndex {
                 losses);
     }
 
-    private void addShortestForm(List<Loss> lost, @Nullable UnreadFields removed, Op op, Tag by, Replacements out) {
-        // A lasting clock may have values in other fields that have yet to come, since no map says how much of it is
-        // held.
-        ReplacedValues losses = new ReplacedValues(
-                tag -> unread != null
-                        || (op == Op.PATCH && Origin.isLasting(tag.clock()))
-                        || isSameClock(valueCounts.floorKey(tag), tag),
-                by,
-                out);
+    private void addShortestForm(List<Loss> lost, @Nullable UnreadFields removed, Tag by, Replacements out) {
+        ReplacedValues losses =
+                new ReplacedValues(tag -> unread != null || isSameClock(valueCounts.floorKey(tag), tag), by, out);
         lost.forEach(loss -> loss.tags().forEach(tag -> losses.add(tag, loss.name())));
         if (removed != null) {
             removed.addTo(losses);
@@ -227,27 +196,8 @@ public final class LiveValueIndex {
     }
 
     /** One object for all of a write's values, of which there may be millions. */
-    private Tag identityOf(RecordVersion version, EntrySlice name) {
-        Tag tag = version.identityOf(name);
-        if (!tag.equals(version.tag())) {
-            identities.put(version.tag(), tag);
-        }
+    private Tag shared(Tag tag) {
         return valueCounts.floorKey(tag) instanceof Tag known && known.equals(tag) ? known : tag;
-    }
-
-    private Set<Tag> identitiesOf(List<Tag> shown) {
-        Set<Tag> tags = new HashSet<>();
-        shown.forEach(tag -> tags.add(identities.getOrDefault(tag, tag)));
-        return tags;
-    }
-
-    private List<Tag> writtenBy(String writer, Lineage lineage) {
-        List<Tag> tags = lineage.writtenBy(writer, List.copyOf(valueCounts.keySet()));
-        if (!identities.isEmpty()) {
-            lineage.writtenBy(writer, List.copyOf(identities.keySet()))
-                    .forEach(tag -> tags.add(identities.getOrDefault(tag, tag)));
-        }
-        return tags;
     }
 
     private static boolean isSameClock(@Nullable Tag one, Tag other) {

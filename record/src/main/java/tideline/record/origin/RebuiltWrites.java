@@ -59,7 +59,7 @@ public final class RebuiltWrites {
                 .toList();
     }
 
-    static Replaced replacedBy(Tombstone tombstone) {
+    private static Replaced replacedBy(Tombstone tombstone) {
         EntrySlice field = tombstone.field();
         return new Replaced(
                 new Tag(tombstone.clock(), tombstone.tick()),
@@ -82,6 +82,6 @@ public final class RebuiltWrites {
         }
         Op op = version.kind() == RecordVersion.LATEST_WHOLE ? Op.PUT : Op.PATCH;
         Merge merge = version.kind() == RecordVersion.KEEP ? Merge.KEEP : Merge.LATEST;
-        return new Write(tag, version.stamp(), op, merge, key, fields, parts.replaces, version.byline());
+        return new Write(tag, version.stamp(), op, merge, key, fields, parts.replaces);
     }
 }

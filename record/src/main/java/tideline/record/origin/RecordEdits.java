@@ -14,6 +14,7 @@ import tideline.record.Edit;
 import tideline.record.Key;
 import tideline.record.Merge;
 import tideline.record.Op;
+import tideline.record.Replaced;
 import tideline.record.Write;
 import tideline.record.entry.EntrySlice;
 import tideline.record.entry.EntrySource;
@@ -134,6 +135,10 @@ public final class RecordEdits {
         }
     }
 
+    static Write writeOf(Edit edit, Tag tag, long stamp, List<Replaced> replaces) {
+        return new Write(tag, stamp, edit.op(), edit.merge(), edit.key(), edit.fields(), replaces);
+    }
+
     private void take(List<Pending> part, LiveValueIndex liveValues) {
         part.forEach(each -> liveValues.take(each.edit(), each.tag(), out));
     }
@@ -142,7 +147,7 @@ public final class RecordEdits {
         List<EntrySource> sources = new ArrayList<>();
         var versions = new ByteWriter();
         for (Pending each : part) {
-            Entries.append(Write.of(each.edit(), each.tag(), each.stamp(), List.of()), versions);
+            Entries.append(writeOf(each.edit(), each.tag(), each.stamp(), List.of()), versions);
             sources.addAll(out.tombstonesOf(each.tag()));
         }
         sources.add(EntrySource.of(versions.toBytes(), 0, versions.size()));

@@ -4,76 +4,99 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Function;
 import tideline.clock.CausalContext;
-import tideline.clock.ClockMap;
-import tideline.clock.Lineage;
 import tideline.clock.Stamps;
 import tideline.clock.Tag;
 import tideline.record.Edit;
-import tideline.record.Key;
+import tideline.record.Field;
+import tideline.record.Merge;
+import tideline.record.Op;
+import tideline.record.Replaced;
 import tideline.record.Salvaged;
 import tideline.record.Write;
-import tideline.record.entry.StoredRecord;
 
-/** Makes {@linkplain WriteCopy copies} of the writes that {@link Salvaged} edits describe. */
+/** Makes writes of edits that are {@link Salvaged}. It reads no record. */
 public final class SalvagedCopies {
-    /** Those that only remove must come before their clock's values, and a clock's claims must have rising stamps. */
-    private static final Comparator<WriteCopy> ORDER = Comparator.comparing((WriteCopy copy) -> !copy.onlyRemoves())
-            .thenComparing(copy -> copy.original().rank());
+    /**
+     * A clock's claims that a record exists must have rising stamps. And a copy that only removes takes back its own claim,
+     * which would take all the earlier values of its clock too.
+     */
+    private static final Comparator<Edit> ORDER = Comparator.comparing(
+            SalvagedCopies::originalOf,
+            Comparator.comparing((Salvaged original) -> !original.onlyRemoves()).thenComparingLong(Salvaged::stamp));
 
-    private final Lineage lineage;
-    private final CausalContext held;
-    private final long highestStamp;
-    private final Function<Key, StoredRecord> store;
+    /** With fewer ids to choose from, two imports could take the same. */
+    private static final long LEAST_CHOICE = 1L << 40;
 
-    /** @param highestStamp of all that is held */
-    public SalvagedCopies(Lineage lineage, ClockMap held, long highestStamp, Function<Key, StoredRecord> store) {
-        this.lineage = lineage;
-        this.held = new CausalContext(lineage, held);
-        this.highestStamp = highestStamp;
-        this.store = store;
-    }
-
-    /** @param unused is taken if it will do */
-    public static long clockFor(List<Edit> edits, long unused) {
-        return WriteCopy.clockAbove(
-                edits.stream().map(edit -> copyOf(edit).original().tag()).toList(), unused);
-    }
+    private SalvagedCopies() {}
 
     /**
-     * An edit gets no write if its original is held, or has been copied already.
+     * An edit whose original is held gets no write.
      *
      * @param edits of which no two name the same field of a record, since a clock has one value there
      * @param clock one that has no other writes, and will get none
+     * @param highestStamp of all that is held
      */
-    public List<Write> of(List<Edit> edits, long clock, boolean allowsOrigins) {
-        List<WriteCopy> wanted = edits.stream()
-                .map(SalvagedCopies::copyOf)
-                .filter(copy -> !held.covers(copy.original().tag()))
-                .map(copy -> new WriteCopy(
-                        WriteCopy.asTwin(copy.original(), allowsOrigins && !copy.onlyRemoves()), copy.onlyRemoves()))
-                .toList();
-        var earlier = new EarlierCopies(wanted.stream().map(WriteCopy::original).toList(), store, lineage, held);
+    public static List<Write> of(List<Edit> edits, long clock, CausalContext held, long highestStamp) {
         List<Write> writes = new ArrayList<>();
-        wanted.stream()
-                .filter(copy -> !earlier.makeNeedless(copy))
-                .map(earlier::restOf)
-                .sorted(ORDER)
-                .forEachOrdered(copy -> writes.add(copy.as(new Tag(clock, writes.size() + 1), stampOf(copy))));
+        for (Edit edit : edits.stream().sorted(ORDER).toList()) {
+            Salvaged original = originalOf(edit);
+            if (held.covers(original.tag())) {
+                continue;
+            }
+            var tag = new Tag(clock, writes.size() + 1);
+            List<Replaced> replaces = heldPartOf(replacedBy(edit), held);
+            if (original.onlyRemoves() && edit.op() != Op.DELETE) {
+                replaces.add(new Replaced(tag, List.of(), true));
+            }
+            // Peers refuse a stamp that leaps into the reserve.
+            long stamp = Stamps.isReserved(original.stamp())
+                    ? Math.min(original.stamp(), Stamps.next(highestStamp, Long.MAX_VALUE))
+                    : original.stamp();
+            writes.add(new Write(tag, stamp, edit.op(), edit.merge(), edit.key(), edit.fields(), replaces));
+        }
         return writes;
     }
 
-    /** Peers refuse a stamp that leaps into the reserve. */
-    private long stampOf(WriteCopy copy) {
-        long stamp = copy.original().stamp();
-        return Stamps.isReserved(stamp) ? Math.min(stamp, Stamps.next(highestStamp, Long.MAX_VALUE)) : stamp;
+    /**
+     * A clock for the copies. Of two writes with one stamp the one with the higher clock wins. So should an original arrive, its
+     * copy is still the value that is shown, and that a later write replaces. A {@code latest} copy hides it for good.
+     *
+     * @param unused is taken if it will do
+     */
+    public static long clockFor(List<Edit> edits, long unused) {
+        long highest = edits.stream()
+                .mapToLong(edit -> originalOf(edit).tag().clock())
+                .filter(clock -> clock < Long.MAX_VALUE - LEAST_CHOICE)
+                .max()
+                .orElse(Long.MIN_VALUE);
+        return unused > highest ? unused : highest + 1 + Long.remainderUnsigned(unused, Long.MAX_VALUE - highest);
     }
 
-    private static WriteCopy copyOf(Edit edit) {
-        Salvaged original = Objects.requireNonNull(edit.salvaged());
-        return new WriteCopy(
-                Write.of(edit.withOrigin(original.origin()), original.tag(), original.rank(), original.replaces()),
-                original.onlyRemoves());
+    /** What the original named, and also the original itself, with the earlier values of its clock that it replaced unasked. */
+    public static List<Replaced> replacedBy(Edit edit) {
+        Salvaged original = originalOf(edit);
+        List<Replaced> replaces = new ArrayList<>(original.replaces());
+        if (edit.merge() == Merge.KEEP && !edit.fields().isEmpty()) {
+            replaces.add(new Replaced(
+                    original.tag(), edit.fields().stream().map(Field::name).toList(), false));
+        }
+        return replaces;
+    }
+
+    /** A tombstone that came before its value could be reclaimed at some replicas and not at others by the time that came. */
+    public static List<Replaced> heldPartOf(List<Replaced> replaces, CausalContext held) {
+        List<Replaced> part = new ArrayList<>();
+        for (Replaced entry : replaces) {
+            long tick = Math.min(entry.tag().tick(), held.tickOf(entry.tag().clock()));
+            if (tick > 0) {
+                part.add(new Replaced(new Tag(entry.tag().clock(), tick), entry.fields(), entry.presence()));
+            }
+        }
+        return part;
+    }
+
+    private static Salvaged originalOf(Edit edit) {
+        return Objects.requireNonNull(edit.salvaged());
     }
 }

@@ -1,10 +1,8 @@
 package tideline.record.origin;
 
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.function.Function;
-import tideline.clock.Rank;
+import java.util.function.ToLongFunction;
+import tideline.clock.LongTable;
 import tideline.clock.Stamps;
 import tideline.clock.WallTime;
 import tideline.record.Edit;
@@ -27,46 +25,49 @@ public final class StampChooser {
      * Those others, by a hash of the key. The merge rules need a clock's stamps to rise within a record, and the record
      * itself forgets a value once that is deleted.
      */
-    private final Map<Long, Rank> givenAhead = new HashMap<>();
+    private LongTable givenAhead = new LongTable(0);
+
+    private int remembered;
 
     /** Whether it remembers all that it should, so that the writer had better open another clock. */
     public boolean isSpent() {
-        return givenAhead.size() >= MOST_REMEMBERED;
+        return remembered >= MOST_REMEMBERED;
     }
 
     public StampChooser copy() {
         var copy = new StampChooser();
         copy.last = last;
-        copy.givenAhead.putAll(givenAhead);
+        copy.givenAhead = givenAhead.copy();
+        copy.remembered = remembered;
         return copy;
     }
 
     /** @param highestStamp of all the writes that are held */
-    public Rank[] outrankingAll(int edits, long highestStamp, long wallMillis) {
-        var ranks = new Rank[edits];
+    public long[] outrankingAll(int edits, long highestStamp, long wallMillis) {
+        long[] stamps = new long[edits];
         for (int i = 0; i < edits; i++) {
-            ranks[i] = Rank.of(Stamps.next(i == 0 ? highestStamp : ranks[i - 1].stamp(), wallMillis));
-            last = Math.max(last, ranks[i].stamp());
+            stamps[i] = Stamps.next(i == 0 ? highestStamp : stamps[i - 1], wallMillis);
+            last = Math.max(last, stamps[i]);
         }
-        return ranks;
+        return stamps;
     }
 
-    /** @param highestIn the highest rank of a record as it is held */
-    public Rank[] outrankingEach(List<Edit> edits, Function<Key, Rank> highestIn, WallTime now) {
-        var ranks = new Rank[edits.size()];
-        for (int i = 0; i < ranks.length; i++) {
+    /** @param highestIn the highest stamp of a record as it is held */
+    public long[] outrankingEach(List<Edit> edits, ToLongFunction<Key> highestIn, WallTime now) {
+        long[] stamps = new long[edits.size()];
+        for (int i = 0; i < stamps.length; i++) {
             Key key = edits.get(i).key();
             long hash = hashOf(key);
-            Rank held = highestIn.apply(key).max(givenAhead.getOrDefault(hash, Rank.LOWEST));
-            if (held.stamp() > last && now.isBehind(held.stamp())) {
-                ranks[i] = held.next(now);
-                givenAhead.put(hash, ranks[i]);
+            long held = Math.max(highestIn.applyAsLong(key), givenAhead.get(hash));
+            if (held > last && now.isFarBehind(held)) {
+                stamps[i] = Stamps.nextAfterFarAhead(held, now);
+                remembered += givenAhead.raise(hash, stamps[i]) == 0 ? 1 : 0;
             } else {
-                last = Stamps.next(Math.max(last, held.stamp()), now.millis());
-                ranks[i] = Rank.of(last);
+                stamps[i] = Stamps.next(Math.max(last, held), now.millis());
+                last = stamps[i];
             }
         }
-        return ranks;
+        return stamps;
     }
 
     /** FNV-1a. Short ids often share a {@code hashCode}, and one would then follow the other's stamp. */

@@ -37,10 +37,10 @@ record UnreadFields(LargeRecord record, Set<EntrySlice> indexed) {
         for (RecordEntry entry = entries.next(); entry != null; entry = entries.next()) {
             if (entry instanceof RecordVersion version
                     && !record.tombstones().hide(version)
-                    && (version.hasOrigin() || !losses.addWhole(version.tag()))) {
+                    && !losses.addWhole(version.tag())) {
                 for (EntrySlice name : version.names().parts()) {
                     if (!indexed.contains(name)) {
-                        losses.add(version.identityOf(name), name);
+                        losses.add(version.tag(), name);
                     }
                 }
             }

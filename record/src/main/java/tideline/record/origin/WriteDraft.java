@@ -9,7 +9,6 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tideline.base.budget.HeapShare;
-import tideline.clock.Rank;
 import tideline.clock.Tag;
 import tideline.record.Edit;
 import tideline.record.Replaced;
@@ -73,7 +72,7 @@ public final class WriteDraft {
      *
      * @param stamps one for each of the {@link #copies}
      */
-    public List<Tag> write(long firstTick, Rank[] stamps, Consumer<Write> out) {
+    public List<Tag> write(long firstTick, long[] stamps, Consumer<Write> out) {
         List<Tag> tags = new ArrayList<>(edits.size());
         for (int i = 0, made = 0; i < edits.size(); i++) {
             List<EntrySource> own = shares.get(i);
@@ -81,7 +80,7 @@ public final class WriteDraft {
                 List<Replaced> share = own.isEmpty()
                         ? List.of()
                         : renumbered(ReplacedEntries.listOf(own.get(copy).toBytes()), tags);
-                out.accept(Write.of(edits.get(i), new Tag(clock, firstTick + made), stamps[made], share));
+                out.accept(RecordEdits.writeOf(edits.get(i), new Tag(clock, firstTick + made), stamps[made], share));
             }
             tags.add(new Tag(clock, firstTick + made - 1));
         }

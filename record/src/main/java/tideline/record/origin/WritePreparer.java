@@ -8,7 +8,6 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import tideline.base.budget.HeapShare;
 import tideline.clock.Lineage;
-import tideline.clock.Rank;
 import tideline.clock.Tag;
 import tideline.record.Edit;
 import tideline.record.Key;
@@ -40,7 +39,7 @@ public final class WritePreparer {
     }
 
     /** With stamps that have been chosen already. */
-    public List<Write> prepare(List<Edit> edits, Tag first, Rank[] stamps) {
+    public List<Write> prepare(List<Edit> edits, Tag first, long[] stamps) {
         return prepare(edits, first, stamps, records -> records.forEach(this::lookUp));
     }
 
@@ -50,8 +49,8 @@ public final class WritePreparer {
      * @param lookUp must {@link RecordEdits#takeInto take} each record's edits into its index, in any order and on
      *     any threads. No index is needed after that, so a batch's are never all in memory at once.
      */
-    public static List<Write> prepare(List<Edit> edits, Tag first, Rank[] stamps, Consumer<List<RecordEdits>> lookUp) {
-        long highestStamp = Arrays.stream(stamps).mapToLong(Rank::stamp).max().orElse(0);
+    public static List<Write> prepare(List<Edit> edits, Tag first, long[] stamps, Consumer<List<RecordEdits>> lookUp) {
+        long highestStamp = Arrays.stream(stamps).max().orElse(0);
         return prepare(edits, first, highestStamp, HeapShare.REPLACED.bytes(), lookUp, () -> stamps);
     }
 
@@ -65,14 +64,14 @@ public final class WritePreparer {
             long highestStamp,
             long maxBytes,
             Consumer<List<RecordEdits>> lookUp,
-            Supplier<Rank[]> stamps) {
+            Supplier<long[]> stamps) {
         var replaced = new HeapReplacements(first, edits.size(), maxBytes);
         lookUp.accept(RecordEdits.of(edits, first, highestStamp, replaced));
-        Rank[] chosen = stamps.get();
+        long[] chosen = stamps.get();
         List<Write> writes = new ArrayList<>(edits.size());
         for (int i = 0; i < edits.size(); i++) {
             Tag tag = new Tag(first.clock(), first.tick() + i);
-            writes.add(Write.of(edits.get(i), tag, chosen[i], replaced.listOf(tag)));
+            writes.add(RecordEdits.writeOf(edits.get(i), tag, chosen[i], replaced.listOf(tag)));
         }
         return writes;
     }

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.Tag;
-import tideline.record.Byline;
 import tideline.record.Field;
 import tideline.record.Merge;
 import tideline.record.Op;
@@ -26,7 +25,7 @@ public record WriteRemains(Write write, @Nullable RecordVersion left, List<Recor
         return new WriteRemains(
                 write,
                 record.stream()
-                        .filter(version -> version.tag().equals(write.tag()) && version.stamp() == write.stamp())
+                        .filter(version -> version.tag().equals(write.tag()))
                         .findFirst()
                         .orElse(null),
                 record);
@@ -63,24 +62,14 @@ public record WriteRemains(Write write, @Nullable RecordVersion left, List<Recor
         }
         // Any write but a delete says that its record exists, and a latest delete hides all that is older.
         boolean isWhole = !isKeep && write.op() != Op.PATCH;
-        Write copy = write.withTag(tag).withReplaces(replaces);
         if (hasValue.containsValue(true)) {
-            return copy.withBody(isWhole ? Op.PUT : Op.PATCH, fields);
+            return new Write(
+                    tag, write.stamp(), isWhole ? Op.PUT : Op.PATCH, write.merge(), write.key(), fields, replaces);
+        } else if (isWhole
+                || record.stream().noneMatch(version -> cellsOf(version).containsValue(true))) {
+            return new Write(tag, write.stamp(), Op.DELETE, write.merge(), write.key(), List.of(), replaces);
         }
-        // A write that sets nothing has no twins.
-        copy = new Write(
-                tag,
-                copy.stamp(),
-                copy.op(),
-                copy.merge(),
-                copy.key(),
-                copy.fields(),
-                replaces,
-                Byline.of(null, copy.author(), copy.rank()));
-        if (isWhole || record.stream().noneMatch(version -> cellsOf(version).containsValue(true))) {
-            return copy.withBody(Op.DELETE, List.of());
-        }
-        return copy.withBody(Op.PATCH, fields);
+        return new Write(tag, write.stamp(), Op.PATCH, write.merge(), write.key(), fields, replaces);
     }
 
     /** A claim that the record exists can be removed only with all the earlier values of its clock. */

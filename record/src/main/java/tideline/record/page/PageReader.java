@@ -1,7 +1,5 @@
 package tideline.record.page;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.util.Arrays;
 import java.util.List;
 import tideline.base.bytes.ByteWriter;
@@ -13,7 +11,6 @@ import tideline.record.column.TextColumn;
 import tideline.record.entry.EntrySlice;
 import tideline.record.entry.RecordVersion;
 import tideline.record.entry.Tombstone;
-import tideline.record.update.PartName;
 
 /**
  * Gives back, one at a time, the rows that a {@link PageWriter} packed. It trusts nothing, and proves that every entry
@@ -22,19 +19,7 @@ import tideline.record.update.PartName;
 public final class PageReader {
     private static final int HEAP_BYTES_PER_ENTRY = 8;
 
-    private record Group(EntryShape shape, List<EntrySlice> names, List<TextColumn> columns, List<String> partNames) {
-        static Group of(EntryShape shape, List<TextColumn> columns) {
-            List<EntrySlice> names = shape.names().parts();
-            return new Group(
-                    shape,
-                    names,
-                    columns,
-                    names.stream()
-                            .filter(name -> PartName.parse(name) != null)
-                            .map(EntrySlice::text)
-                            .toList());
-        }
-    }
+    private record Group(EntryShape shape, List<EntrySlice> names, List<TextColumn> columns) {}
 
     private final PageContext context;
     private final ColumnReader in;
@@ -67,7 +52,7 @@ public final class PageReader {
             Arrays.stream(tags).forEach(part -> part.readFrom(in, entries));
             values = new ValueReader(in, shapes, countUses(shapes), clocks.size());
             groups = shapes.stream()
-                    .map(shape -> Group.of(shape, values.columnsOf(shape)))
+                    .map(shape -> new Group(shape, shape.names().parts(), values.columnsOf(shape)))
                     .toArray(Group[]::new);
             in.plain().expectEnd();
         }
@@ -94,9 +79,6 @@ public final class PageReader {
                 appendTombstones(group.names(), out);
             } else {
                 appendVersion(group.shape(), group.columns(), out);
-                if (!group.partNames().isEmpty()) {
-                    noteParts(key, group.partNames());
-                }
             }
         }
         return ColumnReader.length(key);
@@ -130,28 +112,18 @@ public final class PageReader {
         return uses;
     }
 
-    /** A row's key is its collection, a zero byte and its id. */
-    private void noteParts(long key, List<String> names) {
-        String collection =
-                new String(in.text(), ColumnReader.offset(key), ColumnReader.length(key), UTF_8).split("\0", 2)[0];
-        names.forEach(name -> context.watch().noteName(collection, name));
-    }
-
     private void appendVersion(EntryShape shape, List<TextColumn> columns, ByteWriter out) {
-        TagColumns own = tags[shape.kind() & ~RecordVersion.HAS_AUTHOR];
+        TagColumns own = tags[shape.kind()];
         own.takeStamped();
         MalformedException.unless(own.stamp >= 0 && own.stamp <= context.highestStamp(), "illegal stamp");
         int valuesSize = values.next(own.clock, own.stamp, columns);
         count(valuesSize);
-        int authors = shape.hasAuthor() ? 1 : 0;
-        valuesSize -= shape.hasAuthor() ? values.authorSize() : 0;
         long clock = claimedClock(own);
         if (context.wants(clock, own.tick)) {
             RecordVersion.writeHead(
                     shape.kind(), own.stamp, clock, own.tick, shape.names().size(), valuesSize, out);
-            values.writeTo(0, authors, out);
             shape.names().writeTo(out);
-            values.writeTo(authors, columns.size(), out);
+            values.writeTo(out);
         }
     }
 

@@ -11,7 +11,6 @@ import tideline.base.bytes.ByteWriter;
 import tideline.record.column.ColumnWriter;
 import tideline.record.entry.EntryScanner;
 import tideline.record.entry.EntrySlice;
-import tideline.record.entry.RecordVersion;
 import tideline.record.entry.Tombstone;
 
 /**
@@ -88,13 +87,9 @@ public final class PageWriter {
     private boolean addVersion(EntryScanner version) {
         int clock = clocks.numberOf(version.clock);
         tags[version.kind].putStamped(clock, version.tick, version.stamp);
-        int storedKind = version.hasAuthor() ? version.kind | RecordVersion.HAS_AUTHOR : version.kind;
-        Group group = groupOf(storedKind, version.bytes, version.namesFrom, version.valuesFrom);
+        Group group = groupOf(version.kind, version.bytes, version.namesFrom, version.valuesFrom);
         shapeNumbers.addLong(group.number());
         int valuesFrom = text.size();
-        if (version.hasAuthor()) {
-            text.raw(version.bytes, version.authorFrom, version.namesFrom - version.authorFrom);
-        }
         text.raw(version.bytes, version.valuesFrom, version.end - version.valuesFrom);
         values.add(
                 clock,

@@ -48,7 +48,7 @@ public final class FieldOutline {
             for (var entry = new EntryScanner(some.buffer(), 0, some.size()); entry.next(); ) {
                 if (!entry.isTombstone()) {
                     add(entry.version());
-                } else if (isWanted.test(entry.tombstone().cellName())) {
+                } else if (isWanted.test(entry.tombstone().field())) {
                     out.raw(entry.bytes, entry.from, entry.end - entry.from);
                 }
             }
@@ -80,10 +80,8 @@ public final class FieldOutline {
             }
         }
         RecordVersion kept = version.with(sliceOf(names), sliceOf(values));
-        var kind = new StandIn(version.identity().clock(), hasOtherValue);
-        if (hasOthers
-                && !(oldest.get(kind) instanceof RecordVersion older
-                        && older.identity().tick() <= version.identity().tick())) {
+        var kind = new StandIn(version.clock(), hasOtherValue);
+        if (hasOthers && !(oldest.get(kind) instanceof RecordVersion older && older.tick() <= version.tick())) {
             kept = oldest.put(kind, kept);
         }
         if (kept != null && (kept.names().size() > 0 || kept.kind() == RecordVersion.LATEST_WHOLE)) {

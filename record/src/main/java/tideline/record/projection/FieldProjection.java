@@ -12,7 +12,6 @@ import tideline.record.entry.StoredRecord;
 import tideline.record.entry.Tombstone;
 import tideline.record.large.EntryStream;
 import tideline.record.large.LargeRecord;
-import tideline.record.update.PartName;
 
 /**
  * A few of a record's fields, which picks out the entries that bear on them. Those merge by the usual rules, and then
@@ -29,9 +28,8 @@ public final class FieldProjection {
      * What a version's list of names comes to.
      *
      * @param places of each name in turn, as far as the last that has any
-     * @param hasParts whether any that has a place is a part of a counter or a set
      */
-    record Layout(byte[] names, byte[] places, byte[] keptNames, boolean hasParts) {}
+    record Layout(byte[] names, byte[] places, byte[] keptNames) {}
 
     private final byte[][] names;
 
@@ -79,11 +77,8 @@ public final class FieldProjection {
         return names.length;
     }
 
-    /** The places of the field whose name is the {@link EntrySlice} that lies here. A part has its field's. */
+    /** The places of the field whose name is the {@link EntrySlice} that lies here. */
     private int placesOf(byte[] bytes, int from, int to) {
-        if (partAt(bytes, from, to) instanceof PartName part) {
-            return placesOf(part.field());
-        }
         int places = 0;
         for (int place = 0; place < names.length; place++) {
             byte[] name = names[place];
@@ -92,15 +87,6 @@ public final class FieldProjection {
             }
         }
         return places;
-    }
-
-    int placesOf(String field) {
-        EntrySlice name = EntrySlice.of(field);
-        return placesOf(name.bytes(), name.from(), name.to());
-    }
-
-    static @Nullable PartName partAt(byte[] bytes, int from, int to) {
-        return PartName.parse(new EntrySlice(bytes, from, to));
     }
 
     /** As {@link #placesOf}, for a tombstone's field, where none stands for all. */
@@ -121,7 +107,6 @@ public final class FieldProjection {
         ByteWriter places = new ByteWriter();
         ByteWriter keptNames = new ByteWriter();
         int throughLastKept = 0;
-        boolean hasParts = false;
         for (int name = from, end; name < to; name = end) {
             end = EntrySlice.endOf(bytes, name);
             int own = placesOf(bytes, name, end);
@@ -129,11 +114,10 @@ public final class FieldProjection {
             if (own != 0) {
                 keptNames.raw(bytes, name, end - name);
                 throughLastKept = places.size();
-                hasParts |= partAt(bytes, name, end) != null;
             }
         }
         places.truncate(throughLastKept);
-        var layout = new Layout(Arrays.copyOfRange(bytes, from, to), places.toBytes(), keptNames.toBytes(), hasParts);
+        var layout = new Layout(Arrays.copyOfRange(bytes, from, to), places.toBytes(), keptNames.toBytes());
         if (to - from <= MAX_REMEMBERED_BYTES) {
             recent[slot] = layout;
         }
@@ -152,8 +136,7 @@ public final class FieldProjection {
                 valuesSize += layout.places[i] == 0 ? 0 : end - value;
             }
             RecordVersion.writeHead(
-                    bytes[entry.from], entry.stamp, entry.clock, entry.tick, layout.keptNames.length, valuesSize, out);
-            out.raw(bytes, entry.authorFrom, entry.namesFrom - entry.authorFrom);
+                    entry.kind, entry.stamp, entry.clock, entry.tick, layout.keptNames.length, valuesSize, out);
             out.raw(layout.keptNames);
             for (int i = 0, value = entry.valuesFrom, end; i < layout.places.length; i++, value = end) {
                 end = EntrySlice.endOf(bytes, value);

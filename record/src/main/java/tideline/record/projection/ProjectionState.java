@@ -1,20 +1,13 @@
 package tideline.record.projection;
 
 import java.util.Arrays;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.CachedCausalContext;
 import tideline.clock.ClockMap;
 import tideline.clock.LongTable;
-import tideline.record.Field;
-import tideline.record.Key;
-import tideline.record.Merged;
-import tideline.record.Origin;
 import tideline.record.entry.EntryScanner;
 import tideline.record.entry.EntrySlice;
 import tideline.record.entry.RecordVersion;
-import tideline.record.entry.StoredRecord;
-import tideline.record.large.LargeRecord;
 
 /**
  * The merge state of a {@link FieldProjection} of one record, for an index, which must learn what a patch does to those
@@ -37,9 +30,6 @@ public final class ProjectionState {
         int keep(int place, byte[] json, int from, int to);
     }
 
-    /** The kind of a version that has values which were worked out from the whole record, and that cannot be merged. */
-    private static final int COMPUTED = 3;
-
     private final FieldProjection fields;
     private final ValueKeeper keeper;
     private final LongTable reach = new LongTable(0);
@@ -53,7 +43,6 @@ public final class ProjectionState {
     private long[] goneThrough = new long[4 * FieldProjection.MAX_PLACES];
 
     private int goneThroughSize;
-    private boolean isBeyondMasks;
 
     public ProjectionState(FieldProjection fields, ValueKeeper keeper) {
         this.fields = fields;
@@ -64,34 +53,11 @@ public final class ProjectionState {
         size = 0;
         clocks = null;
         goneThroughSize = 0;
-        isBeyondMasks = false;
     }
 
     /** Whether it has been given nothing that bears on the fields. */
     public boolean isEmpty() {
-        return size == 0 && clocks == null && !isBeyondMasks;
-    }
-
-    /** Whether it has met a counter, a set or a write that may have twins. Only {@link #compute} can then say what the fields hold. */
-    public boolean needsWholeRecord() {
-        return isBeyondMasks || (size > 0 && versions[size - 1].kind == COMPUTED);
-    }
-
-    /**
-     * Starts again with what readers see. There is always a version, so that the record's next change is noticed.
-     *
-     * @param entries all the record's that bear on the fields
-     */
-    public void compute(Key key, StoredRecord entries) {
-        clear();
-        ProjectionVersion shown = addComputed();
-        if (LargeRecord.of(entries).visible(key) instanceof Merged record) {
-            record.body().forEach(field -> keep(field, shown));
-            record.conflicts().stream()
-                    .map(Merged.Conflict::field)
-                    .filter(field -> fields.placesOf(field.name()) != 0)
-                    .forEach(field -> keep(field, addComputed()));
-        }
+        return size == 0 && clocks == null;
     }
 
     /** @param known the writes that earlier steps have brought, if there were any */
@@ -99,9 +65,7 @@ public final class ProjectionState {
         for (EntryScanner entry = new EntryScanner(bytes, offset, length); entry.next(); ) {
             if (entry.isTombstone()) {
                 // Even a known write's: the tombstones that a snapshot's join makes up carry old tags.
-                int places = fields.placesRemovedBy(bytes, entry.namesFrom, entry.end);
-                isBeyondMasks |= places != 0 && FieldProjection.partAt(bytes, entry.namesFrom, entry.end) != null;
-                noteGone(entry.clock, entry.tick, places);
+                noteGone(entry.clock, entry.tick, fields.placesRemovedBy(bytes, entry.namesFrom, entry.end));
             } else if (known == null || !known.covers(entry.clock, entry.tick)) {
                 addVersion(entry);
             }
@@ -196,9 +160,7 @@ public final class ProjectionState {
         version.blank = 0;
         byte[] bytes = entry.bytes;
         int value = entry.valuesFrom;
-        FieldProjection.Layout layout = fields.layoutOf(entry);
-        isBeyondMasks |= layout.hasParts();
-        for (byte named : layout.places()) {
+        for (byte named : fields.layoutOf(entry).places()) {
             EntrySlice json = new EntrySlice(bytes, value, EntrySlice.endOf(bytes, value));
             int places = Byte.toUnsignedInt(named);
             if (json.isNone()) {
@@ -216,32 +178,10 @@ public final class ProjectionState {
         if ((version.valued | version.blank) != 0 || entry.kind == RecordVersion.LATEST_WHOLE) {
             version.kind = entry.kind;
             version.stamp = entry.stamp;
-            RecordVersion signed = entry.hasAuthor() ? entry.version() : null;
-            isBeyondMasks |= signed != null && signed.hasOrigin();
-            String substamps = signed == null ? "" : signed.rank().suffix();
-            version.substamps = substamps.isEmpty() ? null : substamps;
             version.clock = entry.clock;
             version.tick = entry.tick;
             version.isOld = false;
             size++;
-        }
-    }
-
-    private ProjectionVersion addComputed() {
-        ProjectionVersion version = addOldVersion();
-        version.kind = COMPUTED;
-        version.valued = version.blank = 0;
-        version.stamp = version.clock = version.tick = 0;
-        version.substamps = null;
-        return version;
-    }
-
-    private void keep(Field field, ProjectionVersion version) {
-        byte[] json = Objects.requireNonNull(field.json());
-        for (int places = fields.placesOf(field.name()); places != 0; places &= places - 1) {
-            int place = Integer.numberOfTrailingZeros(places);
-            version.valued |= 1 << place;
-            version.values[place] = keeper.keep(place, json, 0, json.length);
         }
     }
 
@@ -259,10 +199,7 @@ public final class ProjectionState {
         if (places == 0) {
             return;
         }
-        // No map ever covers these, so the caller could never forget them.
-        if (!Origin.isLasting(clock)) {
-            reach.raise(clock, tick);
-        }
+        reach.raise(clock, tick);
         for (int ticksFrom = ticksOf(clock); places != 0; places &= places - 1) {
             int at = ticksFrom + Integer.numberOfTrailingZeros(places);
             goneThrough[at] = Math.max(goneThrough[at], tick);

@@ -1,10 +1,5 @@
 package tideline.record.projection;
 
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
-import tideline.clock.Rank;
-import tideline.record.Byline;
-
 /**
  * What is left of one write in a {@link FieldProjection}. It belongs to a {@link ProjectionState}, which uses it again for the
  * next record. Sorts highest stamp first, as a {@code RecordVersion} does.
@@ -17,10 +12,6 @@ public final class ProjectionVersion implements Comparable<ProjectionVersion> {
     public int kind;
 
     public long stamp;
-
-    /** As {@link Rank#suffix} gives them, or null if there are none. */
-    public @Nullable String substamps;
-
     public long clock;
     public long tick;
 
@@ -39,9 +30,6 @@ public final class ProjectionVersion implements Comparable<ProjectionVersion> {
     public int compareTo(ProjectionVersion other) {
         if (stamp != other.stamp) {
             return Long.compare(other.stamp, stamp);
-        }
-        if (!Objects.equals(substamps, other.substamps)) {
-            return Byline.rankOf(stamp, other.substamps).compareTo(Byline.rankOf(stamp, substamps));
         }
         return clock != other.clock ? Long.compare(other.clock, clock) : Long.compare(other.tick, tick);
     }

@@ -87,7 +87,7 @@ class HostileBlockTest {
     void aWideShapeCannotBeMultipliedByItsRows() {
         List<String> names = IntStream.range(0, 10_000).mapToObj(i -> "f" + i).toList();
         ByteWriter literals = new ByteWriter().varLong(1);
-        new WriteShape("c", Op.PUT, Merge.KEEP, names, false).writeTo(new FieldNameLists.Writer(literals, List.of()));
+        new WriteShape("c", Op.PUT, Merge.KEEP, names).writeTo(new FieldNameLists.Writer(literals));
         assertRefusedWithin(8 << 20, Block.MAX_BYTES, body -> {
             body.out.varLong(literals.size()).varLong(0);
             body.bytes(literals.buffer(), literals.size());
@@ -97,7 +97,7 @@ class HostileBlockTest {
 
     private static void assertRefusedWithin(long allocatedBytes, int rawBytes, Consumer<BitPacker> writeBody) {
         try (BitPacker packer = new BitPacker(new ByteWriter())) {
-            new BlockHeader(rawBytes, 0, FULL_BLOCK, null).writeTo(packer);
+            new BlockHeader(rawBytes, 0, FULL_BLOCK).writeTo(packer);
             writeBody.accept(packer);
             Block bomb = Block.parse(withChecksum(packer.out.toBytes()));
             assertThrows(MalformedException.class, bomb::verify);

@@ -28,16 +28,14 @@ public final class RandomWrites {
     private static final List<String> WORDS = List.of("rail", "bolt", "", "ünï", "a\\\"b", "😀", "7", "x\\u00e9", "up");
     private static final int VALUE_STYLES = 19;
     private static final int ID_STYLES = 6;
-    private static final int AUTHOR_STYLES = 6;
 
-    public final Lineage lineage = new Lineage();
+    final Lineage lineage = new Lineage();
 
     private final Random random;
     private final Writer[] writers;
     private final int[] valueStyles;
     private final int idStyle;
     private final int stampStyle;
-    private final int authorStyle;
     private final double surprise;
     private final List<Write> made = new ArrayList<>();
     private long millis = 1_800_000_000_000L;
@@ -64,10 +62,9 @@ public final class RandomWrites {
         idStyle = random.nextInt(ID_STYLES);
         stampStyle = random.nextInt(4);
         surprise = pick(List.of(0.0, 0.01, 0.5));
-        authorStyle = Math.floorMod(seed / 2, AUTHOR_STYLES);
     }
 
-    public List<Write> next(int count) {
+    List<Write> next(int count) {
         return Stream.generate(this::next).limit(count).toList();
     }
 
@@ -92,20 +89,8 @@ public final class RandomWrites {
         List<Replaced> replaced =
                 Stream.generate(this::replaced).limit(random.nextInt(8) / 3).toList();
         Tag tag = new Tag(writer.clock, ++writer.tick);
-        made.add(new Write(
-                tag, stamp(writer), op, pick(List.of(Merge.values())), key, fields, replaced, author(writer)));
+        made.add(new Write(tag, stamp(writer), op, pick(List.of(Merge.values())), key, fields, replaced));
         return made.getLast();
-    }
-
-    private String author(Writer writer) {
-        return switch (style(authorStyle, AUTHOR_STYLES)) {
-            case 0 -> "crew-%05d".formatted(random.nextInt(25_000));
-            case 1 ->
-                pick(List.of("ann", "Bob.Day@rail.example", "7", "x".repeat(64)))
-                        + (writer.clock % 4 == 0 ? "+5+" + millis : "");
-            case 2 -> "u" + Long.toHexString(writer.clock);
-            default -> null;
-        };
     }
 
     private long stamp(Writer writer) {

@@ -43,14 +43,6 @@ class MergeRulesTest {
     }
 
     @Test
-    void anEarlierTickOfAForkedClockOverwritesNoLaterOneWhateverItsStamp() {
-        Write first = ann.write(PATCH, KEEP, "a=1");
-        ann.write(PATCH, KEEP, "a=2");
-        bob.state = RecordState.of(first.withStamp(2 * ann.highestStamp).withBody(PATCH, List.of(Field.of("a", "3"))));
-        assertEquals("a=3 !a=2", converged());
-    }
-
-    @Test
     void anotherWritersConflictStaysUntilItIsNamed() {
         Tag loser = ann.write(PATCH, KEEP, "a=1").tag();
         bob.write(PATCH, KEEP, "a=2");

@@ -11,7 +11,6 @@ import tideline.clock.CausalContext;
 import tideline.clock.Clock;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
-import tideline.clock.Rank;
 import tideline.clock.Tag;
 import tideline.record.Edit;
 import tideline.record.Field;
@@ -19,11 +18,10 @@ import tideline.record.Key;
 import tideline.record.Merge;
 import tideline.record.Merged;
 import tideline.record.Op;
-import tideline.record.Origin;
 import tideline.record.Write;
 import tideline.record.origin.WritePreparer;
 
-/** A few replicas write one record, save each other's edits again, restart, reclaim, and catch up by deltas and by both kinds of snapshot. */
+/** A few replicas write one record, restart, reclaim, and catch up by deltas and by both kinds of snapshot. */
 public final class RandomHistory {
     public static final int REPLICAS = 4;
 
@@ -44,32 +42,15 @@ public final class RandomHistory {
     private final Watcher watcher;
     private final Lineage lineage = new Lineage();
     private final List<Write> writes = new ArrayList<>();
-    private final List<Edit> namedEdits = new ArrayList<>();
     private final List<Replica> replicas;
     private final double shareOfLatest;
     private int clocks;
-    private boolean hasTwins;
 
     public RandomHistory(Random random, Watcher watcher) {
         this.random = random;
         this.watcher = watcher;
         replicas = IntStream.range(0, REPLICAS).mapToObj(Replica::new).toList();
         shareOfLatest = random.nextInt(3) * 0.25;
-    }
-
-    public RandomHistory withTwins() {
-        hasTwins = true;
-        return this;
-    }
-
-    /** What a replica's writes add up to, if none has come by snapshot and no tombstone is reclaimed. */
-    public Merged expectedAt(int replica) {
-        CausalContext held = coverage(replicas.get(replica).held);
-        return writes.stream()
-                .filter(write -> held.covers(write.tag()))
-                .map(RecordState::of)
-                .reduce(RecordState.EMPTY, RecordState::merge)
-                .visible(KEY);
     }
 
     public void run(int steps) {
@@ -110,12 +91,8 @@ public final class RandomHistory {
         void write() {
             long wallMillis = 1_700_000_000_000L + writes.size() + random.nextInt(30);
             Write write = new WritePreparer(lineage, "w" + number, _ -> state)
-                    .prepare(List.of(anyEditOrTwin()), next, highestStamp, wallMillis)
+                    .prepare(List.of(anyEdit()), next, highestStamp, wallMillis)
                     .getFirst();
-            if (number > 0 && highestStamp > 0 && writes.size() % 2 == 0) {
-                // As if its clock were slow, so that writes tie in their stamps and differ in their substamps.
-                write = write.withRank(new Rank(highestStamp, List.of((long) writes.size())));
-            }
             writes.add(write);
             next = new Tag(next.clock(), next.tick() + 1);
             apply(List.of(write));
@@ -164,17 +141,6 @@ public final class RandomHistory {
             }
         }
 
-        private Edit anyEditOrTwin() {
-            if (!hasTwins || random.nextBoolean()) {
-                return anyEdit();
-            }
-            if (namedEdits.isEmpty() || random.nextBoolean()) {
-                namedEdits.add(anyEdit().withOrigin(Origin.lasting(random.nextInt(2), namedEdits.size() + 1L)));
-                return namedEdits.getLast();
-            }
-            return namedEdits.get(random.nextInt(namedEdits.size()));
-        }
-
         private Edit anyEdit() {
             Op op = random.nextInt(10) < 6 ? Op.PATCH : random.nextInt(3) < 2 ? Op.PUT : Op.DELETE;
             Merge merge = random.nextDouble() < shareOfLatest ? Merge.LATEST : Merge.KEEP;
@@ -188,8 +154,7 @@ public final class RandomHistory {
             List<Tag> conflicts = resolves && state.visible(KEY) instanceof Merged shown
                     ? shown.conflicts().stream().map(Merged.Conflict::tag).toList()
                     : List.of();
-            return new Edit(op, merge, KEY, fields, conflicts)
-                    .withAuthor(fields.hashCode() % 3 == 0 ? null : "user" + fields.hashCode() % 10);
+            return new Edit(op, merge, KEY, fields, conflicts);
         }
 
         private void apply(List<Write> batch) {

@@ -28,7 +28,6 @@ import tideline.record.Field;
 import tideline.record.Key;
 import tideline.record.Merge;
 import tideline.record.Op;
-import tideline.record.Replaced;
 import tideline.record.Write;
 import tideline.record.entry.RecordVersion;
 import tideline.record.merge.RecordState;
@@ -44,27 +43,11 @@ class BlindTwinTest {
 
     @Test
     void noRemovalRemovesAValueThatTheTwinKeeps() {
-        for (boolean hasLog : List.of(false, true)) {
-            int removed = 0;
-            for (int seed = 0; seed < HISTORIES; seed++) {
-                removed += new History(seed, hasLog).play();
-            }
-            assertTrue(removed > HISTORIES / 2, "the removals took only " + removed);
-        }
-    }
-
-    @Test
-    void withTheLogNoReplacedValueStaysUnlessAPeerHasWrittenThatFieldMeanwhile() {
-        int leftWithoutLog = 0;
+        int removed = 0;
         for (int seed = 0; seed < HISTORIES; seed++) {
-            var with = new History(seed, true);
-            var without = new History(seed, false);
-            with.play();
-            without.play();
-            assertEquals(Set.of(), with.leftInQuietFields, "seed " + seed + "\n" + with.story);
-            leftWithoutLog += without.leftInQuietFields.size();
+            removed += new History(seed).play();
         }
-        assertTrue(leftWithoutLog > 0, "no history needed the log");
+        assertTrue(removed > HISTORIES / 2, "the removals took only " + removed);
     }
 
     private static final class Replica {
@@ -88,13 +71,6 @@ class BlindTwinTest {
 
     private static final class History {
         private final int seed;
-        private final boolean hasLog;
-
-        /** What each blind write took from the twin. */
-        private final Map<Write, Set<String>> replaced = new HashMap<>();
-
-        private final Set<Write> heldAtDamage = new HashSet<>();
-        private final Set<String> leftInQuietFields = new TreeSet<>();
         private final Random random;
         private final Lineage lineage = new Lineage();
         private final Replica train = new Replica("train");
@@ -112,8 +88,7 @@ class BlindTwinTest {
         private long millis = 1_000;
         private int removed;
 
-        History(int seed, boolean hasLog) {
-            this.hasLog = hasLog;
+        History(int seed) {
             this.seed = seed;
             this.random = new Random(seed);
         }
@@ -130,7 +105,6 @@ class BlindTwinTest {
             }
             all.stream().filter(_ -> random.nextInt(8) > 0).forEach(write -> deliver(write, train));
             twin.held.addAll(train.held);
-            heldAtDamage.addAll(train.held);
             restart(train);
             story.append("damage\n");
             for (int steps = 2 + random.nextInt(14); steps > 0; steps--) {
@@ -160,10 +134,7 @@ class BlindTwinTest {
             var needs = new CausalContext(lineage, mapOf(train.held));
             Write made = BlindEdit.writesOf(List.of(edit), tag, needs, train.highestStamp(), wallMillisAt(train))
                     .getFirst();
-            Set<String> taken = valuesOf(twin.state());
             twin.held.add(prepare(twin, edit, tag));
-            taken.removeAll(valuesOf(twin.state()));
-            replaced.put(made, taken);
             pasts.put(made, List.copyOf(train.held));
             train.held.add(made);
             parked.add(made);
@@ -182,11 +153,8 @@ class BlindTwinTest {
             RecordState before = admitter.state();
             restart(admitter);
             var removals = new BlindRemovals(_ -> before, new Tag(admitter.clock, 1), 0, millis);
-            var history = new FieldHistory();
-            List.of("a", "b").forEach(history::watch);
-            admitter.held.forEach(history::add);
-            blind.forEach(write -> removals.add(
-                    write, new FormerWrites(lineage, "train", mapOf(pasts.get(write))), true, hasLog ? history : null));
+            blind.forEach(
+                    write -> removals.add(write, new FormerWrites(lineage, "train", mapOf(pasts.get(write))), true));
             restart(admitter);
 
             Set<String> gone = valuesOf(stateOf(all).merge(stateOf(blind)));
@@ -195,31 +163,8 @@ class BlindTwinTest {
             blind.forEach(write -> log(admitter, write));
             gone.removeAll(valuesOf(stateOf(all)));
             removed += gone.size();
-            blind.forEach(write -> replaced.get(write).stream()
-                    .filter(valuesOf(stateOf(all))::contains)
-                    .filter(value -> !wasContended(value.split(" ", 2)[0]))
-                    .forEach(leftInQuietFields::add));
             gone.retainAll(valuesOf(twin.state()));
             assertEquals(Set.of(), gone, () -> "seed " + seed + "\n" + story);
-        }
-
-        /** Whether a peer's write that the train had not seen by the damage could change the field. */
-        private boolean wasContended(String field) {
-            return all.stream()
-                    .filter(write -> !replaced.containsKey(write) && !removalWrites.contains(write))
-                    .filter(write -> !heldAtDamage.contains(write))
-                    .anyMatch(write -> write.op() != Op.PATCH
-                            || resemblesCopy(write)
-                            || write.fields().stream()
-                                    .anyMatch(each -> each.name().equals(field)));
-        }
-
-        /** A patch that settles a conflict can look like the copy of a forked put. */
-        private static boolean resemblesCopy(Write write) {
-            return write.replaces().stream().anyMatch(Replaced::presence)
-                    && write.replaces().stream()
-                            .anyMatch(entry ->
-                                    entry.fields().size() == write.fields().size());
         }
 
         private void writeAt(Replica replica) {

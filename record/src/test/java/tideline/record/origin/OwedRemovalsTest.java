@@ -181,7 +181,7 @@ class OwedRemovalsTest {
     private RecordState admit(List<Write> blind, RecordState record) {
         var removals = new BlindRemovals(_ -> record, new Tag(REMOVAL_CLOCK, removalTicks + 1), 0, ++millis);
         FormerWrites needs = formerWrites();
-        blind.forEach(write -> removals.add(write, needs, true, null));
+        blind.forEach(write -> removals.add(write, needs, true));
         removalTicks += removals.writes().size();
         return record.merge(stateOf(removals.writes())).merge(stateOf(blind));
     }

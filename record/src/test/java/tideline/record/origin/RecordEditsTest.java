@@ -10,7 +10,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import tideline.clock.Clock;
 import tideline.clock.Lineage;
-import tideline.clock.Rank;
 import tideline.clock.Tag;
 import tideline.record.Edit;
 import tideline.record.Field;
@@ -59,7 +58,7 @@ class RecordEditsTest {
         List<Write> writes = WritePreparer.prepare(
                 edits,
                 new Tag(2, 1),
-                LongStream.range(2, 2 + parts).mapToObj(Rank::of).toArray(Rank[]::new),
+                LongStream.range(2, 2 + parts).toArray(),
                 records -> records.getFirst().takeInParts(held, lineage, "depot", 1));
 
         assertEquals(

@@ -125,7 +125,6 @@ class WriteRemainsTest {
                 .filter(_ -> op != Op.DELETE && random.nextBoolean())
                 .map(name -> op == Op.PATCH && random.nextInt(3) == 0 ? Field.tombstone(name) : Field.of(name, "" + n))
                 .toList();
-        return new Edit(op, random.nextBoolean() ? Merge.KEEP : Merge.LATEST, KEY, fields, List.of())
-                .withAuthor("user" + n);
+        return new Edit(op, random.nextBoolean() ? Merge.KEEP : Merge.LATEST, KEY, fields, List.of());
     }
 }

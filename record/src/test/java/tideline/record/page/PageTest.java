@@ -88,30 +88,6 @@ class PageTest {
         }
     }
 
-    @Test
-    void authorsArriveBesideAnonymousVersions() {
-        for (int i = 0; i < 300; i++) {
-            ByteWriter row = newRow();
-            version(1, 1 + i, 1, row);
-            named(i % 3, "crew-" + random.nextInt(100), row);
-        }
-        assertArrives(pack());
-    }
-
-    @Test
-    void anAuthorWithAnIllegalNameIsRefused() {
-        for (String name : List.of("", "<b>", "x".repeat(65))) {
-            rows.clear();
-            named(RecordVersion.KEEP, name, newRow());
-            assertThrows(MalformedException.class, () -> assertArrives(pack()));
-        }
-    }
-
-    private static void named(int kind, String author, ByteWriter row) {
-        new RecordVersion(kind, Stamps.next(0, 2), 2, 1, EntrySlice.of(author), EntrySlice.of("m"), EntrySlice.of("1"))
-                .writeTo(row);
-    }
-
     private ByteWriter newRow() {
         rows.add(new ByteWriter());
         return rows.getLast();
@@ -123,7 +99,6 @@ class PageTest {
                         Stamps.next(0, millis),
                         clock,
                         tick,
-                        EntrySlice.NONE,
                         EntrySlice.of("n"),
                         EntrySlice.of("1"))
                 .writeTo(row);

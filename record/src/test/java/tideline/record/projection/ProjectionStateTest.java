@@ -80,8 +80,7 @@ class ProjectionStateTest {
 
     /** Keeps the surviving versions between steps, as an index does. */
     private static final class Follower {
-        private record Kept(
-                int kind, long stamp, String substamps, long clock, long tick, int valued, int blank, int[] values) {}
+        private record Kept(int kind, long stamp, long clock, long tick, int valued, int blank, int[] values) {}
 
         private final Shortcut shortcut;
         private final Random random;
@@ -150,7 +149,6 @@ class ProjectionStateTest {
             ProjectionVersion version = state.addOldVersion();
             version.kind = old.kind();
             version.stamp = old.stamp();
-            version.substamps = old.substamps();
             version.clock = old.clock();
             version.tick = old.tick();
             version.valued = old.valued();
@@ -169,15 +167,8 @@ class ProjectionStateTest {
                 if ((valued | blank) != 0
                         || (each.kind == RecordVersion.LATEST_WHOLE
                                 && shortcut != Shortcut.DROPPING_THE_MARKS_OF_PUTS_AND_DELETES)) {
-                    survivors.add(new Kept(
-                            each.kind,
-                            each.stamp,
-                            each.substamps,
-                            each.clock,
-                            each.tick,
-                            valued,
-                            blank,
-                            each.values.clone()));
+                    survivors.add(
+                            new Kept(each.kind, each.stamp, each.clock, each.tick, valued, blank, each.values.clone()));
                 }
             }
             return survivors;

@@ -18,42 +18,29 @@ import tideline.base.disk.DiskFullException;
 import tideline.query.BadQueryException;
 import tideline.query.index.QueryEngine;
 import tideline.record.Op;
-import tideline.record.range.RangeSet;
 import tideline.server.api.admin.AcceptLossCall;
 import tideline.server.api.admin.BackupCall;
 import tideline.server.api.admin.FleetCalls;
 import tideline.server.api.admin.Metrics;
-import tideline.server.api.admin.ScopeCall;
 import tideline.server.api.admin.StaticPages;
 import tideline.server.api.admin.StatusCalls;
 import tideline.server.api.auth.Authorisation;
-import tideline.server.api.auth.Identification;
 import tideline.server.api.auth.Tokens;
-import tideline.server.api.auth.UserDirectory;
-import tideline.server.api.call.BlockingFiles;
 import tideline.server.api.call.BlockingReplica;
 import tideline.server.api.call.Call;
 import tideline.server.api.call.ReadScheduler;
 import tideline.server.api.call.Route;
 import tideline.server.api.feeds.ChangeFeeds;
 import tideline.server.api.feeds.FeedEpochs;
-import tideline.server.api.files.FileReads;
-import tideline.server.api.files.FileWrites;
 import tideline.server.api.json.JsonOutput;
-import tideline.server.api.json.ScopeHeader;
 import tideline.server.api.json.StateHeader;
-import tideline.server.api.mirror.SyncCall;
 import tideline.server.api.queries.IndexCalls;
 import tideline.server.api.queries.QueryCalls;
 import tideline.server.api.records.PreconditionCost;
 import tideline.server.api.records.PutsWhileRestoring;
 import tideline.server.api.records.RecordReads;
 import tideline.server.api.records.RecordWrites;
-import tideline.server.api.records.ReferenceRights;
 import tideline.server.api.records.RepeatedWrites;
-import tideline.server.api.records.ValueCalls;
-import tideline.server.api.users.UserReads;
-import tideline.server.api.users.UserWrites;
 import tideline.server.http.Handler;
 import tideline.server.http.Problem;
 import tideline.server.http.Quota;
@@ -65,18 +52,15 @@ import tideline.server.http.SpoolSpace;
 import tideline.store.api.Store;
 import tideline.store.api.StoreDamagedException;
 import tideline.sync.model.ReplicaState;
-import tideline.sync.model.Role;
 
 /** The HTTP API: its routes, who may call each, and what every answer carries. */
 public final class HttpApi implements Handler {
     private static final int REPORTS_AT_ONCE = 4;
     private static final String WAIT = "wait_for&timeout&allow_partial";
-    private static final String WITHIN = "within&" + WAIT;
     private static final List<List<String>> REPORTS = List.of(List.of("v1", "status"), List.of("metrics"));
 
     private final BlockingReplica replica;
     private final Supplier<Tokens> tokens;
-    private final UserDirectory users;
     private final Metrics metrics;
     private final RecordReads reads;
     private final RepeatedWrites repeats;
@@ -86,86 +70,52 @@ public final class HttpApi implements Handler {
 
     public HttpApi(
             String name,
-            Role role,
             BlockingReplica replica,
-            BlockingFiles files,
             QueryEngine engine,
             FeedEpochs feedEpochs,
             PutsWhileRestoring ownPuts,
             Supplier<Tokens> tokens,
-            UserDirectory users,
             Metrics metrics,
             SpoolSpace spools) {
         this.replica = replica;
         this.tokens = tokens;
-        this.users = users;
         this.metrics = metrics;
         Store store = replica.storage().store();
         var scheduler = new ReadScheduler(store::view, store::lastingView, spools);
         this.reads = new RecordReads(replica, scheduler, ownPuts);
         var queries = new QueryCalls(replica, reads, engine, scheduler);
         this.repeats = new RepeatedWrites(replica);
-        var writes = new RecordWrites(
-                replica,
-                role,
-                repeats,
-                new PreconditionCost(store, scheduler),
-                new ReferenceRights(scheduler),
-                ownPuts,
-                metrics);
+        var writes = new RecordWrites(replica, repeats, new PreconditionCost(store, scheduler), ownPuts, metrics);
         var indexes = new IndexCalls(engine, writes);
         var changeFeeds = new ChangeFeeds(replica, name, replica::confirmed, feedEpochs, spools);
-        var syncs = new SyncCall(replica, name, reads, scheduler);
-        var backups = new BackupCall(replica, files);
-        var fileReads = new FileReads(files, reads, replica.storage().lineage());
-        var fileWrites = new FileWrites(replica, files, writes);
-        var statusCalls = new StatusCalls(replica, files, metrics);
+        var backups = new BackupCall(replica);
+        var statusCalls = new StatusCalls(replica, metrics);
         var fleetCalls = new FleetCalls(replica);
-        var userReads = new UserReads(replica, files, reads, scheduler);
-        var userWrites = new UserWrites(replica, writes);
-        var values = new ValueCalls(replica, role, files, reads, scheduler);
         routes = List.of(
                 Route.of("GET /v1/records/*/*?" + WAIT, READ, reads::get),
                 Route.of("PUT /v1/records/*/*?merge&resolves&" + WAIT, WRITE, call -> writes.one(Op.PUT, call)),
                 Route.of("PATCH /v1/records/*/*?merge&resolves&" + WAIT, WRITE, call -> writes.one(Op.PATCH, call)),
-                Route.of("POST /v1/records/*/*?merge&resolves&" + WAIT, WRITE, writes::update),
                 Route.of("DELETE /v1/records/*/*?merge&resolves&" + WAIT, WRITE, call -> writes.one(Op.DELETE, call)),
-                Route.of("GET /v1/records/*/*/files/*?tag&ticket&" + WAIT, READ, fileReads::get),
-                Route.of("PUT /v1/records/*/*/files/*?merge&resolves&receipt&keeps&" + WAIT, WRITE, fileWrites::put),
-                Route.of("GET /v1/records/*/*/values?client", READ, values::list),
-                Route.of("POST /v1/batch?merge&receipt&keeps&" + WAIT, WRITE, writes::batch),
-                Route.of("GET /v1/records/*?prefix&after&limit&" + WITHIN, READ, reads::scan),
-                Route.of("GET /v1/export?scope&" + WITHIN, READ, reads::export),
-                Route.of("POST /v1/sync?within&wait_for&timeout", READ, syncs::sync),
-                Route.of("GET /v1/conflicts?collection&after&limit&" + WITHIN, READ, queries::conflicts),
-                Route.of("POST /v1/query?" + WITHIN, READ, queries::query),
-                Route.of("GET /v1/query/live?q&ticket&" + WITHIN, READ, whenRestored(queries::live)),
-                Route.of(
-                        "GET /v1/indexes?" + WITHIN,
-                        READ,
-                        whenRestored(call -> indexes.list(call.permitted(RangeSet.ALL)))),
+                Route.of("POST /v1/batch?merge&" + WAIT, WRITE, writes::batch),
+                Route.of("GET /v1/records/*?prefix&after&limit&" + WAIT, READ, reads::scan),
+                Route.of("GET /v1/export?" + WAIT, READ, reads::export),
+                Route.of("GET /v1/conflicts?collection&after&limit&" + WAIT, READ, queries::conflicts),
+                Route.of("POST /v1/query?" + WAIT, READ, queries::query),
+                Route.of("GET /v1/query/live?q&ticket&" + WAIT, READ, whenRestored(queries::live)),
+                Route.of("GET /v1/indexes?" + WAIT, READ, whenRestored(_ -> indexes.list())),
                 Route.of("PUT /v1/indexes/*/*?" + WAIT, ADMIN, indexes::put),
                 Route.of("DELETE /v1/indexes/*/*?" + WAIT, ADMIN, indexes::delete),
-                Route.of("GET /v1/collections?" + WITHIN, READ, reads::collections),
-                Route.of("GET /v1/digest?scope&" + WITHIN, READ, reads::digest),
-                Route.of("GET /v1/changes?collection&from&ticket&" + WITHIN, READ, afterWaiting(changeFeeds::follow)),
-                Route.of(
-                        "POST /v1/tickets",
-                        READ,
-                        call -> tokens.get().issueTicket(call.authorisation().caller())),
-                Route.of("GET /v1/me?" + WAIT, READ, afterWaiting(inTurn(userReads::me))),
-                Route.of("GET /v1/users?" + WAIT, ADMIN, userReads::list),
-                Route.of("PUT /v1/users/*?" + WAIT, ADMIN, userWrites::put),
-                Route.of("DELETE /v1/users/*?" + WAIT, ADMIN, userWrites::delete),
-                Route.of("POST /v1/users/*/tokens?" + WAIT, ADMIN, userWrites::issueToken),
-                Route.of("GET /v1/clocks?" + WAIT, READ, ofEverything(afterWaiting(inTurn(_ -> statusCalls.clocks())))),
-                Route.of("GET /v1/status?" + WAIT, READ, ofEverything(afterWaiting(inTurn(_ -> statusCalls.status())))),
-                Route.of("GET /v1/fleet?" + WAIT, READ, ofEverything(afterWaiting(inTurn(_ -> fleetCalls.list())))),
-                Route.of("PUT /v1/scope", ADMIN, new ScopeCall(replica)::put),
+                Route.of("GET /v1/collections?" + WAIT, READ, reads::collections),
+                Route.of("GET /v1/digest?" + WAIT, READ, reads::digest),
+                Route.of("GET /v1/changes?collection&from&ticket&" + WAIT, READ, afterWaiting(changeFeeds::follow)),
+                Route.of("POST /v1/tickets", READ, _ -> tokens.get().issueTicket()),
+                Route.of("GET /v1/clocks?" + WAIT, READ, afterWaiting(inTurn(_ -> statusCalls.clocks()))),
+                Route.of("GET /v1/status?" + WAIT, READ, afterWaiting(inTurn(_ -> statusCalls.status()))),
+                Route.of("GET /v1/fleet?" + WAIT, READ, afterWaiting(inTurn(_ -> fleetCalls.list()))),
                 Route.of("DELETE /v1/fleet/*", ADMIN, fleetCalls::retire),
-                Route.of("POST /v1/accept-loss?force&trust", ADMIN, new AcceptLossCall(replica)::accept),
+                Route.of("POST /v1/accept-loss?force", ADMIN, new AcceptLossCall(replica)::accept),
                 Route.of("GET /v1/backup?" + WAIT, ADMIN, whenRestored(backups::take)),
-                Route.of("GET /metrics", READ, ofEverything(inTurn(_ -> statusCalls.prometheus()))),
+                Route.of("GET /metrics", READ, inTurn(_ -> statusCalls.prometheus())),
                 Route.of("GET /health", PUBLIC, _ -> statusCalls.health()),
                 Route.of("GET /openapi.json", PUBLIC, _ -> StaticPages.openApi()),
                 Route.of("GET /page/*", PUBLIC, StaticPages::part),
@@ -181,7 +131,7 @@ public final class HttpApi implements Handler {
         RequestTarget target = request.target();
         Route route = route(request.method().equals("HEAD") ? "GET" : request.method(), target.path());
         var authorisation = new Authorisation(
-                new Identification(tokens, users, request, route.ticketIn(target)), route.access(), replica::scope);
+                tokens, route.access(), (latest, needed) -> latest.admit(request, needed, route.ticketIn(target)));
         var call = new Call(request, target, authorisation);
         if (route.access() == PUBLIC) {
             request.markPublic();
@@ -190,9 +140,6 @@ public final class HttpApi implements Handler {
             route.requireKnownParameters(call);
             // So that a wrong value is found out now, and not on the day that the replica is restoring.
             call.allowsPartial();
-            if (route.isRead()) {
-                authorisation.scope().expectWait(call.parameter("wait_for"));
-            }
         }
         if (route.isRead() && !isReport(route)) {
             request.join(readsUnderWay);
@@ -206,13 +153,8 @@ public final class HttpApi implements Handler {
         if (isConditional && response.status() == 200 && ReadConditions.unmet(request, null) instanceof Problem unmet) {
             throw unmet;
         }
-        if (route.access() == READ && (call.isWithinScope() || target.query().containsKey("scope"))) {
-            response = response.header(ScopeHeader.NAME, ScopeHeader.valueOf(authorisation.beingRead()));
-        } else if (authorisation.scope().hasWrittenOutside()) {
-            response = response.header(ScopeHeader.NAME, ScopeHeader.OUTSIDE);
-        }
         // A write has been saved by now, and a 401 would say that it had not.
-        if (route.isRead() && route.access() != PUBLIC) {
+        if (route.isRead()) {
             response = authorisation.guard(response);
         }
         metrics.countAnswer(response.status());
@@ -223,7 +165,7 @@ public final class HttpApi implements Handler {
     public Response explain(Problem problem) {
         metrics.countAnswer(problem.status());
         Response response = JsonOutput.object(problem.status(), json -> {
-            json.writeStringField("type", problem.type());
+            json.writeStringField("type", "about:blank");
             json.writeStringField(
                     "title", HttpResponseStatus.valueOf(problem.status()).reasonPhrase());
             json.writeNumberField("status", problem.status());
@@ -276,14 +218,6 @@ public final class HttpApi implements Handler {
         return call -> {
             call.request().acquire(reporting);
             call.authorisation().require();
-            return report.answer(call);
-        };
-    }
-
-    /** A report counts the writes to every collection, and may name any record. */
-    private static Route.Action ofEverything(Route.Action report) {
-        return call -> {
-            call.authorisation().requirePermitted(RangeSet.ALL);
             return report.answer(call);
         };
     }

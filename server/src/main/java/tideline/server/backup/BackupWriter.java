@@ -8,14 +8,13 @@ import java.util.zip.CRC32;
 import tideline.base.bytes.ByteWriter;
 import tideline.clock.ClockMap;
 import tideline.log.outbox.Outbox;
-import tideline.server.api.call.BlockingFiles;
 import tideline.store.api.SnapshotChunk;
 import tideline.store.api.SnapshotReader;
 
 /**
  * A backup is a full snapshot, the same that an empty replica would be sent, so it does not depend on how the store
  * lays out its files. After the magic come parts, each {@code length:4 checksum:4 bytes}: the header, the snapshot's
- * chunks, an empty one, the {@link BackedUpFiles}, the outbox's parcels, and another empty one. A parcel's needs are changes from the previous
+ * chunks, an empty one, the outbox's parcels, and another empty one. A parcel's needs are changes from the previous
  * parcel's, or the header's map. Each checksum covers all the parts so far, so none can be lost or moved unseen.
  */
 public final class BackupWriter {
@@ -32,12 +31,7 @@ public final class BackupWriter {
 
     /** @param outboxEnd parcels from this position on are left out */
     public static void write(
-            BackupHeader header,
-            SnapshotReader snapshot,
-            BlockingFiles files,
-            Outbox outbox,
-            long outboxEnd,
-            OutputStream out)
+            BackupHeader header, SnapshotReader snapshot, Outbox outbox, long outboxEnd, OutputStream out)
             throws IOException {
         var writer = new BackupWriter(out);
         out.write(MAGIC);
@@ -46,7 +40,6 @@ public final class BackupWriter {
             writer.part(chunk);
         }
         writer.part(new byte[0]);
-        BackedUpFiles.write(files, writer);
         writer.parcels(outbox, outboxEnd, header.map());
         writer.part(new byte[0]);
     }
@@ -67,7 +60,7 @@ public final class BackupWriter {
         }
     }
 
-    void part(byte[] bytes) throws IOException {
+    private void part(byte[] bytes) throws IOException {
         checksum.update(bytes);
         out.write(new ByteWriter()
                 .fixedInt(bytes.length)

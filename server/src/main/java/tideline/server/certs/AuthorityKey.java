@@ -73,43 +73,21 @@ record AuthorityKey(X500Name name, PublicKey publicKey, PrivateKey key) {
     /** The hosts matter only to HTTPS clients. Links go by the common name, whatever address was dialled. */
     X509CertificateHolder certify(String replica, PublicKey replicaKey, BigInteger serial, CertificateTerms terms)
             throws IOException, GeneralSecurityException {
-        Stream<GeneralName> role = Stream.ofNullable(terms.role())
-                .map(stated -> new GeneralName(GeneralName.uniformResourceIdentifier, CertificateTerms.uriOf(stated)));
-        var draft = asLeaf(
-                draft(new X500Name("CN=" + replica), replicaKey, serial, terms.validity()),
-                Stream.concat(hostsOf(replica, terms), role),
-                KeyPurposeId.id_kp_serverAuth,
-                KeyPurposeId.id_kp_clientAuth);
-        if (!terms.grant().isAll()) {
-            draft.addExtension(GrantExtension.of(terms.grant()));
-        }
-        return draft.build(signature());
-    }
-
-    /** HTTPS clients refuse a certificate that has a grant. This one has none, and no common name, so no link accepts it. */
-    X509CertificateHolder certifyForHttps(
-            String replica, PublicKey replicaKey, BigInteger serial, CertificateTerms terms)
-            throws IOException, GeneralSecurityException {
-        var draft = draft(new X500Name("OU=" + replica), replicaKey, serial, terms.validity());
-        return asLeaf(draft, hostsOf(replica, terms), KeyPurposeId.id_kp_serverAuth)
-                .build(signature());
-    }
-
-    private static Stream<GeneralName> hostsOf(String replica, CertificateTerms terms) {
-        return Stream.of(terms.hosts(), List.of(replica), CertificateTerms.LOOPBACK)
+        KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
+        Stream<GeneralName> hosts = Stream.of(terms.hosts(), List.of(replica), CertificateTerms.LOOPBACK)
                 .flatMap(List::stream)
                 .distinct()
                 .map(host ->
                         new GeneralName(IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName, host));
-    }
-
-    private static X509v3CertificateBuilder asLeaf(
-            X509v3CertificateBuilder draft, Stream<GeneralName> names, KeyPurposeId... purposes) throws IOException {
-        return draft.addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
+        Stream<GeneralName> role = Stream.ofNullable(terms.role())
+                .map(stated -> new GeneralName(GeneralName.uniformResourceIdentifier, CertificateTerms.uriOf(stated)));
+        GeneralName[] names = Stream.concat(hosts, role).toArray(GeneralName[]::new);
+        return draft(new X500Name("CN=" + replica), replicaKey, serial, terms.validity())
+                .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
                 .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
-                .addExtension(
-                        Extension.subjectAlternativeName, false, new GeneralNames(names.toArray(GeneralName[]::new)));
+                .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names))
+                .build(signature());
     }
 
     byte[] revocationList(Collection<BigInteger> serials) throws IOException, GeneralSecurityException {

@@ -29,7 +29,6 @@ import org.bouncycastle.cert.X509CertificateHolder;
 import org.jspecify.annotations.Nullable;
 import tideline.base.text.UserText;
 import tideline.server.text.PlainNames;
-import tideline.sync.model.Role;
 
 /**
  * A fleet's certificate authority, kept in one folder:
@@ -154,28 +153,15 @@ public final class CertificateAuthority {
     private Issued issueAlone(String name, CertificateTerms.Request request)
             throws IOException, GeneralSecurityException {
         PlainNames.require("replica", name);
-        CertificateTerms last = lastTermsOf(name);
-        CertificateTerms terms = request.resolve(name, last);
-        SerialFamily family = familyOf(name);
-        if (!terms.grant().isAll() && terms.role() != Role.TRAIN) {
-            throw new IllegalArgumentException("only a train can have a grant; give " + name + " --role train");
-        }
-        if (last != null && !terms.grant().contains(last.grant()) && wasIssued(family)) {
-            throw new IllegalArgumentException("an earlier certificate of " + name
-                    + " allows more than this grant, and is still valid; run `tideline certs revoke " + name
-                    + "` first");
-        }
+        CertificateTerms terms = request.resolve(name, lastTermsOf(name));
         KeyPair keys = AuthorityKey.newKeys();
-        X509CertificateHolder certificate = signer.certify(name, keys.getPublic(), family.newSerial(), terms);
+        X509CertificateHolder certificate =
+                signer.certify(name, keys.getPublic(), familyOf(name).newSerial(), terms);
 
         // The ledger comes first, because a name that is not in it cannot be revoked.
         String entry = certificate.getSerialNumber().toString(16) + " " + name + "\n";
         Files.writeString(dir.resolve(LEDGER), entry, CREATE, APPEND, DSYNC);
         String encoded = Pem.encode("CERTIFICATE", certificate.getEncoded());
-        if (!terms.grant().isAll()) {
-            X509CertificateHolder forHttps = signer.certifyForHttps(name, keys.getPublic(), family.newSerial(), terms);
-            encoded += Pem.encode("CERTIFICATE", forHttps.getEncoded());
-        }
         Pem.write(Files.createDirectories(dir.resolve(COPIES)).resolve(name + ".pem"), encoded);
         Path folder = Files.createDirectories(dir.resolve(name));
         Pem.sync(dir);
@@ -237,11 +223,6 @@ public final class CertificateAuthority {
                 .filter(family -> !revoked.contains(family))
                 .findFirst()
                 .orElseThrow();
-    }
-
-    private boolean wasIssued(SerialFamily family) throws IOException {
-        return ledger().stream()
-                .anyMatch(entry -> SerialFamily.of(entry.serial()).equals(family));
     }
 
     private List<Entry> ledger() throws IOException {

@@ -23,10 +23,7 @@ final class CertificateSignatures implements Signatures {
 
     private static final int MOST_REMEMBERED = 1_024;
 
-    /** The parser ignores whatever follows a certificate, and a replica keeps those that it is shown. */
-    private static final int MOST_CERTIFICATE_BYTES = 16 << 10;
-
-    private record Member(Holder holder, PublicKey key) {}
+    private record Member(Signer signer, PublicKey key) {}
 
     private final Signer self;
     private final byte[] certificate;
@@ -70,17 +67,8 @@ final class CertificateSignatures implements Signatures {
             verifying.initVerify(member.key());
             verifying.update(PURPOSE);
             verifying.update(statement);
-            return verifying.verify(signature.value()) ? member.holder().signer() : null;
+            return verifying.verify(signature.value()) ? member.signer() : null;
         } catch (GeneralSecurityException _) {
-            return null;
-        }
-    }
-
-    @Override
-    public @Nullable Holder holderOf(byte[] encoded) {
-        try {
-            return encoded.length <= MOST_CERTIFICATE_BYTES ? memberOf(encoded).holder() : null;
-        } catch (CertificateException _) {
             return null;
         }
     }
@@ -99,8 +87,7 @@ final class CertificateSignatures implements Signatures {
         if (authorities.stream().noneMatch(authority -> PeerTrust.hasSigned(authority, theirs))) {
             throw new CertificateException("it is from no authority of this fleet");
         }
-        var member = new Member(
-                new Holder(Credentials.holderOf(theirs), RevocationStore.labelOf(theirs)), theirs.getPublicKey());
+        var member = new Member(Credentials.holderOf(theirs), theirs.getPublicKey());
         if (members.size() >= MOST_REMEMBERED) {
             members.clear();
         }

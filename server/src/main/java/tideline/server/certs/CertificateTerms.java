@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tideline.record.range.RangeSet;
 import tideline.sync.model.Role;
 
 /**
@@ -17,9 +16,8 @@ import tideline.sync.model.Role;
  *
  * @param role null if it states none, as those of release 0.3.0 and earlier do not
  * @param hosts the further names by which HTTPS clients may know the replica
- * @param grant the records that the replica may hold and write
  */
-public record CertificateTerms(@Nullable Role role, List<String> hosts, Duration validity, RangeSet grant) {
+public record CertificateTerms(@Nullable Role role, List<String> hosts, Duration validity) {
     /** A train's wall clock may be well behind that of the machine which issues its certificate. */
     static final Duration BACKDATING = Duration.ofDays(30);
 
@@ -29,7 +27,7 @@ public record CertificateTerms(@Nullable Role role, List<String> hosts, Duration
     private static final Duration USUAL_VALIDITY = Duration.ofDays(730);
 
     /** Of a certificate that was issued without a role, and of which no copy is left. */
-    static final CertificateTerms UNKNOWN = new CertificateTerms(null, List.of(), USUAL_VALIDITY, RangeSet.ALL);
+    static final CertificateTerms UNKNOWN = new CertificateTerms(null, List.of(), USUAL_VALIDITY);
 
     // The kinds of alternative name, as X.509 numbers them.
     private static final int DNS_NAME = 2;
@@ -40,26 +38,17 @@ public record CertificateTerms(@Nullable Role role, List<String> hosts, Duration
     public record Request(
             @Nullable Role role,
             @Nullable List<String> hosts,
-            @Nullable Duration validity,
-            @Nullable RangeSet grant) {
-        public Request(@Nullable Role role, @Nullable List<String> hosts, @Nullable Duration validity) {
-            this(role, hosts, validity, null);
-        }
-
+            @Nullable Duration validity) {
         /** @param last null for a new name */
         CertificateTerms resolve(String name, @Nullable CertificateTerms last) {
             CertificateTerms kept = last != null
                     ? last
                     : new CertificateTerms(
-                            name.startsWith("depot") ? Role.DEPOT : Role.TRAIN,
-                            List.of(),
-                            USUAL_VALIDITY,
-                            RangeSet.ALL);
+                            name.startsWith("depot") ? Role.DEPOT : Role.TRAIN, List.of(), USUAL_VALIDITY);
             return new CertificateTerms(
                     role != null ? role : kept.role,
                     Objects.requireNonNullElse(hosts, kept.hosts),
-                    Objects.requireNonNullElse(validity, kept.validity),
-                    Objects.requireNonNullElse(grant, kept.grant));
+                    Objects.requireNonNullElse(validity, kept.validity));
         }
     }
 
@@ -71,11 +60,7 @@ public record CertificateTerms(@Nullable Role role, List<String> hosts, Duration
         Duration validity = Duration.between(
                 certificate.getNotBefore().toInstant().plus(BACKDATING),
                 certificate.getNotAfter().toInstant());
-        return new CertificateTerms(
-                roleIn(certificate),
-                hosts,
-                validity.isPositive() ? validity : USUAL_VALIDITY,
-                GrantExtension.in(certificate));
+        return new CertificateTerms(roleIn(certificate), hosts, validity.isPositive() ? validity : USUAL_VALIDITY);
     }
 
     public static @Nullable Role roleIn(X509Certificate certificate) throws CertificateException {

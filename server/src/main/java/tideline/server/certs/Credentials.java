@@ -52,8 +52,7 @@ public final class Credentials {
     public Credentials(Path dir, String name, Predicate<X509Certificate> isRevokedElsewhere)
             throws IOException, GeneralSecurityException {
         authorities = Pem.readCertificates(dir.resolve(Pem.AUTHORITY));
-        List<X509Certificate> own = Pem.readCertificates(dir.resolve(Pem.CERTIFICATE));
-        certificate = own.getFirst();
+        certificate = Pem.readCertificates(dir.resolve(Pem.CERTIFICATE)).getFirst();
         revocations = Pem.readRevocations(dir.resolve(Pem.REVOKED));
         PrivateKey key =
                 Pem.readKey(dir.resolve(Pem.KEY), certificate.getPublicKey().getAlgorithm());
@@ -79,9 +78,7 @@ public final class Credentials {
                 .trustManager(peerTrust)
                 .endpointIdentificationAlgorithm(null)
                 .protocols(TLS_1_3));
-        // A certificate with a grant is followed by one that HTTPS clients accept.
-        https = forHttps(
-                SslContextBuilder.forServer(key, signatures.self().grant().isAll() ? certificate : own.getLast()));
+        https = forHttps(SslContextBuilder.forServer(key, certificate));
     }
 
     public SslContext accepting() {
@@ -117,8 +114,7 @@ public final class Credentials {
     }
 
     public static Signatures.Signer holderOf(X509Certificate certificate) throws CertificateException {
-        return new Signatures.Signer(
-                nameIn(certificate), CertificateTerms.roleIn(certificate), GrantExtension.in(certificate));
+        return new Signatures.Signer(nameIn(certificate), CertificateTerms.roleIn(certificate));
     }
 
     /** The replica that a certificate stands for: its subject's common name. */

@@ -6,7 +6,6 @@ import java.security.KeyStore;
 import java.security.cert.CertPathValidatorException;
 import java.security.cert.CertPathValidatorException.BasicReason;
 import java.security.cert.CertificateException;
-import java.security.cert.PKIXBuilderParameters;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -15,7 +14,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.function.Predicate;
-import javax.net.ssl.CertPathTrustManagerParameters;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
 
@@ -48,10 +46,7 @@ public final class PeerTrust implements X509TrustManager {
             anchors.setCertificateEntry("authority-" + anchors.size(), authority);
         }
         TrustManagerFactory factory = TrustManagerFactory.getInstance("PKIX");
-        var parameters = new PKIXBuilderParameters(anchors, null);
-        parameters.setRevocationEnabled(false);
-        parameters.addCertPathChecker(new GrantExtension.Understood());
-        factory.init(new CertPathTrustManagerParameters(parameters));
+        factory.init(anchors);
         this.standard = (X509TrustManager) factory.getTrustManagers()[0];
         this.isRevoked = isRevoked;
         this.authorities = authorities;

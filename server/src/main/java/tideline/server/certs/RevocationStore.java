@@ -76,6 +76,11 @@ public final class RevocationStore implements Revocations {
         return issuersOf(label).anyMatch(issuer -> known.contains(issuer, new BigInteger(label.split(" ", 2)[0], 16)));
     }
 
+    @Override
+    public boolean isOfRemovedAuthority(String label) {
+        return !label.isEmpty() && issuersOf(label).findAny().isEmpty();
+    }
+
     public int certificateCount() {
         return known.certificateCount();
     }

@@ -6,8 +6,6 @@ import tideline.base.budget.Limit;
 
 /** Why a request was not served, in words that tell the client what to do about it. */
 public final class Problem extends RuntimeException {
-    public static final int OUT_OF_SCOPE = 421;
-
     private static final long serialVersionUID = 1;
     private static final int MAX_QUOTED_CHARS = 80;
 
@@ -28,16 +26,6 @@ public final class Problem extends RuntimeException {
 
     public static Problem badRequest(String detail) {
         return new Problem(400, detail);
-    }
-
-    public static Problem unauthorised(String detail) {
-        return new Problem(401, detail, Map.of("WWW-Authenticate", "Bearer realm=\"tideline\""));
-    }
-
-    /** For a valid token that does not allow the request. */
-    public static Problem forbidden(String detail) {
-        return new Problem(
-                403, detail, Map.of("WWW-Authenticate", "Bearer realm=\"tideline\", error=\"insufficient_scope\""));
     }
 
     public static Problem tooLarge(String detail) {
@@ -70,11 +58,6 @@ public final class Problem extends RuntimeException {
 
     public int status() {
         return status;
-    }
-
-    /** As RFC 9457 has it. */
-    public String type() {
-        return status == OUT_OF_SCOPE ? "out-of-scope" : "about:blank";
     }
 
     public String detail() {

@@ -10,7 +10,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
-import tideline.record.range.RangeSet;
 import tideline.sync.host.Connection;
 import tideline.sync.host.RateEstimator;
 import tideline.sync.host.Signatures.Signer;
@@ -97,11 +96,6 @@ final class SocketConnection implements Connection {
     @Override
     public @Nullable Role provenRole() {
         return proven == null ? null : proven.role();
-    }
-
-    @Override
-    public RangeSet provenGrant() {
-        return proven == null ? RangeSet.ALL : proven.grant();
     }
 
     @Override

@@ -7,20 +7,18 @@ import java.util.List;
 import tideline.base.bytes.MalformedException;
 import tideline.base.disk.FileDisk;
 import tideline.base.disk.FileTrees;
-import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.log.Log;
 import tideline.log.LogLimits;
 import tideline.log.outbox.Outbox;
 import tideline.log.outbox.Parcel;
 import tideline.record.block.Blocks;
-import tideline.record.range.RangeSet;
 import tideline.server.DataFolder;
 import tideline.server.StartupException;
 import tideline.server.backup.BackupReader;
 import tideline.store.RocksStore;
 import tideline.store.api.SnapshotInstaller;
-import tideline.sync.metadata.Memo;
+import tideline.sync.metadata.MetadataFormats;
 import tideline.sync.metadata.ReplicaMetadata;
 
 /**
@@ -57,29 +55,21 @@ public final class Restore {
     private static void install(BackupReader backup, DataFolder folder) throws IOException {
         var disk = new FileDisk(folder.log());
         var lineage = new Lineage();
-        if (Memo.parse(backup.header().metadata()) instanceof ReplicaMetadata metadata) {
+        if (MetadataFormats.parse(backup.header().metadata()) instanceof ReplicaMetadata metadata) {
             metadata.forNewLog().save(disk);
         }
         try (Log log = Log.open(disk, lineage, LogLimits.of(Long.MAX_VALUE, Long.MAX_VALUE));
                 RocksStore store = RocksStore.open(folder.store(), lineage);
-                SnapshotInstaller installer = stageWithin(backup.header().scope(), store)) {
+                SnapshotInstaller installer = store.stageSnapshot()) {
             installer.begin(backup.header().map());
             while (backup.nextChunk() instanceof byte[] chunk) {
                 installer.add(chunk);
             }
-            backup.readFiles(new FileDisk(folder.files()));
             log.saveLineage();
             installer.install(backup.header().map());
             log.raise(backup.header().map());
             restoreParcels(backup, folder, lineage, log.limits());
         }
-    }
-
-    private static SnapshotInstaller stageWithin(RangeSet scope, RocksStore store) {
-        if (!scope.isAll()) {
-            store.rescope(scope, ClockMap.EMPTY);
-        }
-        return store.stageSnapshot();
     }
 
     private static void restoreParcels(BackupReader backup, DataFolder folder, Lineage lineage, LogLimits limits)

@@ -12,6 +12,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import tideline.clock.Lineage;
 import tideline.clock.Tag;
 import tideline.record.Edit;
@@ -28,15 +29,13 @@ import tideline.server.api.json.RecordWriter;
 final class SalvagePrinter {
     private static final long MOST_HELD_BACK_BYTES = 16 << 20;
 
-    private final String replica;
     private final Lineage lineage;
     private final JsonGenerator json;
     private final List<List<Edit>> heldBack = new ArrayList<>();
     private long heldBackBytes;
     private long lines;
 
-    SalvagePrinter(String replica, Lineage lineage, Writer out) throws IOException {
-        this.replica = replica;
+    SalvagePrinter(Lineage lineage, Writer out) throws IOException {
         this.lineage = lineage;
         this.json = new JsonFactory().createGenerator(out).setRootValueSeparator(null);
     }
@@ -87,10 +86,7 @@ final class SalvagePrinter {
 
     private void print(Edit edit) throws IOException {
         json.writeStartObject();
-        json.writeStringField(
-                "op",
-                (edit.salvaged() == null ? "" : Salvaged.OP_PREFIX)
-                        + edit.op().name().toLowerCase(Locale.ROOT));
+        json.writeStringField("op", Salvaged.OP_PREFIX + edit.op().name().toLowerCase(Locale.ROOT));
         json.writeStringField("collection", edit.key().collection());
         json.writeStringField("id", edit.key().id());
         json.writeStringField("merge", edit.merge().name().toLowerCase(Locale.ROOT));
@@ -103,12 +99,7 @@ final class SalvagePrinter {
             json.writeEndObject();
             RecordWriter.writeNulls(json, edit.op(), edit.fields());
         }
-        if (edit.author() != null) {
-            json.writeStringField("written_by", edit.author());
-        }
-        if (edit.salvaged() instanceof Salvaged original) {
-            print(original);
-        }
+        print(Objects.requireNonNull(edit.salvaged()));
         json.writeEndObject();
         json.writeRaw('\n');
         lines++;
@@ -117,10 +108,7 @@ final class SalvagePrinter {
     private void print(Salvaged original) throws IOException {
         json.writeObjectFieldStart("salvaged");
         json.writeStringField("tag", textOf(original.tag()));
-        json.writeStringField("stamp", original.rank().toString());
-        if (original.origin() != null) {
-            json.writeStringField("origin", original.origin().toString());
-        }
+        json.writeStringField("stamp", Long.toString(original.stamp()));
         if (!original.replaces().isEmpty()) {
             json.writeArrayFieldStart("replaces");
             for (Replaced entry : original.replaces()) {
@@ -135,8 +123,6 @@ final class SalvagePrinter {
         if (original.onlyRemoves()) {
             json.writeBooleanField("only_removes", true);
         }
-        json.writeStringField("printer", replica);
-        json.writeStringField("checksum", original.checksum());
         json.writeEndObject();
     }
 

@@ -7,17 +7,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.ByteWriter;
 import tideline.clock.CachedCausalContext;
-import tideline.clock.Rank;
 import tideline.clock.Tag;
 import tideline.record.Edit;
 import tideline.record.Field;
 import tideline.record.Key;
 import tideline.record.Merge;
 import tideline.record.Op;
-import tideline.record.Origin;
 import tideline.record.Replaced;
 import tideline.record.Salvaged;
 import tideline.record.entry.EntryScanner;
@@ -75,16 +72,16 @@ final class SalvagedEdits {
                 new HashSet<>(versions.stream().map(RecordVersion::tag).toList());
         tombstones.keySet().stream()
                 .filter(tag -> !withValues.contains(tag))
-                .forEach(tag -> sharesOf(tag).forEach(share -> edits.add(removal(tag, null, share))));
+                .forEach(tag -> sharesOf(tag).forEach(share -> edits.add(removal(tag, share))));
         for (RecordVersion version : versions) {
             List<List<Replaced>> shares = sharesOf(version.tag());
             edits.addAll(copiesOf(version, shares.getFirst()));
-            shares.stream().skip(1).forEach(share -> edits.add(removal(version.tag(), version.origin(), share)));
+            shares.stream().skip(1).forEach(share -> edits.add(removal(version.tag(), share)));
         }
         return edits;
     }
 
-    /** The live writes that lose a value by being named, and that the stranded ones had therefore seen. */
+    /** The live writes that lose a value by being named, which no copy can do before they have arrived. */
     private List<Tag> replacedIn(RecordState live, RecordState whole) {
         Set<Long> named = new HashSet<>();
         tombstones.values().forEach(some -> some.forEach(tombstone -> named.add(tombstone.clock())));
@@ -94,9 +91,7 @@ final class SalvagedEdits {
         Set<RecordVersion> unchanged = new HashSet<>(whole.survivors());
         Map<Long, Long> lastTicks = new TreeMap<>();
         live.survivors().stream()
-                .filter(version -> (named.contains(version.clock())
-                                || named.contains(version.identity().clock()))
-                        && !unchanged.contains(version))
+                .filter(version -> named.contains(version.clock()) && !unchanged.contains(version))
                 .forEach(version -> lastTicks.merge(version.clock(), version.tick(), Math::max));
         return lastTicks.entrySet().stream()
                 .map(last -> new Tag(last.getKey(), last.getValue()))
@@ -130,23 +125,19 @@ final class SalvagedEdits {
         List<Edit> edits = new ArrayList<>();
         for (List<Field> fields : shares) {
             var original = edits.isEmpty()
-                    ? new Salvaged(version.tag(), version.rank(), replaces, after, onlyRemoves, null, version.origin())
-                    : new Salvaged(version.tag(), version.rank(), List.of(), after, true);
-            edits.add(new Edit(op, merge, key, fields, original).withAuthor(version.authorName()));
+                    ? new Salvaged(version.tag(), version.stamp(), replaces, after, onlyRemoves)
+                    : new Salvaged(version.tag(), version.stamp(), List.of(), after, true);
+            edits.add(new Edit(op, merge, key, fields, original));
         }
         return edits;
     }
 
     /** A delete and a patch do the same here. Which it is called matters to the person who reads it, and to a feed. */
-    private Edit removal(Tag tag, @Nullable Origin origin, List<Replaced> replaces) {
+    private Edit removal(Tag tag, List<Replaced> replaces) {
         boolean isGone = left.stream()
                 .allMatch(version -> OwedRemovals.namesWithValues(version).isEmpty());
         return new Edit(
-                isGone ? Op.DELETE : Op.PATCH,
-                Merge.KEEP,
-                key,
-                List.of(),
-                new Salvaged(tag, Rank.LOWEST, replaces, after, true, null, origin));
+                isGone ? Op.DELETE : Op.PATCH, Merge.KEEP, key, List.of(), new Salvaged(tag, 0, replaces, after, true));
     }
 
     /** At least one, which may be empty. */

@@ -1,7 +1,6 @@
 package tideline.server.offline;
 
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -14,7 +13,6 @@ import tideline.clock.Lineage;
 import tideline.clock.Tag;
 import tideline.record.Key;
 import tideline.record.entry.EntryScanner;
-import tideline.record.entry.RecordVersion;
 import tideline.record.entry.StoredRecord;
 import tideline.record.entry.Tombstone;
 import tideline.record.merge.ImpliedTombstones;
@@ -42,9 +40,6 @@ final class SetAsideStore implements AutoCloseable {
     /** Stands for whichever writes made the reclaimed tombstones. Null if the replica has all of those. */
     private final @Nullable Tag remover;
 
-    /** If so, any of its values may be among those whose tombstones it had reclaimed. */
-    private final boolean lacksLabel;
-
     private long doubtfulRecords;
 
     /** @param dealtWith what is held, and what has been printed from this store and given up before */
@@ -53,17 +48,15 @@ final class SetAsideStore implements AutoCloseable {
         this.dealtWith = new CachedCausalContext(dealtWith);
         new TableEnds(folder).restore();
         tables = new TableRemains(folder);
-        List<byte[]> labels = tables.labels();
-        lacksLabel = labels.isEmpty();
-        ClockMap applied = labels.stream().map(StoreRemains::appliedIn).reduce(ClockMap.EMPTY, ClockMap::union);
-        ClockMap map = labels.stream().map(StoreRemains::reclaimedIn).reduce(ClockMap.EMPTY, ClockMap::union);
+        ClockMap map = StoreRemains.reclaimedByLabels(TableRemains.tablesIn(folder));
         reclaimed = new CachedCausalContext(new CausalContext(lineage, map));
         remover = map.heads().stream()
                 .filter(head -> !dealtWith.covers(head))
                 .findFirst()
                 .orElse(null);
-        tables.consultListIn(
-                folder, label -> new CausalContext(lineage, StoreRemains.appliedIn(label)).covers(applied));
+        if (remover != null) {
+            tables.consultListIn(folder);
+        }
     }
 
     RowCursor rows() {
@@ -80,25 +73,11 @@ final class SetAsideStore implements AutoCloseable {
     }
 
     RecordState lacking(Key key) {
-        return lacking(Objects.requireNonNullElseGet(swept(key), () -> tables.find(key)));
+        return lacking(Objects.requireNonNullElseGet(tables.findListed(key), () -> tables.find(key)));
     }
 
     RecordState lacking(RowCursor row) {
-        return lacking(Objects.requireNonNullElseGet(swept(row.key()), row::state));
-    }
-
-    /**
-     * The writes whose values it has in this record, and may have removed long ago. The tombstone would be reclaimed by
-     * now, so only a newer table could say so, and either that table or the order of the tables may be lost.
-     */
-    List<Tag> doubtfulIn(Key key) {
-        if ((remover == null && !lacksLabel) || tables.findListed(key) != null) {
-            return List.of();
-        }
-        return lacking(key).survivors().stream()
-                .filter(version -> lacksLabel || reclaimed.covers(version.clock(), version.tick()))
-                .map(RecordVersion::tag)
-                .toList();
+        return lacking(Objects.requireNonNullElseGet(tables.findListed(row.key()), row::state));
     }
 
     /**
@@ -130,7 +109,7 @@ final class SetAsideStore implements AutoCloseable {
     }
 
     void reportDoubts() {
-        if (tables.gaps() > 0 || tables.lacksListedTable(folder)) {
+        if (tables.gaps() > 0 || TableRemains.lacksListedTable(folder)) {
             LOG.warn(
                     "parts of {} cannot be read, and are left out. Values that they had replaced may be printed",
                     folder);
@@ -138,16 +117,16 @@ final class SetAsideStore implements AutoCloseable {
         if (doubtfulRecords > MOST_NAMED) {
             LOG.warn("{} more records keep values that may have been removed", doubtfulRecords - MOST_NAMED);
         }
+        if (remover != null && !tables.isListed()) {
+            LOG.warn(
+                    "{} has no sound list of its tables, so values whose removal it had reclaimed may be printed",
+                    folder);
+        }
     }
 
     @Override
     public void close() {
         tables.close();
-    }
-
-    /** The row without what sweeps have removed. Null if that is unknown, or makes no difference to the replica. */
-    private @Nullable StoredRecord swept(Key key) {
-        return remover == null && !lacksLabel ? null : tables.findListed(key);
     }
 
     private RecordState lacking(StoredRecord stored) {

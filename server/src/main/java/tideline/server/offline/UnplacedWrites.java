@@ -6,7 +6,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -14,7 +13,6 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tideline.base.budget.HeapShare;
@@ -25,14 +23,12 @@ import tideline.clock.CachedCausalContext;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
-import tideline.clock.Tag;
 import tideline.log.LineageCopy;
 import tideline.log.LogInspection;
 import tideline.log.SalvagedLog;
 import tideline.record.Edit;
 import tideline.record.Key;
 import tideline.record.Replaced;
-import tideline.record.Salvaged;
 import tideline.record.Write;
 import tideline.record.entry.Reduction;
 import tideline.record.entry.StoredRecord;
@@ -44,7 +40,6 @@ import tideline.store.StoreRemains;
 import tideline.store.rocks.TableEnds;
 import tideline.store.rocks.TableRemains;
 import tideline.store.row.RowCursor;
-import tideline.sync.commit.DoubtfulWrites;
 import tideline.sync.migration.OldOutlines;
 
 /**
@@ -65,10 +60,14 @@ public final class UnplacedWrites {
 
     private record Rows(SetAsideStore store, RowCursor cursor) {}
 
-    /** The lines that were printed are sound, but there are more, or there may be. */
+    /** The disk has refused to read a part of a log. The lines that were printed are sound, but there may be more. */
     public static final class IncompleteException extends IOException {
-        private IncompleteException(long lines, String reason) {
-            super("%,d writes were printed, but %s".formatted(lines, reason));
+        private IncompleteException(long lines) {
+            super(
+                    ("%,d writes were printed, but the disk refused to read a part of a log in salvage/, which may hold more."
+                                    + " Run this again, or on a copy that a tool such as ddrescue has made. If those sectors are gone"
+                                    + " for good, keep these lines, and give accept-loss --force")
+                            .formatted(lines));
         }
     }
 
@@ -80,14 +79,13 @@ public final class UnplacedWrites {
     private final List<SetAsideStore> stores;
     private final TableRemains present;
     private final SalvagePrinter printer;
-    private final SalvagePrinter doubtfulPrinter;
 
     /** What the replica's own log has and its store has not, as after a crash, and the parcels that will follow. */
     private final Map<Key, RecordState> unflushed = new HashMap<>();
 
     private long leftOut;
 
-    private UnplacedWrites(DataFolder folder, Writer out, Writer doubtful) throws IOException {
+    private UnplacedWrites(DataFolder folder, Writer out) throws IOException {
         this.folder = folder;
         ClockMap newest =
                 LogInspection.extentOf(new FileDisk(folder.log()), lineage).newest();
@@ -100,8 +98,7 @@ public final class UnplacedWrites {
             LOG.warn(
                     "writes that were printed and given up before are left out; to have them too, delete salvage/*/given-up");
         }
-        printer = new SalvagePrinter(folder.name(), lineage, out);
-        doubtfulPrinter = new SalvagePrinter(folder.name(), lineage, doubtful);
+        printer = new SalvagePrinter(lineage, out);
         stores = logs.stream().allMatch(log -> log.isHeld(held))
                 ? List.of()
                 : folder.quarantine().stores().stream().map(this::openSetAside).toList();
@@ -112,52 +109,21 @@ public final class UnplacedWrites {
     /**
      * Prints them as the lines of a batch, and returns how many there are. It flushes, and does not close.
      *
-     * @throws IncompleteException after printing all that it could read, and is sure of
+     * @throws IncompleteException after printing all that it could read
      */
     public static long print(DataFolder folder, Writer out) throws IOException {
-        return print(folder, out, null);
-    }
-
-    /** @param doubtful takes the values that may have been removed long ago. Without it they make the print incomplete */
-    public static long print(DataFolder folder, Writer out, @Nullable Writer doubtful) throws IOException {
-        return print(folder, out, doubtful, HeapShare.REPLACED.bytes());
+        return print(folder, out, HeapShare.REPLACED.bytes());
     }
 
     /** @param partBytes if the logs' writes take more of the heap, the records are printed in several parts */
-    public static long print(DataFolder folder, Writer out, @Nullable Writer doubtful, long partBytes)
-            throws IOException {
-        var writes = new UnplacedWrites(folder, out, Objects.requireNonNullElseGet(doubtful, Writer::nullWriter));
+    public static long print(DataFolder folder, Writer out, long partBytes) throws IOException {
+        var writes = new UnplacedWrites(folder, out);
         try {
-            long lines = writes.printAll(partBytes);
-            writes.printTakenForDelivered(doubtful != null);
-            long doubtfulLines = writes.doubtfulPrinter.flush();
-            if (doubtfulLines > 0 && doubtful == null) {
-                throw new IncompleteException(
-                        lines,
-                        ("%,d more are left out. Their values may have been removed long ago, and the part of the store that"
-                                        + " would say so is lost. Run this again with --doubtful FILE, and import from that file"
-                                        + " only the lines that you know to be right")
-                                .formatted(doubtfulLines));
-            }
-            return lines;
+            return writes.printAll(partBytes);
         } finally {
             writes.parked.close();
             writes.present.close();
             writes.stores.forEach(SetAsideStore::close);
-        }
-    }
-
-    /** As ordinary lines, since every replica holds their tags, and would pass over a copy. */
-    private void printTakenForDelivered(boolean isWanted) throws IOException {
-        Iterator<Write> kept =
-                new DoubtfulWrites(new FileDisk(folder.outbox())).read().iterator();
-        if (kept.hasNext() && !isWanted) {
-            LOG.warn(
-                    "this replica also keeps writes of which the fleet has no trace. Unless their writer's machine was reverted, they were deleted or replaced. --doubtful FILE takes them");
-        }
-        while (isWanted && kept.hasNext()) {
-            Write write = kept.next();
-            doubtfulPrinter.add(List.of(new Edit(write.op(), write.merge(), write.key(), write.fields(), List.of())));
         }
     }
 
@@ -187,11 +153,7 @@ public final class UnplacedWrites {
                     + " its store and run this again, or at least import these lines on this replica");
         }
         if (logs.stream().anyMatch(log -> log.wasRefused() && !log.isHeld(held))) {
-            throw new IncompleteException(
-                    lines,
-                    "the disk refused to read a part of a log in salvage/, which may hold more. Run this again, or on a copy"
-                            + " that a tool such as ddrescue has made. If those sectors are gone for good, keep these"
-                            + " lines, and give accept-loss --force");
+            throw new IncompleteException(lines);
         }
         return lines;
     }
@@ -279,13 +241,7 @@ public final class UnplacedWrites {
                         new CachedCausalContext(held))
                 .all();
         leftOut += Math.max(0, ofLogs.count() - edits.size());
-        Set<Tag> doubtful = new HashSet<>();
-        stores.forEach(store -> doubtful.addAll(store.doubtfulIn(key)));
-        Predicate<Edit> isDoubtful = edit -> edit.salvaged() instanceof Salvaged original
-                && !original.onlyRemoves()
-                && doubtful.contains(original.tag());
-        printer.add(edits.stream().filter(isDoubtful.negate()).toList());
-        doubtfulPrinter.add(edits.stream().filter(isDoubtful).toList());
+        printer.add(edits);
     }
 
     /** Another writer's value stays where an edit set its field, as nothing says that it would have been the one shown. */

@@ -12,9 +12,6 @@ import tideline.base.disk.ReadRefusedException;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
-import tideline.files.content.CopyKind;
-import tideline.files.content.CopyName;
-import tideline.files.content.FileChunks;
 import tideline.log.LineageCopy;
 import tideline.log.LogDamagedException;
 import tideline.log.LogInspection;
@@ -49,7 +46,6 @@ public record Verification(long loggedWrites, long storedRecords, List<String> p
             problems.add("log/" + ReplicaMetadata.FILE + " is damaged");
         }
         inspectOutbox(folder, lineage, problems);
-        inspectFiles(folder, problems);
         if (folder.isIdentityInDoubt()) {
             problems.add("replica.properties differs from its copy");
         }
@@ -62,20 +58,6 @@ public record Verification(long loggedWrites, long storedRecords, List<String> p
                 log == null ? 0 : log.extent().end() - log.extent().start(),
                 store == null ? 0 : store.records(),
                 problems);
-    }
-
-    private static void inspectFiles(DataFolder folder, List<String> problems) {
-        if (!Files.isDirectory(folder.files())) {
-            return;
-        }
-        var disk = new FileDisk(folder.files());
-        for (CopyName copy : CopyName.allOn(disk)) {
-            int last = copy.id().lastChunk();
-            if (copy.kind() != CopyKind.PARTIAL
-                    && FileChunks.soundAmong(disk, copy, 0, last).cardinality() <= last) {
-                problems.add("files/" + copy + " is damaged, and will be mended if a peer has the file");
-            }
-        }
     }
 
     private static void inspectOutbox(DataFolder folder, Lineage lineage, List<String> problems) {

@@ -61,7 +61,7 @@ function member(replica, link, status) {
   return {
     name: replica.name,
     standing: replica.linked ? (current ? "current" : "behind") : replica.uncertain ? "uncertain" : "silent",
-    detail: [replica.linked ? how : replica.uncertain && "no news from its depot", scope(replica)].filter(Boolean).join(" · "),
+    detail: replica.linked ? how : replica.uncertain ? "no news from its depot" : "",
     warning: replica.warnings.join(", ").replaceAll("-", " "),
     depot: replica.role === "train" ? replica.depot : null,
     release: replica.version,
@@ -71,8 +71,6 @@ function member(replica, link, status) {
     secondsLeft: replica.seconds_until_snapshot,
   };
 }
-
-const scope = ({ health }) => health && !health.scope.includes("*") && `holds only ${health.scope.join(", ")}`;
 
 const isNeighbour = (link) => link.role === "train";
 

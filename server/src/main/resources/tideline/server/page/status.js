@@ -23,7 +23,7 @@ export function showStatus(status) {
   document.title = `${status.name}: ${status.state}`;
   byId("name").textContent = status.name;
   byId("role").textContent = `${status.role} · ${status.version}`;
-  showSummary(tone, title, [meaning, scope(status), asOf(status), source(status)].join(" "), warnings(status));
+  showSummary(tone, title, [meaning, asOf(status), source(status)].join(" "), warnings(status));
 
   showTransfer("receiving", "To receive", {
     writes: largest(links, "missing_writes"),
@@ -59,17 +59,6 @@ function asOf({ current_as_of_millis: millis }) {
   if (millis == null) return "";
   const then = new Date(millis);
   return `Complete as of ${then.toDateString() === new Date().toDateString() ? then.toLocaleTimeString() : then.toLocaleString()}.`;
-}
-
-function scope({ scope: { held, wanted, granted } }) {
-  if (held.includes("*")) return "";
-  return [
-    `It holds only ${held.join(", ") || "the users and indexes"}.`,
-    String(wanted) !== String(held) && `It wants ${wanted.join(", ")}.`,
-    !granted.includes("*") && `Its certificate allows ${granted.join(", ")}.`,
-  ]
-    .filter(Boolean)
-    .join(" ");
 }
 
 function source({ source: peer, links }) {

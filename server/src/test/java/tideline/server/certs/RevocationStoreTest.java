@@ -83,6 +83,7 @@ class RevocationStoreTest {
         store.adopt(new Credentials(next.issue("depot", List.of(), Duration.ofDays(1)), "depot"));
 
         assertFalse(store.isRevoked(RevocationStore.labelOf(first)));
+        assertTrue(store.isOfRemovedAuthority(RevocationStore.labelOf(first)));
     }
 
     /** The line was cut in its number, after it, or where it names another replica. */

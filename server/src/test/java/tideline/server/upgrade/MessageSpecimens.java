@@ -5,8 +5,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.BitSet;
-import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import tideline.clock.Clock;
@@ -15,8 +13,6 @@ import tideline.clock.Tag;
 import tideline.clock.TickSet;
 import tideline.clock.Verdict;
 import tideline.record.Key;
-import tideline.record.merge.RecordState;
-import tideline.record.range.RangeSet;
 import tideline.sync.model.KeyInterval;
 import tideline.sync.model.ReplicaHealth;
 import tideline.sync.model.ReplicaState;
@@ -26,10 +22,6 @@ import tideline.sync.wire.Answer;
 import tideline.sync.wire.Codec;
 import tideline.sync.wire.CreditMessage;
 import tideline.sync.wire.DeltaCost;
-import tideline.sync.wire.DialledAddress;
-import tideline.sync.wire.ExtensionMessage;
-import tideline.sync.wire.ForkMessage;
-import tideline.sync.wire.GrantMessage;
 import tideline.sync.wire.HealthMessage;
 import tideline.sync.wire.Listing;
 import tideline.sync.wire.Member;
@@ -37,17 +29,13 @@ import tideline.sync.wire.Membership;
 import tideline.sync.wire.Message;
 import tideline.sync.wire.ParcelMessage;
 import tideline.sync.wire.ReportChanges;
-import tideline.sync.wire.ScopeMessage;
 import tideline.sync.wire.Sighting;
-import tideline.sync.wire.SignatureBytes;
-import tideline.sync.wire.SpareMessage;
 import tideline.sync.wire.StateMessage;
 import tideline.sync.wire.Target;
 import tideline.sync.wire.TransferProgress;
 import tideline.sync.wire.TrustMessage;
 import tideline.sync.wire.Upstream;
 import tideline.sync.wire.UpstreamLag;
-import tideline.sync.wire.WriteFingerprint;
 
 /**
  * A message of every kind, since a recorded link has only the common ones. Neighbouring fields differ, so that a swap
@@ -56,7 +44,6 @@ import tideline.sync.wire.WriteFingerprint;
 final class MessageSpecimens {
     private static final ClockMap EARLY = ClockMap.of(List.of(new Tag(1, 20)));
     private static final ClockMap LATE = ClockMap.of(List.of(new Tag(1, 25), new Tag(2, 300)));
-    private static final SignatureBytes SIGNATURE = new SignatureBytes(new byte[] {5, 6});
     private static final Membership MEMBERSHIP = new Membership(Membership.Stage.FOUNDED, "railway", List.of(6L));
     private static final Message.PeerStatus STATUS = new Message.PeerStatus(
             ReplicaState.CURRENT, false, true, List.of(new UpstreamLag(new Tag(2, 301), 3)), 4, 5);
@@ -136,68 +123,20 @@ final class MessageSpecimens {
             new Message.EarlierRun(1),
             new Message.CheckStore(),
             new Message.StoreChecked(),
-            new HealthMessage.OwnHealth(new ReplicaHealth(1L, 2, 3, true, true, List.of("defects/D020..D039"))),
+            new HealthMessage.OwnHealth(new ReplicaHealth(1L, 2, 3, true, true)),
             new HealthMessage.HealthChanges(
-                    List.of(new HealthMessage.Entry("a", 1, new ReplicaHealth(null, 2, 3, false, true, List.of("*"))))),
-            new ExtensionMessage(1, new byte[] {2}),
-            new ForkMessage.Fingerprints(
-                    ForkMessage.Word.DISPUTED, List.of(new WriteFingerprint(new Tag(1, 2), 3, 4)), true),
-            new ForkMessage.Carrying(EARLY, true),
-            new ForkMessage.ComparePart(new Key("a", "b"), 2, 3),
-            new ForkMessage.Contested(1, 2, 3, ForkMessage.Place.FIRST),
-            new ForkMessage.Rivals(new ForkMessage.Place(new Key("a", "b"), 1), List.of(new byte[] {2})),
-            new ForkMessage.Findings(List.of(ForkMessage.Finding.values())),
-            new ForkMessage.CompareRecords(
-                    new KeyInterval(null, null), EARLY, Collections.nCopies(ForkMessage.BUCKETS, 1L)),
-            new ForkMessage.Records(
-                    null,
-                    LATE,
-                    EARLY,
-                    EARLY,
-                    BitSet.valueOf(new byte[] {5}),
-                    List.of(new ForkMessage.Row(new Key("a", "b"), RecordState.EMPTY))),
+                    List.of(new HealthMessage.Entry("a", 1, new ReplicaHealth(null, 2, 3, false, true)))),
             new CreditMessage.Credit(1),
-            new ScopeMessage.MapWanted(),
-            new ScopeMessage.Widening(1, RangeSet.NONE, ClockMap.EMPTY),
-            new GrantMessage.UsersHeld(-1, ClockMap.EMPTY),
-            new GrantMessage.Users(new byte[] {1}, true, true),
-            new ScopeMessage.Declared(RangeSet.parse(List.of("alerts", "assets/A02..A03"))),
-            new ScopeMessage.DictionariesHeld(List.of("00ff")),
-            new SpareMessage.ForSpareStore(1),
             new ParcelMessage.Unsettled(false, ticks()),
             new ParcelMessage.Offer(ticks(), ticks(), List.of(new byte[] {1})),
             new ParcelMessage.Receipt(ticks(), ticks().lastTags(), ticks().lastTags(), true, true, 1),
-            new StateMessage.Standing(true, true, List.of("depot-2"), true, "1f ca"),
+            new StateMessage.Standing(5, true, List.of("depot-2"), "1f ca"),
             new StateMessage.RosterDigest(List.of(new StateMessage.RosterDigest.Bucket(200, -3))),
-            new StateMessage.Listings(
-                    List.of(new Listing(
-                            "a",
-                            List.of(new Member(
-                                    Role.TRAIN,
-                                    -1,
-                                    2,
-                                    3,
-                                    4,
-                                    true,
-                                    true,
-                                    true,
-                                    true,
-                                    1,
-                                    "1f ca",
-                                    List.of("b"),
-                                    List.of(new DialledAddress("c:1", true, "c")),
-                                    SIGNATURE)),
-                            2,
-                            SIGNATURE)),
-                    true),
-            new StateMessage.Unmet(new Target("a", 3, "1f ca", ClockMap.of(List.of(new Tag(2, 301)))), 5),
-            new StateMessage.Met(List.of(new StateMessage.Met.Entry(Target.met("a", 3, 4), 5)), LATE),
-            new Message.MapAnnouncement(LATE, false, true, false, 5),
-            new StateMessage.Answers(
-                    List.of(new Answer(-1, "b", 2, true)), ClockMap.of(List.of(new Tag(2, 301))), SIGNATURE),
+            new StateMessage.Listings(List.of(new Listing(
+                    "a", List.of(new Member(Role.TRAIN, -1, 2, 3, 4, true, true, true, 1, "1f ca", List.of("b"))), 2))),
+            new StateMessage.Unmet(new Target("a", 3, "1f ca", ClockMap.of(List.of(new Tag(2, 301))))),
+            new StateMessage.Answers(List.of(new Answer(-1, 2, true)), ClockMap.of(List.of(new Tag(2, 301)))),
             new TrustMessage.LevelReached(1),
-            new TrustMessage.Certificate(new byte[] {3, 4}),
-            new TrustMessage.Base(new byte[] {5, 6}),
             new TrustMessage.Signed(new byte[] {1, 2}),
             new TrustMessage.SignatureWanted(LATE));
 

@@ -39,7 +39,6 @@ public final class OutboxAudit {
     private boolean mayLoseWrites;
     private long readThrough;
     private long checkedBytes;
-    private long checkedEnd;
     private @Nullable ClockMap checkedNewest;
     private ClockMap checkedShown = ClockMap.EMPTY;
 
@@ -99,10 +98,8 @@ public final class OutboxAudit {
         }
         checkedNewest = newest;
         checkedShown = shown;
-        // One step may put a copy in the place of a parcel, and leave the size as it was.
-        if (outbox.sizeBytes() != checkedBytes || outbox.end() != checkedEnd) {
-            checkReleased(outbox.sizeBytes() <= checkedBytes || mayLoseWrites);
-            checkedEnd = outbox.end();
+        if (outbox.sizeBytes() != checkedBytes) {
+            checkReleased(outbox.sizeBytes() < checkedBytes);
             checkedBytes = outbox.sizeBytes();
         }
         checkCustody(held);

@@ -10,7 +10,6 @@ import tideline.sync.wire.Message;
 import tideline.sync.wire.Message.CommonHeads;
 import tideline.sync.wire.Message.Heartbeat;
 import tideline.sync.wire.Message.MapAnnouncement;
-import tideline.sync.wire.ScopeMessage;
 import tideline.sync.wire.StateMessage;
 
 /**
@@ -48,7 +47,6 @@ public final class PeerClaims {
     private boolean awaitsTargets;
 
     private boolean hasHadStanding;
-    private boolean isPeerScoped;
     private boolean vouched;
 
     PeerClaims(Role ownRole, String peerName, Role peerRole, BooleanSupplier mayHaveLapsed) {
@@ -63,13 +61,14 @@ public final class PeerClaims {
         heardMillis = nowMillis;
     }
 
-    public void heard(TappedMessage tapped, long nowMillis) {
+    /** @param isLive whether it is a map from a depot that is not level to another, whose writes have the grace of live ones */
+    public void heard(TappedMessage tapped, boolean isLive, long nowMillis) {
         Message message = tapped.message();
         WriteSet announced = tapped.announced();
         if (message instanceof MapAnnouncement announcement) {
-            boolean vouches = !announcement.restoring() && !isPeerScoped;
+            boolean vouches = !announcement.restoring();
             isPeersMapMarked = announcement.restoring();
-            boolean isBacklog = !greeted;
+            boolean isBacklog = !greeted && !isLive;
             owed.add(new Owed(announced, nowMillis + (isBacklog ? 0 : GRACE_MILLIS), false, vouches));
             backlog = isBacklog ? announced : backlog;
             greeted = true;
@@ -87,7 +86,6 @@ public final class PeerClaims {
                 || (awaitsTargets && !(message instanceof StateMessage.Listings));
         hasHadStanding |= message instanceof StateMessage.Standing;
         up |= message instanceof CommonHeads;
-        isPeerScoped |= message instanceof ScopeMessage.Declared;
     }
 
     public void said(Message message) {

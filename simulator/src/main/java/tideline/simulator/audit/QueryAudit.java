@@ -29,7 +29,6 @@ import tideline.simulator.model.StoreContents;
 import tideline.simulator.model.Violation;
 import tideline.simulator.time.VirtualBackground;
 import tideline.store.RocksStore;
-import tideline.store.api.RangeView;
 import tideline.store.api.View;
 import tideline.testkit.MemoryDisk;
 
@@ -157,8 +156,7 @@ public final class QueryAudit {
     private final class Views implements ViewSource {
         @Override
         public View open() {
-            View view = random.nextInt(20) == 0 ? store.lastingView() : store.view();
-            return RangeView.unlessAll(view, view.scope().held());
+            return random.nextInt(20) == 0 ? store.lastingView() : store.view();
         }
 
         @Override

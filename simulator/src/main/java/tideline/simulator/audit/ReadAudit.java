@@ -15,7 +15,6 @@ import tideline.simulator.model.StoreContents;
 import tideline.simulator.model.Violation;
 import tideline.simulator.model.WriteSet;
 import tideline.store.api.RecordCursor;
-import tideline.store.api.StoreScope;
 import tideline.store.api.View;
 
 /** Holds a real store's reads against a replica that has merged the same writes in order, and never reclaims. */
@@ -42,7 +41,7 @@ public final class ReadAudit {
                 records.merge(write.key(), RecordState.of(write), RecordState::merge);
                 highestStamp = Math.max(highestStamp, write.stamp());
             }
-            expected = new StoreContents(records, applied, highestStamp, writes, ClockMap.EMPTY, StoreScope.FULL);
+            expected = new StoreContents(records, applied, highestStamp, writes, ClockMap.EMPTY);
         }
         return expected;
     }
@@ -53,9 +52,6 @@ public final class ReadAudit {
         Iterator<Merged> wanted = StoreContents.visible(expected.records()).iterator();
         try (RecordCursor all = view.all(null)) {
             while (all.nextRecord() instanceof Merged found) {
-                if (!view.scope().held().contains(found.key())) {
-                    continue;
-                }
                 Merged next = wanted.hasNext() ? wanted.next() : null;
                 Violation.unless(onHeap(found).equals(next), "a scan finds %s, not %s", onHeap(found), next);
             }
@@ -65,9 +61,6 @@ public final class ReadAudit {
     }
 
     public static void requireRecord(View view, Key key, StoreContents expected) {
-        if (!view.scope().held().contains(key)) {
-            return;
-        }
         Merged found = view.get(key) instanceof Merged record ? onHeap(record) : null;
         Merged wanted = expected.get(key);
         Violation.unless(Objects.equals(found, wanted), "a read finds %s, not %s", found, wanted);
@@ -82,9 +75,7 @@ public final class ReadAudit {
 
     private static List<Merged> outcomeOf(List<Write> writes, StoreContents before) {
         SortedMap<Key, RecordState> touched = new TreeMap<>(StoreContents.KEY_ORDER);
-        for (Write write : writes.stream()
-                .filter(each -> before.scope().held().contains(each.key()))
-                .toList()) {
+        for (Write write : writes) {
             touched.put(
                     write.key(),
                     touched.getOrDefault(write.key(), before.stateOf(write.key()))
@@ -98,7 +89,6 @@ public final class ReadAudit {
                 record.key(),
                 record.tag(),
                 record.stamp(),
-                record.author(),
                 List.copyOf(record.body()),
                 List.copyOf(record.conflicts()));
     }

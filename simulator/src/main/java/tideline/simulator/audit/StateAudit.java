@@ -85,7 +85,7 @@ public final class StateAudit {
                     && link.isOverdue(nowMillis)) {
                 link.crossOff(shown);
                 if (!link.backlog().isEmpty()) {
-                    return new Lacked(link.peerName(), link.backlog().minus(shown), link::mayHaveLapsed);
+                    return new Lacked(link.peerName(), link.backlog().minus(shown));
                 }
             }
         }
@@ -150,9 +150,7 @@ public final class StateAudit {
         boolean hearsHolder = settings.role() == Role.DEPOT
                 && (lastUpMillis.getOrDefault(lacked.holder(), Long.MIN_VALUE) > nowMillis - TELLING_MILLIS
                         || link.mayHaveLapsed());
-        if (!lacked.writes().isEmpty()
-                && !hearsHolder
-                && !lacked.mayHaveLapsed().getAsBoolean()) {
+        if (!lacked.writes().isEmpty() && !hearsHolder) {
             ledger.requireWithin(lacked.writes(), shown, "it says current while its depot lacks a backlog");
         }
         if (link.isOverdue(nowMillis)) {

@@ -38,7 +38,6 @@ public final class StorageAudit {
     private long firstPosition;
     private WriteSet inLog = WriteSet.EMPTY;
     private WriteSet held;
-    private boolean wasScoped;
     private WriteSet belowCutoff = WriteSet.EMPTY;
     private @Nullable LogExtent checkedExtent;
     private ClockMap checkedApplied = ClockMap.EMPTY;
@@ -86,10 +85,6 @@ public final class StorageAudit {
             checkMaps(extent);
             checkedExtent = extent;
         }
-        if (wasScoped && store.scope().isFull()) {
-            ledger.reachedDisk(held, name, role);
-        }
-        wasScoped = !store.scope().isFull();
         if (store.applied() != checkedApplied) {
             checkShown();
             checkedApplied = store.applied();
@@ -112,13 +107,6 @@ public final class StorageAudit {
 
     private void note(Block block) {
         block.ranges().openings().forEach(ledger::opened);
-        if (block.isSparse()) {
-            WriteSet covered = ledger.writesOf(block.ranges());
-            ledger.requireWithin(covered.within(inLog), WriteSet.EMPTY, "ticks are in the log twice");
-            covered.numbers().forEach(numbers::add);
-            inLog = inLog.plus(covered);
-            return;
-        }
         for (Write write : block.writes()) {
             int number = ledger.logged(write, name);
             Violation.unless(!inLog.contains(number), "%s is in the log twice", write.tag());
@@ -131,8 +119,7 @@ public final class StorageAudit {
         List<Integer> truncated = numbers.subList(0, (int) (extent.start() - firstPosition));
         if (!truncated.isEmpty()) {
             WriteSet gone = WriteSet.of(truncated.stream().mapToInt(Integer::intValue));
-            WriteSet copies = store.scope().isFull() ? gone : ledger.writtenBy(name, gone);
-            ledger.requireWithin(copies, ledger.onSecondDisk(), "the log dropped writes that no peer has");
+            ledger.requireWithin(gone, ledger.onSecondDisk(), "the log dropped writes that no peer has");
             ledger.requireWithin(gone, ledger.onDepot(), "the log dropped writes that no depot has");
             inLog = inLog.minus(gone);
             truncated.clear();
@@ -144,10 +131,7 @@ public final class StorageAudit {
         if (checkedExtent == null || !extent.newest().equals(checkedExtent.newest())) {
             WriteSet claimed = ledger.claimedBy(extent.newest());
             ledger.requireWithin(held, claimed, "writes that were durable are gone");
-            // A cover is no copy.
-            if (store.scope().isFull()) {
-                ledger.reachedDisk(claimed.minus(held), name, role);
-            }
+            ledger.reachedDisk(claimed.minus(held), name, role);
             if (role == Role.DEPOT) {
                 ledger.loggedByDepot(claimed.minus(held), retired.containsAll(peers));
             }

@@ -1,6 +1,5 @@
 package tideline.simulator.audit;
 
-import java.util.function.BooleanSupplier;
 import tideline.simulator.model.WriteSet;
 import tideline.sync.wire.Message;
 
@@ -11,8 +10,7 @@ import tideline.sync.wire.Message;
  * @param lacked a backlog that it was owed by a third depot
  */
 public record TappedMessage(Message message, WriteSet announced, Lacked lacked) {
-    /** @param mayHaveLapsed whether the holder may have lost those writes since */
-    public record Lacked(String holder, WriteSet writes, BooleanSupplier mayHaveLapsed) {
-        public static final Lacked NOTHING = new Lacked("", WriteSet.EMPTY, () -> false);
+    public record Lacked(String holder, WriteSet writes) {
+        public static final Lacked NOTHING = new Lacked("", WriteSet.EMPTY);
     }
 }

@@ -8,16 +8,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import tideline.clock.Clock;
 import tideline.clock.ClockMap;
 import tideline.clock.Tag;
-import tideline.clock.TickRanges;
 import tideline.record.Key;
 import tideline.record.Write;
 import tideline.record.merge.RecordState;
-import tideline.record.range.RangeSet;
 import tideline.sync.model.Role;
 
 /** The simulator's own record of every write ever made, which no crash or wipe can touch. */
@@ -39,8 +35,6 @@ public final class Ledger {
     private WriteSet givenUp = WriteSet.EMPTY;
 
     private WriteSet onSecondDisk = WriteSet.EMPTY;
-    private final Set<Write> fromClients = new HashSet<>();
-    private final Set<Write> outsideScopes = new HashSet<>();
     private WriteSet onDepot = WriteSet.EMPTY;
     private WriteSet loggedByDepot = WriteSet.EMPTY;
     private WriteSet settled = WriteSet.EMPTY;
@@ -151,21 +145,6 @@ public final class Ledger {
                 number, new Entry(entry.write(), entry.writer(), entry.past().plus(needs)));
     }
 
-    public void noteFromClient(Write write, boolean isInScope) {
-        fromClients.add(write);
-        if (!isInScope) {
-            outsideScopes.add(write);
-        }
-    }
-
-    public boolean isFromClient(Write write) {
-        return fromClients.contains(write);
-    }
-
-    public WriteSet outsideScopes() {
-        return WriteSet.of(IntStream.range(0, entries.size()).filter(number -> outsideScopes.contains(write(number))));
-    }
-
     public WriteSet givenUp() {
         return givenUp;
     }
@@ -178,17 +157,6 @@ public final class Ledger {
     public WriteSet writtenBy(String writer, WriteSet among) {
         return WriteSet.of(
                 among.numbers().filter(number -> entries.get(number).writer().equals(writer)));
-    }
-
-    public WriteSet within(RangeSet scope, WriteSet among) {
-        return WriteSet.of(
-                among.numbers().filter(number -> scope.contains(write(number).key())));
-    }
-
-    public WriteSet writesOf(TickRanges ranges) {
-        return WriteSet.of(IntStream.range(0, ranges.size())
-                .flatMap(span -> LongStream.rangeClosed(ranges.firstTick(span), ranges.lastTick(span))
-                        .mapToInt(tick -> numberOf(new Tag(ranges.clock(span), tick)))));
     }
 
     public WriteSet claimedBy(ClockMap map) {
@@ -207,16 +175,9 @@ public final class Ledger {
 
     /** Whether a store's records are what these writes add up to, as far as readers can tell. */
     public boolean addUpTo(WriteSet writes, SortedMap<Key, RecordState> records) {
-        return addUpTo(writes, records, RangeSet.ALL);
-    }
-
-    /** Likewise, within some ranges. */
-    public boolean addUpTo(WriteSet writes, SortedMap<Key, RecordState> records, RangeSet ranges) {
-        SortedMap<Key, RecordState> folded = fold(writes);
-        folded.keySet().removeIf(key -> !ranges.contains(key));
-        return StoreContents.visible(folded)
+        return StoreContents.visible(fold(writes))
                 .equals(StoreContents.visible(records).stream()
-                        .filter(record -> !isForked(record.key()) && ranges.contains(record.key()))
+                        .filter(record -> !isForked(record.key()))
                         .toList());
     }
 

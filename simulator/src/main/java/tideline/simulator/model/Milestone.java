@@ -45,9 +45,6 @@ public enum Milestone {
     POWER_CUT_MID_WRITE,
     FAILED_SYNC,
     WRITE_REFUSED,
-    /** A replica gave up its copy of a file, because enough depots keep it. */
-    FILE_HANDED_OVER,
-    FILE_RECLAIMED,
 
     // These and all that follow need the shipped store.
     PREPARED_INSTALLED,

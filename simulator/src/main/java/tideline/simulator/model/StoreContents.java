@@ -13,7 +13,6 @@ import tideline.record.Merged;
 import tideline.record.entry.StoredRecord;
 import tideline.record.merge.RecordState;
 import tideline.store.api.RecordCursor;
-import tideline.store.api.StoreScope;
 import tideline.store.api.View;
 
 /**
@@ -22,17 +21,12 @@ import tideline.store.api.View;
  * @param writes what was really merged in, whatever {@code applied} says
  */
 public record StoreContents(
-        SortedMap<Key, RecordState> records,
-        ClockMap applied,
-        long highestStamp,
-        WriteSet writes,
-        ClockMap reclaimed,
-        StoreScope scope)
+        SortedMap<Key, RecordState> records, ClockMap applied, long highestStamp, WriteSet writes, ClockMap reclaimed)
         implements View {
     public static final Comparator<Key> KEY_ORDER =
             Comparator.comparing(Key::collection).thenComparing(Key::id);
-    public static final StoreContents EMPTY = new StoreContents(
-            new TreeMap<>(KEY_ORDER), ClockMap.EMPTY, 0, WriteSet.EMPTY, ClockMap.EMPTY, StoreScope.FULL);
+    public static final StoreContents EMPTY =
+            new StoreContents(new TreeMap<>(KEY_ORDER), ClockMap.EMPTY, 0, WriteSet.EMPTY, ClockMap.EMPTY);
 
     public static List<Merged> visible(SortedMap<Key, RecordState> records) {
         return records.entrySet().stream()
@@ -42,17 +36,7 @@ public record StoreContents(
     }
 
     public StoreContents with(SortedMap<Key, RecordState> otherRecords) {
-        return new StoreContents(otherRecords, applied, highestStamp, writes, reclaimed, scope);
-    }
-
-    /** With only the records that the scope holds. */
-    public StoreContents heldIn(StoreScope other) {
-        if (other.isFull() && scope.isFull()) {
-            return this;
-        }
-        SortedMap<Key, RecordState> left = new TreeMap<>(records);
-        left.keySet().removeIf(key -> !other.held().contains(key));
-        return new StoreContents(left, applied, highestStamp, writes, reclaimed, other);
+        return new StoreContents(otherRecords, applied, highestStamp, writes, reclaimed);
     }
 
     @Override

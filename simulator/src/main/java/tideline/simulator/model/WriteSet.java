@@ -43,19 +43,12 @@ public final class WriteSet {
     }
 
     public WriteSet plus(WriteSet other) {
-        if (isEmpty()) {
-            return other;
-        }
         BitSet bits = copy();
         bits.or(other.numbers);
         return new WriteSet(bits);
     }
 
-    @SuppressWarnings("ReferenceEquality") // The audits compare a set with itself at most steps.
     public WriteSet minus(WriteSet other) {
-        if (this == other || isEmpty()) {
-            return EMPTY;
-        }
         BitSet bits = copy();
         bits.andNot(other.numbers);
         return new WriteSet(bits);

@@ -5,14 +5,10 @@ import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
-import tideline.record.Key;
-import tideline.simulator.model.Ledger;
 import tideline.simulator.model.Milestone;
 import tideline.simulator.model.Violation;
 import tideline.simulator.world.Fleet;
-import tideline.simulator.world.Machine;
 import tideline.simulator.world.Operator;
-import tideline.sync.model.KeyInterval;
 import tideline.sync.model.ReplicaEvent;
 import tideline.sync.wire.Message;
 
@@ -28,7 +24,7 @@ final class FaultsUnderLoad {
 
     /** @throws Violation if a check fails */
     void run(Nemesis nemesis) {
-        watchForRot(nemesis);
+        watchForRot();
         load(fleet.nowMillis() + random.nextInt(20_000, 90_000), () -> false);
         nemesis.stop();
         fleet.tell(() -> "healing");
@@ -40,14 +36,7 @@ final class FaultsUnderLoad {
         // Promise 4 speaks of writes that stop, and then no new write can shake a stuck stream loose.
         String lagging = random.nextInt(3) == 0 ? null : recoverUnderLoad(help);
         fleet.endFaults();
-        fleet.convergence().require(help, operator::hasSteppedIn);
-        if (fleet.machines().stream().anyMatch(Machine::hasBadBlock)) {
-            Violation.unless(
-                    fleet.timeline().runUntil(() -> fleet.machines().stream().noneMatch(Machine::hasBadBlock), 60_000),
-                    "a store with a bad block has not been replaced:%n%s",
-                    fleet);
-            fleet.convergence().require(help, operator::hasSteppedIn);
-        }
+        fleet.convergence().require(help);
         // Damage leaves the outbox, so a loss that it causes is never silent.
         if (!nemesis.mayReplaceDisks() && !operator.hasSteppedIn()) {
             fleet.convergence().requireNothingLost();
@@ -61,13 +50,10 @@ final class FaultsUnderLoad {
         fleet.ledger().countForks(fleet.milestones());
     }
 
-    /** No fault here damages a record, or a file that is in use, so every alarm is a false one, unless it is about a fork. */
-    private void watchForRot(Nemesis nemesis) {
+    /** No fault here damages a record, or a file that is in use, so every alarm is a false one. */
+    private void watchForRot() {
         fleet.listen((machine, event) -> Violation.unless(
-                !((event instanceof ReplicaEvent.Diverged diverged
-                                && !(nemesis.hasReverted() && mayBeForked(diverged.keys())))
-                        || (event instanceof ReplicaEvent.RecordsRepaired && !nemesis.hasReverted())
-                        || (event instanceof ReplicaEvent.ForkFound && !nemesis.explainsForkAt(machine))
+                !(event instanceof ReplicaEvent.Diverged
                         || event instanceof ReplicaEvent.LogDamaged
                         || event instanceof ReplicaEvent.LineageDamaged
                         || (event instanceof ReplicaEvent.OptionalWorkFailed failed
@@ -90,25 +76,14 @@ final class FaultsUnderLoad {
      */
     private @Nullable String recoverUnderLoad(BooleanSupplier help) {
         LogOverflowWatch overflows = new LogOverflowWatch(fleet);
-        boolean[] wasHelped = {false};
-        boolean mayOverrun = true;
-        for (boolean goesOn = true; goesOn; ) {
+        boolean[] wasHelped = {true};
+        while (wasHelped[0]) {
             wasHelped[0] = false;
-            var links = new FullLinkWatch(fleet);
             load(
                     fleet.nowMillis() + 60_000,
                     () -> fleet.convergence().allSayCurrent() || (wasHelped[0] = help.getAsBoolean()));
-            // The minute is promised only for a backlog that can cross its link in that time.
-            boolean overruns = links.end() && mayOverrun && !wasHelped[0] && !overflows.explainAllLag();
-            mayOverrun &= !overruns;
-            goesOn = wasHelped[0] || overruns;
         }
         return overflows.explainAllLag() ? null : fleet.toString();
-    }
-
-    private static boolean mayBeForked(KeyInterval keys) {
-        return !(keys.after() instanceof Key after && after.collection().compareTo(Ledger.FORKED_COLLECTION) > 0)
-                && !(keys.through() instanceof Key last && last.collection().compareTo(Ledger.FORKED_COLLECTION) < 0);
     }
 
     private void load(long untilMillis, BooleanSupplier enough) {

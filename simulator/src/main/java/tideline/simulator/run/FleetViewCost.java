@@ -16,11 +16,9 @@ import tideline.record.Field;
 import tideline.record.Key;
 import tideline.record.Merge;
 import tideline.record.Op;
-import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Fleet;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
-import tideline.sync.model.ReplicaState;
 import tideline.sync.model.Role;
 import tideline.sync.wire.Codec;
 import tideline.sync.wire.Message;
@@ -81,12 +79,6 @@ public final class FleetViewCost {
             fleet.runFor(ofSeconds(5));
             depot.start();
             fleet.runFor(ofSeconds(15));
-        });
-
-        depot.restore(DiskImage.blank());
-        measure("it loses its disk, and holds a roll call", () -> {
-            depot.start();
-            fleet.runUntil(() -> depot.state() == ReplicaState.CURRENT);
         });
     }
 

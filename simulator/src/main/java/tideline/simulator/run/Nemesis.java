@@ -2,8 +2,6 @@ package tideline.simulator.run;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +16,6 @@ import tideline.simulator.world.SharedLink;
 import tideline.simulator.world.Socket;
 import tideline.simulator.world.StolenTrain;
 import tideline.simulator.world.VirtualNetwork;
-import tideline.sync.host.FeatureLevel;
 import tideline.sync.host.Lane;
 import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.ReplicaState;
@@ -27,21 +24,16 @@ import tideline.sync.wire.Message;
 
 /** Breaks things at random. Faults overlap freely, and each ends by itself or when the nemesis stops. */
 final class Nemesis {
-
     private static final int MOST_CLONES = 1;
 
     private final Fleet fleet;
     private final RandomGenerator random;
     private final List<Fault> faults;
-    private final CopiedDisks copiedDisks;
     private int clones;
     private int thieves;
 
     /** It is out of the fleet's list meanwhile, though a fault that lay in wait may still strike it. */
     private @Nullable Machine reverting;
-
-    private boolean hasReverted;
-    private Consumer<Revert> onEachBranch = _ -> {};
 
     /** It has faults of its own, so it is never reverted. */
     private @Nullable Machine crashing;
@@ -52,7 +44,6 @@ final class Nemesis {
         this.fleet = fleet;
         this.random = fleet.random();
         this.faults = faults;
-        copiedDisks = new CopiedDisks(fleet);
     }
 
     /** Strikes again and again, until {@link #stop}. */
@@ -187,21 +178,6 @@ final class Nemesis {
     /** A revert that has begun is seen through, even after {@link #stop}. */
     boolean isReverting() {
         return reverting != null;
-    }
-
-    /** @param writing makes more writes on either side of each revert */
-    void onEachBranch(Consumer<Revert> writing) {
-        onEachBranch = writing;
-    }
-
-    /** Whether a fork may have reached replicas that must find it by comparing their records. */
-    boolean hasReverted() {
-        return hasReverted;
-    }
-
-    /** Whether this machine may rightly find a fork now. */
-    boolean explainsForkAt(Machine machine) {
-        return hasReverted || copiedDisks.explainForkAt(machine, mayReplaceDisks());
     }
 
     void stop() {
@@ -353,20 +329,13 @@ final class Nemesis {
         return () -> {
             victim.restore(backup);
             victim.start();
-            copiedDisks.add(victim);
         };
     }
 
     private Runnable cloneDisk(Machine original) {
         // Nobody dials a clone, so it needs peers of its own to dial.
         boolean clonable = !original.settings().peers().isEmpty() && clones++ < MOST_CLONES;
-        if (!clonable) {
-            return original::start;
-        }
-        Machine clone = fleet.addClone(original);
-        copiedDisks.add(original);
-        copiedDisks.add(clone);
-        return clone::start;
+        return (clonable ? fleet.addClone(original) : original)::start;
     }
 
     private Runnable forgeWrites(Machine victim) {
@@ -387,83 +356,57 @@ final class Nemesis {
     }
 
     /**
-     * No other fault strikes the machine until it has left the forked clock, since any client's write could be part of the
-     * fork until then.
-     *
-     * <p>The previous release cannot repair a fork that its writer does not see. So in a mixed fleet the victim is a train
-     * with no neighbours, whose first branch reaches every depot.
+     * Two branches of a fork that reach different depots, or a neighbour and a depot that has cut its log, are outside the
+     * failure model. So the first branch reaches every depot before the second begins, and no other fault strikes that train until then.
      */
-    private Runnable revert(Machine machine, int millis) {
-        boolean isMixed =
-                fleet.machines().stream().anyMatch(each -> each.settings().linkVersion() < ProtocolVersions.NEWEST);
+    private Runnable revert(Machine train, int millis) {
         boolean isSafe = !mayDestroyData()
                 && !faults.contains(Fault.CLONE_DISK)
-                && !machine.equals(crashing)
-                && !(isMixed
-                        && (machine.settings().hasNeighbours()
-                                || machine.settings().role() == Role.DEPOT));
+                && !train.equals(crashing)
+                && !train.settings().hasNeighbours()
+                && train.settings().role() == Role.TRAIN;
         if (isSafe
                 && reverting == null
-                && fleet.machinesThatAre(machine.settings().role()).size() > 1
-                && fleet.machines().remove(machine)) {
-            reverting = machine;
-            machine.repair();
-            var revert = new Revert(fleet, machine, random.nextInt(3));
-            writeOneSide(revert, "first", 1 + random.nextInt(8), isMixed);
+                && fleet.machinesThatAre(Role.TRAIN).size() > 1
+                && fleet.machines().remove(train)) {
+            reverting = train;
+            train.repair();
+            var revert = new Revert(fleet, train, random.nextInt(3));
+            revert.write("first", 1 + random.nextInt(8));
             long revertMillis = fleet.nowMillis() + millis;
             revert.once(
                     () -> revert.areAllAnswered()
                             && (stopped || fleet.nowMillis() >= revertMillis)
-                            && hasDelivered(revert, machine, isMixed),
-                    () -> writeAgain(revert, machine, isMixed));
+                            && isAtEveryDepot(train),
+                    () -> writeAgain(revert, train));
         }
         return () -> {};
     }
 
-    /** The previous release cannot give a value that has left its log, so in a mixed fleet the two sides share no field. */
-    private void writeOneSide(Revert revert, String label, int count, boolean isMixed) {
-        int early = random.nextInt(count + 1);
-        revert.write(label, early);
-        if (!isMixed && random.nextInt(4) > 0) {
-            revert.writeSharedField(label);
-        }
-        onEachBranch.accept(revert);
-        revert.write(label + "-late", count - early);
+    private boolean isAtEveryDepot(Machine train) {
+        WriteSet own = fleet.ledger().writtenBy(train.toString(), train.held());
+        return fleet.machinesThatAre(Role.DEPOT).stream()
+                .allMatch(depot -> depot.held().containsAll(own));
     }
 
-    private boolean hasDelivered(Revert revert, Machine writer, boolean toEveryDepot) {
-        WriteSet own = fleet.ledger().writtenBy(writer.toString(), writer.held());
-        // Blind writes are in no log, and a revert would destroy their only copy.
-        Predicate<Machine> holds = each -> each.held().containsAll(own) && writer.isUp() && revert.isAllShownBy(writer);
-        return toEveryDepot
-                ? fleet.machinesThatAre(Role.DEPOT).stream().allMatch(holds)
-                : fleet.machines().stream().anyMatch(holds);
-    }
-
-    private void writeAgain(Revert revert, Machine machine, boolean isMixed) {
-        fleet.tell(() -> machine + " is reverted");
-        hasReverted = true;
-        WriteSet first = fleet.ledger().writtenBy(machine.toString(), machine.held());
+    private void writeAgain(Revert revert, Machine train) {
+        fleet.tell(() -> train + " is reverted");
+        WriteSet first = fleet.ledger().writtenBy(train.toString(), train.held());
         revert.revert();
-        writeOneSide(revert, "second", random.nextInt(10), isMixed);
-        long tunnelMillis = random.nextInt(3) * random.nextLong(5_000);
-        long exitMillis = fleet.nowMillis() + tunnelMillis;
-        fleet.timeline().after(tunnelMillis, fleet.network().isolate(machine));
-        boolean mayRestart = random.nextBoolean() && machine.status().featureLevel() > FeatureLevel.MIXED;
-        BooleanSupplier restarts = () -> mayRestart && (!isMixed || (!stopped && fleet.nowMillis() < exitMillis));
+        revert.write("second", random.nextInt(10));
+        fleet.timeline()
+                .after(
+                        random.nextInt(3) * random.nextLong(5_000),
+                        fleet.network().isolate(train));
+        // Until it holds the first branch's tags, any client's write could be part of the fork.
         revert.once(
                 () -> revert.areAllAnswered()
-                        && machine.isUp()
-                        && (restarts.getAsBoolean()
-                                || (machine.held().containsAll(first)
-                                        && machine.status().unsentWrites() == 0)),
+                        && train.isUp()
+                        && train.held().containsAll(first)
+                        && train.status().unsentWrites() == 0,
                 () -> {
-                    if (restarts.getAsBoolean()) {
-                        machine.cutPower();
-                        machine.start();
-                    }
                     revert.correctWallClock();
-                    fleet.machines().add(machine);
+                    fleet.machines().add(train);
                     reverting = null;
                 });
     }
@@ -479,7 +422,7 @@ final class Nemesis {
         return random.nextInt(pick(List.of(200, 3_000, 15_000, 60_000)));
     }
 
-    void later(int delayMillis, Runnable action) {
+    private void later(int delayMillis, Runnable action) {
         fleet.timeline().after(delayMillis, () -> {
             if (!stopped) {
                 action.run();

@@ -9,10 +9,6 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import tideline.log.LogLimits;
-import tideline.record.range.RangeSet;
-import tideline.simulator.model.Ledger;
-import tideline.simulator.world.BadBlocks;
-import tideline.simulator.world.FileConvergence;
 import tideline.simulator.world.Fleet;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
@@ -52,22 +48,12 @@ final class RandomRun {
     /** Some of the trains, or all, are told of each other. */
     private final boolean hasNeighbours;
 
-    private final boolean hasFiles;
-    private final boolean hasCounters;
-    private boolean reverts;
-
     private RandomRun(Fleet fleet) {
-        this(fleet, false, false);
-    }
-
-    private RandomRun(Fleet fleet, boolean hasFiles, boolean hasCounters) {
-        this.hasCounters = hasCounters;
-        this.hasFiles = hasFiles;
         this.fleet = fleet;
         this.random = fleet.random();
         this.logsAreRoomy = random.nextInt(3) == 0;
         this.isCrowded = random.nextInt(8) == 0;
-        this.isMixed = random.nextInt(4) == 0 && !hasFiles && !hasCounters && !fleet.needsScopes();
+        this.isMixed = random.nextInt(4) == 0;
         this.reclaims = !isMixed && random.nextInt(3) > 0;
         this.hasNeighbours = random.nextBoolean();
     }
@@ -88,34 +74,10 @@ final class RandomRun {
         return fleet;
     }
 
-    static Fleet runWithReverts(Fleet fleet) {
-        var run = new RandomRun(fleet);
-        run.reverts = true;
-        run.run(false, false);
-        return fleet;
-    }
-
-    static Fleet runWithFiles(Fleet fleet) {
-        new RandomRun(fleet, true, false).run(false, fleet.random().nextInt(5) == 0);
-        new FileConvergence(fleet).require();
-        return fleet;
-    }
-
-    static Fleet runWithCounters(Fleet fleet) {
-        var run = new RandomRun(fleet, false, true);
-        int kind = fleet.random().nextInt(3);
-        run.reverts = kind == 0;
-        run.run(false, kind == 1);
-        return fleet;
-    }
-
     private void run(boolean revokes, boolean damages) {
         buildFleet();
         fleet.foundAt(fleet.at("depot-1"));
         fleet.auditFreshness();
-        if (hasFiles) {
-            FileTraffic.prepare(fleet);
-        }
         if (isCrowded) {
             beginWithAStorm();
         } else if (random.nextInt(6) == 0) {
@@ -126,41 +88,21 @@ final class RandomRun {
                 .filter(fault -> fault == Fault.TUNNEL || fault == Fault.RESET_CONNECTION || random.nextInt(5) < 2)
                 // Across a revocation, an old copy of a disk may rightly take its own writes for a thief's claim.
                 .filter(fault -> !revokes || (fault != Fault.RESTORE_DISK && fault != Fault.CLONE_DISK))
-                // Questions about files go to a name, so two live copies of a replica would each miss some.
-                .filter(fault -> !hasFiles || fault != Fault.CLONE_DISK)
                 .collect(Collectors.toCollection(ArrayList::new));
         if (damages) {
             faults.addAll(Collections.nCopies(1 + faults.size() / 5, Fault.DAMAGE_LOG));
             faults.addAll(Collections.nCopies(1 + faults.size() / 5, Fault.LOSE_STORE));
-        }
-        if (reverts) {
-            // Every write of both branches must survive, which a lost disk would excuse.
-            faults.removeIf(fault -> fault.destroysData() || fault == Fault.CLONE_DISK);
-            faults.addAll(Collections.nCopies(1 + faults.size() / 3, Fault.REVERT_MACHINE));
         }
         Nemesis nemesis = new Nemesis(fleet, faults);
         if (revokes) {
             nemesis.keepRevoking(oneOf(5_000, 20_000, 40_000));
             nemesis.keepCrashingAwayFromDepots(fleet.at("train-1"));
         }
-        if (damages && !hasFiles && random.nextBoolean()) {
-            new BadBlocks(fleet, nemesis::later).start();
-        }
         nemesis.strikeAtRandom(oneOf(500, 2_000, 6_000));
         if (random.nextBoolean()) {
             nemesis.lieInWait();
         }
-        if (hasFiles) {
-            new FileTraffic(fleet).runUntilStopOf(nemesis);
-        }
-        new ScopeFaults(fleet, this::anyScope).runUntilStopOf(nemesis);
-        var counters = new CounterTraffic(fleet);
-        if (hasCounters) {
-            counters.runUntilStopOf(nemesis);
-        }
         new FaultsUnderLoad(fleet).run(nemesis);
-        counters.requireExactSums();
-        new RaisedRankCheck(fleet.ledger(), fleet.machines().getFirst().shown()).run();
     }
 
     /** The other faults seldom leave a depot in peace for long enough to have a queue. */
@@ -228,8 +170,7 @@ final class RandomRun {
             depot.stateRole(!isMixed);
             describe(depot);
         }
-        int trains =
-                isCrowded ? 6 : hasNeighbours ? random.nextInt(2, 7) : random.nextInt(fleet.needsScopes() ? 2 : 1, 5);
+        int trains = isCrowded ? 6 : hasNeighbours ? random.nextInt(2, 7) : random.nextInt(1, 5);
         boolean allMeet = random.nextBoolean();
         for (int train = trains; train > 0; train--) {
             List<String> preferred = new ArrayList<>(depots);
@@ -239,13 +180,7 @@ final class RandomRun {
             }
             boolean isOld = chooseNextMachine();
             fleet.neighbours(hasNeighbours && !isOld ? anyNeighbours(trains, allMeet) : List.of());
-            String[] peers = preferred.toArray(String[]::new);
-            // One train is always full, since an only depot's writes would otherwise never be on a second disk.
-            boolean isScoped = fleet.needsScopes() && train < trains && (train == 1 || random.nextBoolean());
-            describe(
-                    isScoped
-                            ? fleet.addScopedTrain("train-" + train, anyScope(), peers)
-                            : fleet.addTrain("train-" + train, peers));
+            describe(fleet.addTrain("train-" + train, preferred.toArray(String[]::new)));
         }
     }
 
@@ -257,13 +192,6 @@ final class RandomRun {
             case ONE_WAY_RING -> List.of(depots.get(depot == last ? 0 : depot + 1));
             case STAR -> List.of(depots.getLast());
         };
-    }
-
-    private RangeSet anyScope() {
-        List<String> ranges = new ArrayList<>(
-                List.of("defects/D0", "defects/D1", "defects/D2..D4", "photos", Ledger.FORKED_COLLECTION));
-        Collections.shuffle(ranges, random);
-        return RangeSet.parse(ranges.subList(0, random.nextInt(1, ranges.size())));
     }
 
     /** Some lists are one-sided, some are empty, and now and then an operator has put a depot in one. */

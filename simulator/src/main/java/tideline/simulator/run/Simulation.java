@@ -16,18 +16,8 @@ public enum Simulation {
     REVOCATIONS(200),
     /** The same fleets, in which logs are damaged and stores lost again and again. */
     DAMAGE(200),
-    /** The same fleets, in which machines are reverted with their memory again and again. */
-    REVERTS(200),
-    /** The same fleets, whose clients also upload, read and remove files. */
-    FILES(200),
-
-    /** The same fleets, whose clients also change counters and sets. A third have reverts, and a third have damage. */
-    COUNTERS(200),
     /** The shipped store as well. It needs a process to itself, in which the store's thresholds are shrunken. */
-    STORE(1_000),
-
-    /** The shipped store, with counters and sets. */
-    STORE_WITH_COUNTERS(1_000);
+    STORE(1_000);
 
     private static final Set<Milestone> SHARED = EnumSet.of(
             Milestone.SNAPSHOT_INSTALLED,
@@ -54,11 +44,7 @@ public enum Simulation {
             case PROTOCOL -> RandomRun.run(fleet);
             case REVOCATIONS -> RandomRun.runWithRevocations(fleet);
             case DAMAGE -> RandomRun.runWithDamage(fleet);
-            case REVERTS -> RandomRun.runWithReverts(fleet);
-            case FILES -> RandomRun.runWithFiles(fleet);
-            case COUNTERS -> RandomRun.runWithCounters(fleet);
-            case STORE -> StoreRun.run(fleet, false);
-            case STORE_WITH_COUNTERS -> StoreRun.run(fleet, true);
+            case STORE -> StoreRun.run(fleet);
         };
     }
 
@@ -71,19 +57,6 @@ public enum Simulation {
     }
 
     private boolean shouldReach(Milestone milestone) {
-        if (this == STORE_WITH_COUNTERS) {
-            return STORE.shouldReach(milestone);
-        }
-        if (this == COUNTERS) {
-            return REVERTS.shouldReach(milestone) || DAMAGE.shouldReach(milestone);
-        }
-        if (this == REVERTS) {
-            return milestone == Milestone.FORK_REISSUED;
-        }
-        boolean isOfFiles = milestone == Milestone.FILE_HANDED_OVER || milestone == Milestone.FILE_RECLAIMED;
-        if (isOfFiles || this == FILES) {
-            return isOfFiles && this == FILES;
-        }
         if (milestone == Milestone.BLIND_WRITE || this == DAMAGE) {
             return milestone == Milestone.BLIND_WRITE && this == DAMAGE;
         }
@@ -97,11 +70,7 @@ public enum Simulation {
             case PROTOCOL -> "bin/tideline simulate";
             case REVOCATIONS -> "bin/tideline simulate --revocations";
             case DAMAGE -> "bin/tideline simulate --damage";
-            case REVERTS -> "bin/tideline simulate --reverts";
-            case FILES -> "bin/tideline simulate --files";
-            case COUNTERS -> "bin/tideline simulate --counters";
             case STORE -> "bin/tideline simulate --store";
-            case STORE_WITH_COUNTERS -> "bin/tideline simulate --store --counters";
         };
     }
 }

@@ -17,7 +17,6 @@ import java.util.stream.IntStream;
 import tideline.base.budget.Thresholds;
 import tideline.base.disk.FileTrees;
 import tideline.log.LogLimits;
-import tideline.record.range.RangeSet;
 import tideline.simulator.world.Fleet;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
@@ -56,7 +55,7 @@ final class StoreRun {
     }
 
     /** @throws Violation if a check fails */
-    static Fleet run(Fleet fleet, boolean hasCounters) {
+    static Fleet run(Fleet fleet) {
         Thresholds.shrink();
         try {
             Path folder = Files.isWritable(FOLDER_IN_MEMORY)
@@ -65,7 +64,7 @@ final class StoreRun {
             // As resources, so that a failure in the ending does not hide the one that caused it.
             try (Closeable _ = () -> FileTrees.delete(folder);
                     Closeable _ = () -> fleet.machines().forEach(Machine::kill)) {
-                new StoreRun(fleet).run(folder, hasCounters);
+                new StoreRun(fleet).run(folder);
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -73,7 +72,7 @@ final class StoreRun {
         return fleet;
     }
 
-    private void run(Path folder, boolean hasCounters) {
+    private void run(Path folder) {
         fleet.keepStoresIn(folder, focus);
         fleet.tell(() -> "the focus is " + focus);
         tuneFleet();
@@ -82,7 +81,6 @@ final class StoreRun {
         fleet.machines().forEach(machine -> fleet.tell(() -> machine.settings() + " " + machine.limits()));
 
         Nemesis nemesis = new Nemesis(fleet, chooseFaults());
-        new ScopeFaults(fleet, this::anyScope).runUntilStopOf(nemesis);
         // One train stays, since a depot reclaims only what some peer holds.
         List<Machine> leaving = trains.subList(1, trains.size());
         switch (focus) {
@@ -94,12 +92,7 @@ final class StoreRun {
                 nemesis.lieInWait();
             }
         }
-        var counters = new CounterTraffic(fleet);
-        if (hasCounters) {
-            counters.runUntilStopOf(nemesis);
-        }
         new FaultsUnderLoad(fleet).run(nemesis);
-        counters.requireExactSums();
     }
 
     /** A gap in a log matters if unsent writes follow it, and the next depot never had what it held. */
@@ -201,19 +194,9 @@ final class StoreRun {
             List<String> preferred = new ArrayList<>(depots);
             Collections.shuffle(preferred, random);
             chooseNextMachine();
-            String[] peers = preferred.toArray(String[]::new);
-            trains.add(
-                    fleet.needsScopes() && train < count
-                            ? fleet.addScopedTrain("train-" + train, anyScope(), peers)
-                            : fleet.addTrain("train-" + train, peers));
+            trains.add(fleet.addTrain("train-" + train, preferred.toArray(String[]::new)));
         }
         return trains;
-    }
-
-    private RangeSet anyScope() {
-        return RangeSet.parse(random.ints(3, 0, 8)
-                .mapToObj(first -> "defects/D%d..D%d".formatted(first, first + random.nextInt(3)))
-                .toList());
     }
 
     private void chooseNextMachine() {

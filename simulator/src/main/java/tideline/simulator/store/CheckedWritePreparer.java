@@ -4,7 +4,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.IntStream;
 import tideline.clock.Lineage;
 import tideline.clock.Tag;
 import tideline.clock.WallTime;
@@ -16,7 +15,7 @@ import tideline.record.origin.WritePreparer;
 import tideline.simulator.model.Ledger;
 import tideline.simulator.model.StoreContents;
 import tideline.simulator.model.Violation;
-import tideline.store.api.StoreScope;
+import tideline.simulator.model.WriteSet;
 import tideline.store.memtable.LiveValueCache;
 
 /**
@@ -32,7 +31,7 @@ final class CheckedWritePreparer {
     private final Lineage lineage;
     private final StampAudit stampAudit;
     private final LiveValueCache liveValueCache;
-    private final Map<Long, StoreContents> shownAtStep = new HashMap<>();
+    private final Map<Long, WriteSet> shownAtStep = new HashMap<>();
 
     CheckedWritePreparer(Ledger ledger, Lineage lineage) {
         this.ledger = ledger;
@@ -43,22 +42,11 @@ final class CheckedWritePreparer {
 
     List<Write> prepare(StoreContents shown, List<Edit> edits, String writer, Tag first, WallTime now) {
         Records records = new Records(shown);
-        shownAtStep.putIfAbsent(records.step(), shown.with(StoreContents.EMPTY.records()));
+        shownAtStep.put(records.step(), shown.writes());
         List<Write> writes = liveValueCache.prepare(records, edits, writer, first, now);
         List<Write> afresh = new WritePreparer(lineage, writer, shown::stateOf)
                 .prepare(edits, first, stampAudit.check(writes, shown, now));
-        // A write outside the scope must list nothing.
-        Violation.unless(
-                IntStream.range(0, writes.size())
-                        .allMatch(
-                                i -> shown.scope().held().contains(writes.get(i).key())
-                                        ? writes.get(i).equals(afresh.get(i))
-                                        : writes.get(i).equals(afresh.get(i).withReplaces(List.of()))),
-                "the cache made %s, and the records make %s",
-                writes,
-                afresh);
-        writes.forEach(
-                write -> ledger.noteFromClient(write, shown.scope().held().contains(write.key())));
+        Violation.unless(writes.equals(afresh), "the cache made %s, and the records make %s", writes, afresh);
         return writes;
     }
 
@@ -84,26 +72,17 @@ final class CheckedWritePreparer {
         }
 
         @Override
-        public StoreScope scope() {
-            return shown.scope();
-        }
-
-        @Override
         public long step() {
             return shown.writes().size();
         }
 
-        @SuppressWarnings("ReferenceEquality") // a scope may have changed and changed back
         @Override
         public boolean isWrittenOnlyBy(long clock, Key key, long sinceStep) {
-            StoreContents before = Objects.requireNonNull(shownAtStep.get(sinceStep));
-            return before.scope() == shown.scope()
-                    && shown.writes()
-                            .minus(before.writes())
-                            .numbers()
-                            .mapToObj(ledger::write)
-                            .allMatch(write ->
-                                    !write.key().equals(key) || write.tag().clock() == clock);
+            return shown.writes()
+                    .minus(Objects.requireNonNull(shownAtStep.get(sinceStep)))
+                    .numbers()
+                    .mapToObj(ledger::write)
+                    .allMatch(write -> !write.key().equals(key) || write.tag().clock() == clock);
         }
     }
 }

@@ -6,7 +6,6 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.Lineage;
-import tideline.clock.Rank;
 import tideline.clock.Tag;
 import tideline.clock.WallTime;
 import tideline.record.Edit;
@@ -69,9 +68,9 @@ public final class MemoryDraft implements Draft {
         List<Edit> readingNothing = edits.stream()
                 .map(edit -> new Edit(edit.op(), Merge.LATEST, edit.key(), edit.fields(), List.of()))
                 .toList();
-        Rank[] stamps = preparer.prepare(store.shown(), readingNothing, writer, first, now).stream()
-                .map(Write::rank)
-                .toArray(Rank[]::new);
+        long[] stamps = preparer.prepare(store.shown(), readingNothing, writer, first, now).stream()
+                .mapToLong(Write::stamp)
+                .toArray();
         writes = new WritePreparer(lineage, writer, seen::stateOf).prepare(edits, first, stamps);
         ledger.propose(writes, writer, store.shown().writes());
         blocks = Blocks.encode(writes, lineage);

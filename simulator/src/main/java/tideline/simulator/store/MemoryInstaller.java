@@ -24,8 +24,6 @@ import tideline.simulator.model.StoreContents;
 import tideline.simulator.model.Violation;
 import tideline.simulator.model.WriteSet;
 import tideline.store.api.SnapshotInstaller;
-import tideline.store.api.SnapshotRanges;
-import tideline.store.api.StoreScope;
 import tideline.store.row.RowKeys;
 
 /** Stages {@link MemorySnapshot}s and writes for a {@link MemoryStore}, and keeps account of what it was really given. */
@@ -37,7 +35,6 @@ final class MemoryInstaller implements SnapshotInstaller {
     private final Ledger ledger;
     private final Lineage lineage;
     private final ClockMap applied;
-    private final StoreScope scope;
     private final Runnable onClose;
     private final SortedMap<Key, RecordState> records = new TreeMap<>(StoreContents.KEY_ORDER);
     private WriteSet writes = WriteSet.EMPTY;
@@ -46,16 +43,12 @@ final class MemoryInstaller implements SnapshotInstaller {
 
     private ClockMap inherited = ClockMap.EMPTY;
     private long highestStamp;
-    private long chunkBytes;
     private boolean closed;
-    private boolean leavesRangesUnfilled;
 
     private ClockMap map = ClockMap.EMPTY;
     private ClockMap held = ClockMap.EMPTY;
     private final Map<Key, RecordState> received = new HashMap<>();
     private @Nullable Header header;
-    private boolean isInFirstPass;
-    private boolean fills;
     private byte[] reachedKey = {};
 
     MemoryInstaller(MemoryStore store, Ledger ledger, Lineage lineage, ClockMap applied, Runnable onClose) {
@@ -63,7 +56,6 @@ final class MemoryInstaller implements SnapshotInstaller {
         this.ledger = ledger;
         this.lineage = lineage;
         this.applied = applied;
-        this.scope = store.scope();
         this.onClose = onClose;
     }
 
@@ -71,8 +63,6 @@ final class MemoryInstaller implements SnapshotInstaller {
     public void begin(ClockMap next, ClockMap floor) {
         held = applied.join(floor, lineage);
         map = next;
-        isInFirstPass = floor.isEmpty();
-        fills = false;
         header = null;
         received.clear();
     }
@@ -80,8 +70,6 @@ final class MemoryInstaller implements SnapshotInstaller {
     @Override
     public void add(byte[] chunk) {
         use();
-        chunkBytes += chunk.length;
-        store.requireRoomToStage(chunkBytes);
         ByteReader in = new ByteReader(chunk);
         int id = in.fixedInt();
         MalformedException.unless(in.varLong() == (header == null ? 0 : 1 + received.size()), "chunk out of turn");
@@ -91,8 +79,7 @@ final class MemoryInstaller implements SnapshotInstaller {
             MalformedException.unless(id == header.id(), "chunk of another snapshot");
             Key key = new Key(in.string(), in.string());
             received.put(key, new RecordState(in.sized()));
-            boolean isAllNew = fills && !scope.held().contains(key);
-            records.merge(key, isAllNew ? received.get(key) : freshPartOf(key), RecordState::merge);
+            records.merge(key, freshPartOf(key), RecordState::merge);
         }
         in.expectEnd();
         if (hasEnded()) {
@@ -128,9 +115,7 @@ final class MemoryInstaller implements SnapshotInstaller {
     public void install(ClockMap claimed) {
         use();
         MalformedException.unless(hasEnded(), "snapshot is incomplete");
-        MalformedException.unless(scope.equals(store.scope()), "the snapshot is for an earlier scope");
-        StoreScope after = leavesRangesUnfilled ? scope : StoreScope.of(scope.kept());
-        store.install(new StoreContents(records, claimed, highestStamp, writes, inherited, after), leftOut);
+        store.install(new StoreContents(records, claimed, highestStamp, writes, inherited), leftOut);
     }
 
     @Override
@@ -157,24 +142,11 @@ final class MemoryInstaller implements SnapshotInstaller {
         inherited = inherited.join(joinedBelow, lineage);
         highestStamp = Math.max(highestStamp, in.fixedLong());
         writes = writes.plus(WriteSet.fromBytes(in.sized()));
-        if (in.remaining() > 0) {
-            readRanges(in);
-        }
         return new Header(id, count, joinedBelow);
-    }
-
-    private void readRanges(ByteReader in) {
-        SnapshotRanges ranges = SnapshotRanges.readFrom(in);
-        MalformedException.unless(ranges.all().contains(scope.kept()), "a snapshot lacks some of the store's ranges");
-        inherited = inherited.join(ClockMap.readFrom(in), lineage);
-        fills = isInFirstPass
-                && ranges.fills(scope)
-                && new CausalContext(lineage, map).covers(scope.wideningNeeds(store.reclaimed()));
     }
 
     /** Compares the store's records, from the key that was last reached, with those received. */
     private void joinUpTo(byte @Nullable [] until) {
-        leavesRangesUnfilled |= isInFirstPass && !fills;
         if (joinedBelow().isEmpty()) {
             return;
         }

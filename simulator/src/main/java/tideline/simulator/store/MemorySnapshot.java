@@ -17,9 +17,7 @@ import tideline.record.merge.RecordState;
 import tideline.simulator.model.StoreContents;
 import tideline.simulator.model.Violation;
 import tideline.store.api.SnapshotChunk;
-import tideline.store.api.SnapshotRanges;
 import tideline.store.api.SnapshotReader;
-import tideline.store.api.SnapshotRequest;
 import tideline.store.api.StoreDamagedException;
 import tideline.store.row.RowKeys;
 
@@ -35,22 +33,18 @@ final class MemorySnapshot implements SnapshotReader {
     private boolean closed;
     private boolean isLastChunkBad;
 
-    MemorySnapshot(StoreContents contents, SnapshotRequest request, Lineage lineage, Runnable onClose) {
-        ClockMap wantedBase = request.base();
-        byte[] fromKey = request.fromKey();
-        SnapshotRanges ranges = request.ranges().within(contents.scope().held());
+    MemorySnapshot(StoreContents contents, ClockMap wantedBase, byte[] fromKey, Lineage lineage, Runnable onClose) {
         this.map = contents.applied();
         this.onClose = onClose;
         boolean isWhole = !new CausalContext(lineage, wantedBase).covers(contents.reclaimed());
         base = isWhole ? ClockMap.EMPTY : wantedBase;
         CausalContext held = new CausalContext(lineage, base);
         SortedMap<Key, RecordState> lacking = new TreeMap<>(contents.records());
-        lacking.keySet().removeIf(key -> !ranges.all().contains(key));
-        lacking.replaceAll((key, state) -> ranges.trimmed().contains(key) ? state.lacking(held) : state);
+        lacking.replaceAll((_, state) -> state.lacking(held));
         lacking.values().removeIf(RecordState::isEmpty);
         lacking.keySet().removeIf(key -> Arrays.compareUnsigned(RowKeys.of(key), fromKey) < 0);
 
-        int id = Objects.hash(contents.writes(), base, Arrays.hashCode(fromKey), ranges);
+        int id = Objects.hash(contents.writes(), base, Arrays.hashCode(fromKey));
         ByteWriter header = new ByteWriter().fixedInt(id).varLong(0).varLong(lacking.size());
         header.list(held.clocksMissing(map), Clock::writeTo);
         base.writeTo(header);
@@ -59,10 +53,6 @@ final class MemorySnapshot implements SnapshotReader {
         header.sized(fromKey)
                 .fixedLong(contents.highestStamp())
                 .sized(contents.writes().toBytes());
-        if (!ranges.equals(SnapshotRanges.EVERYTHING)) {
-            ranges.writeTo(header);
-            (ranges.hasWholeRanges() ? contents.reclaimed() : ClockMap.EMPTY).writeTo(header);
-        }
         chunks.add(new SnapshotChunk(header.toBytes(), null));
         lacking.forEach((key, state) -> chunks.add(new SnapshotChunk(
                 new ByteWriter()

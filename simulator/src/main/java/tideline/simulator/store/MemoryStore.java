@@ -4,11 +4,9 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
-import tideline.base.disk.DiskFullException;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
@@ -20,7 +18,6 @@ import tideline.record.Key;
 import tideline.record.Write;
 import tideline.record.block.Block;
 import tideline.record.merge.RecordState;
-import tideline.record.range.RangeSet;
 import tideline.simulator.audit.AuditedStore;
 import tideline.simulator.audit.StoreImage;
 import tideline.simulator.model.Ledger;
@@ -33,8 +30,6 @@ import tideline.store.api.SnapshotChunk;
 import tideline.store.api.SnapshotCost;
 import tideline.store.api.SnapshotInstaller;
 import tideline.store.api.SnapshotReader;
-import tideline.store.api.SnapshotRequest;
-import tideline.store.api.StoreScope;
 import tideline.store.api.View;
 
 /**
@@ -56,7 +51,6 @@ public final class MemoryStore implements AuditedStore {
     private boolean preparesSnapshots;
     private int preparedChunksRead;
     private boolean isLastBlockBad;
-    private LongSupplier stagingBytes = () -> Long.MAX_VALUE;
 
     /** @param touchDisk throws if the disk is full or the power has gone */
     public MemoryStore(Ledger ledger, Lineage lineage, StoreContents onDisk, long batchLimitBytes, Runnable touchDisk) {
@@ -105,19 +99,6 @@ public final class MemoryStore implements AuditedStore {
     }
 
     @Override
-    public StoreScope scope() {
-        return shown.scope();
-    }
-
-    @Override
-    public void rescope(RangeSet ranges, ClockMap logged) {
-        touchDisk.run();
-        shown = shown.heldIn(scope().changedTo(ranges, applied().union(logged)));
-        flushed = shown;
-        requireSound();
-    }
-
-    @Override
     public View view() {
         return shown;
     }
@@ -159,44 +140,13 @@ public final class MemoryStore implements AuditedStore {
     public void apply(List<Block> blocks) {
         long bytesBeforeLast = blocks.stream()
                 .limit(blocks.size() - 1L)
-                .takeWhile(block -> !block.isContinued())
                 .mapToLong(Block::rawBytes)
                 .sum();
         Violation.unless(bytesBeforeLast < batchLimitBytes, "the store was given more than it can hold at once");
         flushIfCrowded();
-        if (blocks.stream().anyMatch(Block::isSparse)) {
-            showTogether(blocks);
-            return;
-        }
         show(
                 blocks.stream().flatMap(block -> block.writes().stream()).toList(),
                 blocks.stream().map(Block::ranges).toList());
-    }
-
-    /** A slice has no order between writers, so only the whole batch must have each write's past. */
-    private void showTogether(List<Block> blocks) {
-        SortedMap<Key, RecordState> records = new TreeMap<>(shown.records());
-        WriteSet covered = shown.writes();
-        ClockMap applied = shown.applied();
-        for (Block block : blocks) {
-            WriteSet ticks = ledger.writesOf(block.ranges());
-            ledger.requireWithin(ticks.within(covered), WriteSet.EMPTY, "writes are applied twice");
-            List<Write> rows = block.writes();
-            ledger.requireWithin(
-                    ledger.within(scope().held(), ticks),
-                    WriteSet.of(rows.stream().mapToInt(ledger::numberOf)),
-                    "the cover has writes of the scope that never came");
-            rows.stream()
-                    .filter(write -> scope().kept().contains(write.key()))
-                    .forEach(write -> records.merge(write.key(), RecordState.of(write), RecordState::merge));
-            covered = covered.plus(ticks);
-            applied = applied.advance(block.ranges());
-        }
-        for (int number : covered.minus(shown.writes()).numbers().toArray()) {
-            ledger.requireWithin(ledger.pastOf(number), covered, "a write is shown without writes that it followed");
-        }
-        long highestStamp = blocks.stream().mapToLong(Block::highestStamp).reduce(shown.highestStamp(), Math::max);
-        shown = new StoreContents(records, applied, highestStamp, covered, shown.reclaimed(), scope());
     }
 
     @Override
@@ -228,16 +178,16 @@ public final class MemoryStore implements AuditedStore {
                 shown.applied(),
                 shown.highestStamp(),
                 shown.writes(),
-                shown.reclaimed().join(map, lineage),
-                scope());
+                shown.reclaimed().join(map, lineage));
         sweep(key -> (key.hashCode() + removers.size()) % 3 != 0);
         requireSound();
     }
 
     @Override
-    public SnapshotReader readSnapshot(SnapshotRequest request) {
+    public SnapshotReader readSnapshot(ClockMap base, byte[] fromKey) {
         openSnapshots++;
-        return new MemorySnapshot(shown, request, lineage, () -> openSnapshots--).withLastChunkBad(isLastBlockBad);
+        return new MemorySnapshot(shown, base, fromKey, lineage, () -> openSnapshots--)
+                .withLastChunkBad(isLastBlockBad);
     }
 
     /** Every snapshot then fails just before its end. */
@@ -246,9 +196,9 @@ public final class MemoryStore implements AuditedStore {
     }
 
     @Override
-    public SnapshotCost estimateSnapshot(ClockMap base, RangeSet ranges) {
+    public SnapshotCost estimateSnapshot(ClockMap base) {
         long sizeBytes = 0;
-        try (SnapshotReader reader = readSnapshot(new SnapshotRequest(base, new byte[0], ranges))) {
+        try (SnapshotReader reader = readSnapshot(base)) {
             for (SnapshotChunk chunk = reader.nextChunk(); chunk != null; chunk = reader.nextChunk()) {
                 sizeBytes += chunk.bytes().length;
             }
@@ -258,13 +208,13 @@ public final class MemoryStore implements AuditedStore {
 
     /** Of what was last flushed, so that it is out of date as a real one is. */
     @Override
-    public @Nullable PreparedSnapshot preparedSnapshot(ClockMap base, byte[] fromKey, RangeSet ranges) {
+    public @Nullable PreparedSnapshot preparedSnapshot(ClockMap base, byte[] fromKey) {
         if (!preparesSnapshots || isLastBlockBad || !new CausalContext(lineage, base).covers(reclaimed())) {
             return null;
         }
         openSnapshots++;
         return new MemoryPreparedSnapshot(
-                new MemorySnapshot(flushed, new SnapshotRequest(base, fromKey, ranges), lineage, () -> openSnapshots--),
+                new MemorySnapshot(flushed, base, fromKey, lineage, () -> openSnapshots--),
                 () -> ++preparedChunksRead % PREPARED_CHUNKS_PER_LOSS == 0);
     }
 
@@ -292,8 +242,7 @@ public final class MemoryStore implements AuditedStore {
     /** Fails unless the records are what the writes shown add up to, by whatever way they came. */
     void requireSound() {
         Violation.unless(
-                ledger.addUpTo(shown.writes(), shown.records(), scope().held()),
-                "the records are not what their writes add up to");
+                ledger.addUpTo(shown.writes(), shown.records()), "the records are not what their writes add up to");
     }
 
     private void sweep(Predicate<Key> isReached) {
@@ -322,28 +271,14 @@ public final class MemoryStore implements AuditedStore {
             Violation.unless(!merged.contains(number), "%s is applied twice", write.tag());
             ledger.requireWithin(ledger.pastOf(number), merged, "a write is shown without writes that it followed");
             merged = merged.plus(number);
-            if (scope().kept().contains(write.key())) {
-                records.merge(write.key(), RecordState.of(write), RecordState::merge);
-            }
+            records.merge(write.key(), RecordState.of(write), RecordState::merge);
             highestStamp = Math.max(highestStamp, write.stamp());
         }
         ClockMap applied = shown.applied();
         for (TickRanges span : spans) {
             applied = applied.advance(span);
         }
-        shown = new StoreContents(records, applied, highestStamp, merged, shown.reclaimed(), scope());
-    }
-
-    /** A real store's staged files take no less room than their chunks. */
-    public MemoryStore stagingAtMost(LongSupplier bytes) {
-        stagingBytes = bytes;
-        return this;
-    }
-
-    void requireRoomToStage(long bytes) {
-        if (bytes > stagingBytes.getAsLong()) {
-            throw new DiskFullException("the simulated store has no room for a snapshot");
-        }
+        shown = new StoreContents(records, applied, highestStamp, merged, shown.reclaimed());
     }
 
     void touchDisk() {
@@ -355,14 +290,12 @@ public final class MemoryStore implements AuditedStore {
         ledger.requireWithin(leftOut, shown.writes(), "a snapshot left out writes that are not applied");
         SortedMap<Key, RecordState> records = new TreeMap<>(shown.records());
         snapshot.records().forEach((key, state) -> records.merge(key, state, RecordState::merge));
-        records.keySet().removeIf(key -> !scope().kept().contains(key));
         shown = new StoreContents(
                 records,
                 shown.applied().join(snapshot.applied(), lineage),
                 Math.max(shown.highestStamp(), snapshot.highestStamp()),
                 shown.writes().plus(snapshot.writes()),
-                shown.reclaimed().join(snapshot.reclaimed(), lineage),
-                snapshot.scope());
+                shown.reclaimed().join(snapshot.reclaimed(), lineage));
         flushed = shown;
         requireSound();
     }

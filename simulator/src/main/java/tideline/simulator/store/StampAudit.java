@@ -1,16 +1,12 @@
 package tideline.simulator.store;
 
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.stream.Stream;
-import tideline.clock.Rank;
+import java.util.stream.LongStream;
 import tideline.clock.Stamps;
 import tideline.clock.WallTime;
 import tideline.record.Key;
-import tideline.record.Op;
 import tideline.record.Write;
 import tideline.simulator.model.Ledger;
 import tideline.simulator.model.StoreContents;
@@ -23,7 +19,7 @@ public final class StampAudit {
 
     private final Ledger ledger;
     private final boolean mayHoldGarbage;
-    private final Map<Key, Rank> lastInRecord = new HashMap<>();
+    private final Map<Key, Long> lastInRecord = new HashMap<>();
     private long clock;
 
     /** Of the clock's stamps that followed no record's from far ahead. */
@@ -35,15 +31,11 @@ public final class StampAudit {
         this.mayHoldGarbage = mayHoldGarbage;
     }
 
-    /** Returns the writes' ranks. */
-    public Rank[] check(List<Write> writes, StoreContents shown, WallTime now) {
+    /** Returns the writes' stamps. */
+    public long[] check(List<Write> writes, StoreContents shown, WallTime now) {
         boolean goesByRecord = isFarAhead(shown.highestStamp(), now);
         long highest = shown.highestStamp();
-        for (Write made : writes) {
-            boolean mustKeepRank = made.op() == Op.DELETE && now.mostSlowMillis() < 0 && now.allowsSubstamps();
-            List<Long> substamps = made.rank().substamps();
-            Violation.unless(!mustKeepRank || !substamps.isEmpty(), "%s needs a substamp, at %s", made, now);
-            Write write = mustKeepRank && substamps.equals(List.of(0L)) ? made.withRank(Rank.of(made.stamp())) : made;
+        for (Write write : writes) {
             if (write.tag().clock() != clock) {
                 clock = write.tag().clock();
                 last = 0;
@@ -53,66 +45,45 @@ public final class StampAudit {
                 checkByRecord(write, shown, now);
             } else {
                 highest = Stamps.next(highest, now.millis());
-                Violation.unless(
-                        write.rank().equals(Rank.of(highest)),
-                        "%s should have the stamp %d, at %s",
-                        write,
-                        highest,
-                        now);
+                Violation.unless(write.stamp() == highest, "%s should have the stamp %d, at %s", write, highest, now);
                 last = Math.max(last, highest);
             }
-            lastInRecord.merge(write.key(), write.rank(), Rank::max);
+            lastInRecord.merge(write.key(), write.stamp(), Math::max);
         }
-        return writes.stream().map(Write::rank).toArray(Rank[]::new);
+        return writes.stream().mapToLong(Write::stamp).toArray();
     }
 
     private void checkByRecord(Write write, StoreContents shown, WallTime now) {
-        Rank stored = shown.scope().held().contains(write.key())
-                ? shown.stateOf(write.key()).highestRank()
-                : Rank.LOWEST;
-        Rank standing = stored.max(lastInRecord.getOrDefault(write.key(), Rank.LOWEST));
-        Rank wanted = following(standing, now);
-        Optional<Rank> followed = write.rank().equals(wanted)
-                ? Optional.of(standing)
-                : garbageRanks(write.key(), shown)
-                        .filter(rank ->
-                                rank.isAbove(standing) && following(rank, now).equals(write.rank()))
-                        .max(Rank::compareTo);
-        Violation.unless(
-                followed.isPresent(), "%s should have the rank %s, at %s and after %s", write, wanted, now, standing);
-        long held = followed.orElseThrow().stamp();
+        long standing = Math.max(shown.stateOf(write.key()).highestStamp(), lastInRecord.getOrDefault(write.key(), 0L));
+        long wanted = following(standing, now);
+        long held = write.stamp() == wanted
+                ? standing
+                : garbageStamps(write.key(), shown)
+                        .filter(stamp -> stamp > standing && following(stamp, now) == write.stamp())
+                        .max()
+                        .orElse(-1);
+        Violation.unless(held >= 0, "%s should have the stamp %d, at %s and after %d", write, wanted, now, standing);
         last = held > last && isFarAhead(held, now) ? last : write.stamp();
     }
 
-    private Stream<Rank> garbageRanks(Key key, StoreContents shown) {
+    private LongStream garbageStamps(Key key, StoreContents shown) {
         return shown.writes()
                 .numbers()
                 .mapToObj(ledger::write)
                 .filter(write -> mayHoldGarbage && write.key().equals(key))
-                .map(Write::rank);
+                .mapToLong(Write::stamp);
     }
 
-    private Rank following(Rank rank, WallTime now) {
-        long held = rank.stamp();
+    private long following(long held, WallTime now) {
         if (held <= last || !isFarAhead(held, now)) {
-            return Rank.of(Stamps.next(Math.max(last, held), now.millis()));
-        }
-        if (now.allowsSubstamps() || !rank.substamps().isEmpty()) {
-            List<Long> path = new ArrayList<>(rank.substamps());
-            path.add(0L);
-            int own = 0;
-            while (isFarAhead(path.get(own), now)) {
-                own++;
-            }
-            path.set(own, Stamps.next(path.get(own), now.millis()));
-            return new Rank(held, path.subList(0, own + 1));
+            return Stamps.next(Math.max(last, held), now.millis());
         }
         long timed = Math.ceilDiv(held - 5 * MINUTE_MILLIS - now.millis(), SPAN) * SPAN + now.millis();
         boolean mayStep = Stamps.millis(held) - now.millis() > now.mostSlowMillis() || timed - held < 250 * 65_536;
-        return Rank.of(mayStep && timed > held && !Stamps.isReserved(timed) ? timed : Stamps.plus(held, 1));
+        return mayStep && timed > held && !Stamps.isReserved(timed) ? timed : Stamps.plus(held, 1);
     }
 
     private static boolean isFarAhead(long stamp, WallTime now) {
-        return Stamps.millis(stamp) - now.millis() > (now.allowsSubstamps() ? 1_000 : MINUTE_MILLIS);
+        return Stamps.millis(stamp) - now.millis() > MINUTE_MILLIS;
     }
 }

@@ -31,8 +31,7 @@ public final class VirtualLoop implements Loop {
     private final Timeline timeline;
     private final Hardware hardware;
     private final RandomGenerator random;
-    private long originMillis;
-    private long stallMillis;
+    private final long originMillis;
     private final Map<Lane, Long> lastRunAt = new EnumMap<>(Lane.class);
     private final Map<Lane, Long> lastReportAt = new EnumMap<>(Lane.class);
     private final Queue<Runnable> heldUp = new ArrayDeque<>();
@@ -53,13 +52,7 @@ public final class VirtualLoop implements Loop {
 
     @Override
     public long nowMillis() {
-        originMillis += stallMillis;
         return originMillis + timeline.nowMillis();
-    }
-
-    /** A process can be paused between any two readings of its steady clock. From now on it is at each, for this long. */
-    public void stallAtEachReading(long millis) {
-        stallMillis = millis;
     }
 
     @Override

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -16,14 +15,11 @@ import tideline.record.Merge;
 import tideline.record.Merged;
 import tideline.record.Op;
 import tideline.record.Write;
-import tideline.record.range.RangeSet;
-import tideline.record.update.PartName;
 import tideline.simulator.audit.RandomIndexQueries;
 import tideline.simulator.model.Ledger;
 import tideline.simulator.model.Milestone;
 import tideline.simulator.model.Violation;
 import tideline.simulator.model.WriteSet;
-import tideline.sync.model.BlindConditionException;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.WriteOutcome;
 
@@ -39,7 +35,6 @@ public final class Clients {
 
     private final Fleet fleet;
     private final Ledger ledger;
-    private final FileClients files;
     private final RandomGenerator random;
     private final Set<Field> refused = new HashSet<>();
     private final List<SimulatedProcess> awaited = new ArrayList<>();
@@ -58,11 +53,6 @@ public final class Clients {
         this.fleet = fleet;
         this.ledger = fleet.ledger();
         this.random = fleet.random();
-        this.files = new FileClients(fleet);
-    }
-
-    public FileClients files() {
-        return files;
     }
 
     public void use(int records, int longestValue) {
@@ -95,13 +85,8 @@ public final class Clients {
     }
 
     public void write(Machine machine, List<Edit> edits) {
-        write(machine, edits, _ -> {});
-    }
-
-    public void write(Machine machine, List<Edit> edits, Consumer<WriteOutcome> then) {
         SimulatedProcess process = machine.process();
         long sentAtMillis = fleet.nowMillis();
-        RangeSet heldAtFirst = process.replica().scope().held();
         awaited.add(process);
         process.loop()
                 .run(() -> process.replica().write(edits, outcome -> {
@@ -114,18 +99,9 @@ public final class Clients {
                     switch (outcome) {
                         case WriteOutcome.Saved(List<Tag> tags) -> onSaved(machine, edits, tags);
                         case WriteOutcome.DiskFull() -> onRefused(machine, edits, sentAtMillis);
-                        case WriteOutcome.Failed(BlindConditionException _)
-                        when edits.stream()
-                                .anyMatch(edit -> !edit.resolves().isEmpty()
-                                        && !(heldAtFirst.contains(edit.key())
-                                                && process.replica()
-                                                        .scope()
-                                                        .held()
-                                                        .contains(edit.key()))) -> {}
                         case WriteOutcome.PreconditionFailed _ -> throw new IllegalStateException("none was given");
                         case WriteOutcome.Failed(var cause) -> throw cause;
                     }
-                    then.accept(outcome);
                 }));
     }
 
@@ -151,16 +127,13 @@ public final class Clients {
             Write write = ledger.write(ledger.numberOf(tags.get(i)));
             Edit edit = edits.get(i);
             Violation.unless(
-                    write.key().equals(edit.key()) && plain(write.fields()).equals(plain(edit.fields())),
+                    write.key().equals(edit.key()) && write.fields().equals(edit.fields()),
                     "%s got the tag of %s",
                     edit,
                     write);
         }
         WriteSet written = WriteSet.of(tags.stream().mapToInt(ledger::numberOf));
-        // A scoped train's write outside its scope is blind too, but is logged at once.
-        if (machine.process().isBlind(written)
-                && !(!machine.replica().scope().held().isAll()
-                        && machine.shown().containsAll(written))) {
+        if (machine.process().isBlind(written)) {
             Violation.unless(machine.state() == ReplicaState.RESTORING, "a write was made blind by a sound replica");
             fleet.milestones().count(Milestone.BLIND_WRITE);
         } else {
@@ -190,12 +163,6 @@ public final class Clients {
         Violation.unless(machine.diskWasLimitedSince(sentAtMillis), "a write was refused, though the disk had room");
         edits.forEach(edit -> edit.fields().stream().filter(Clients::isUnique).forEach(refused::add));
         fleet.milestones().count(Milestone.WRITE_REFUSED);
-    }
-
-    private static List<Field> plain(List<Field> fields) {
-        return fields.stream()
-                .filter(field -> PartName.parse(field.name()) == null)
-                .toList();
     }
 
     private static boolean isUnique(Field field) {

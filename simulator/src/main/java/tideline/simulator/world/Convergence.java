@@ -12,7 +12,6 @@ import tideline.simulator.model.StoreContents;
 import tideline.simulator.model.Violation;
 import tideline.simulator.model.WriteSet;
 import tideline.sync.model.ReplicaState;
-import tideline.sync.model.Role;
 
 /** The checks that end a run: promise 4, and what should follow it. */
 public record Convergence(Fleet fleet) {
@@ -25,46 +24,31 @@ public record Convergence(Fleet fleet) {
      * know that it is current.
      */
     public void require() {
-        require(() -> false, () -> false);
+        require(() -> false);
     }
 
-    /**
-     * @param hasHelped asked all the while, and the minute begins again if an operator has had to step in
-     * @param hasBegun whether one ever has
-     */
-    public void require(BooleanSupplier hasHelped, BooleanSupplier hasBegun) {
+    /** @param hasHelped asked all the while, and the minute begins again if an operator has had to step in */
+    public void require(BooleanSupplier hasHelped) {
         long deadline = fleet.nowMillis() + PROMISED.toMillis();
+        long dataDeadline = deadline;
         for (Optional<String> problem = unsettled(); problem.isPresent(); problem = unsettled()) {
+            // Promise 4 has no operator in it, so only the states may wait for one.
+            boolean differ = problem.get().equals(DIFFER);
+            Violation.unless(
+                    !differ || fleet.nowMillis() < dataDeadline, "a minute after healing, %s:%n%s", DIFFER, fleet);
             Violation.unless(fleet.nowMillis() < deadline, "a minute after healing, %s:%n%s", problem.get(), fleet);
-            // Promise 4 has no operator in it, so the replicas must agree before one first steps in. That frees more
-            // writes.
-            if ((hasBegun.getAsBoolean() || !problem.get().equals(DIFFER)) && hasHelped.getAsBoolean()) {
-                deadline = fleet.nowMillis() + PROMISED.toMillis();
-            }
+            deadline = !differ && hasHelped.getAsBoolean() ? fleet.nowMillis() + PROMISED.toMillis() : deadline;
             fleet.runFor(Duration.ofMillis(250));
         }
         WriteSet all = survivingWrites();
-        SortedMap<Key, RecordState> first = fleet.machinesThatAre(Role.DEPOT).stream()
-                .findFirst()
-                .orElse(fleet.machines().getFirst())
-                .process()
-                .store()
-                .shown()
-                .records();
+        SortedMap<Key, RecordState> first =
+                fleet.machines().getFirst().process().store().shown().records();
         List<Merged> expected = StoreContents.visible(first);
         Violation.unless(fleet.ledger().addUpTo(all, first), "%s is not what the writes add up to", expected);
         for (Machine machine : fleet.machines()) {
             List<Merged> records =
                     StoreContents.visible(machine.process().store().shown().records());
-            Violation.unless(
-                    records.equals(expected.stream()
-                            .filter(each ->
-                                    machine.process().store().scope().held().contains(each.key()))
-                            .toList()),
-                    "%s holds %s, not %s",
-                    machine,
-                    records,
-                    expected);
+            Violation.unless(records.equals(expected), "%s holds %s, not %s", machine, records, expected);
         }
         fleet.clients().requireNoneRefused(all);
     }
@@ -92,29 +76,14 @@ public record Convergence(Fleet fleet) {
     /** What is still amiss, if anything. */
     private Optional<String> unsettled() {
         WriteSet all = survivingWrites();
-        if (!all.equals(
-                WriteSet.union(fleet.machines().stream().map(Machine::heldWhole).toList()))) {
-            return Optional.of("a scoped train covers writes that no full replica has");
-        }
         if (!fleet.machines().stream()
                 .allMatch(machine -> machine.isUp()
                         && machine.shown().equals(all)
                         && fleet.reverts().stream().allMatch(revert -> revert.isAllShownBy(machine)))) {
-            // The holder of a grant is sent only settled writes, and a depot that is not level settles none alone.
-            boolean areOthersAlike = fleet.machines().stream()
-                    .allMatch(machine -> machine.isUp()
-                            && (machine.shown().equals(all)
-                                    || !machine.replica().scope().granted().isAll()));
-            return Optional.of(
-                    areOthersAlike && fleet.reverts().isEmpty() ? "the holder of a grant lacks writes" : DIFFER);
+            return Optional.of(DIFFER);
         }
         if (!allSayCurrent()) {
             return Optional.of("not all say current");
-        }
-        if (!fleet.machines().stream()
-                .map(machine -> machine.replica().scope())
-                .allMatch(scope -> scope.held().equals(scope.target()))) {
-            return Optional.of("some replica does not hold the scope that it should");
         }
         if (!fleet.machines().stream().allMatch(machine -> machine.status().unsentWrites() == 0)) {
             return Optional.of("some writes are said to be unsent");

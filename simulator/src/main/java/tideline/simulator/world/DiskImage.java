@@ -5,7 +5,6 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import tideline.base.disk.Disk;
-import tideline.files.content.CopyName;
 import tideline.log.SalvagedLog;
 import tideline.simulator.audit.StoreImage;
 import tideline.simulator.model.WriteSet;
@@ -25,7 +24,6 @@ public record DiskImage(
     /** Begins the names of the outbox's files. */
     public static final String OUTBOX = "outbox/";
 
-    private static final String FILES = "files/";
     private static final int ZEROED_BYTES = 16;
 
     public static DiskImage blank() {
@@ -36,15 +34,7 @@ public record DiskImage(
         return new Subfolder(disk, OUTBOX);
     }
 
-    Disk fileFolder() {
-        return new Subfolder(disk, FILES);
-    }
-
-    void rot(CopyName copy, long offset) {
-        disk.flipBit(FILES + copy, offset);
-    }
-
-    public static void deleteOutbox(MemoryDisk disk) {
+    static void deleteOutbox(MemoryDisk disk) {
         disk.list().stream().filter(name -> name.startsWith(OUTBOX)).forEach(disk::delete);
     }
 
@@ -58,11 +48,7 @@ public record DiskImage(
     }
 
     DiskImage withoutStore() {
-        return withStore(new StoreImage.Blank());
-    }
-
-    DiskImage withStore(StoreImage other) {
-        return new DiskImage(disk, other, setAside, held, neverRestored);
+        return new DiskImage(disk, new StoreImage.Blank(), setAside, held, neverRestored);
     }
 
     /** Zeroes some bytes of the log, and sets it aside as a server does that meets such damage when it starts. */
@@ -89,7 +75,7 @@ public record DiskImage(
         damage.accept(damaged);
         MemoryDisk successor = damaged.copy();
         for (String name : damaged.list()) {
-            (name.startsWith(OUTBOX) || name.startsWith(FILES) ? damaged : successor).delete(name);
+            (name.startsWith(OUTBOX) ? damaged : successor).delete(name);
         }
         successor.syncFolder();
         if (Memo.load(damaged) instanceof ReplicaMetadata metadata) {

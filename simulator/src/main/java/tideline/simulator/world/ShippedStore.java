@@ -20,8 +20,6 @@ import tideline.record.Write;
 import tideline.record.block.Block;
 import tideline.record.large.LargeRecord;
 import tideline.record.origin.WritePreparer;
-import tideline.record.range.RangeSet;
-import tideline.record.update.UpdatedFields;
 import tideline.simulator.audit.AuditedStore;
 import tideline.simulator.audit.QueryAudit;
 import tideline.simulator.audit.ReadAudit;
@@ -41,8 +39,6 @@ import tideline.store.api.PreparedSnapshot;
 import tideline.store.api.SnapshotCost;
 import tideline.store.api.SnapshotInstaller;
 import tideline.store.api.SnapshotReader;
-import tideline.store.api.SnapshotRequest;
-import tideline.store.api.StoreScope;
 import tideline.store.api.View;
 import tideline.store.memtable.MemtableBudget;
 import tideline.store.snapshot.prepared.PreparationPolicy;
@@ -118,7 +114,7 @@ final class ShippedStore implements AuditedStore {
 
     @Override
     public StoreContents shown() {
-        return reads.expectedAt(store.applied()).heldIn(store.scope());
+        return reads.expectedAt(store.applied());
     }
 
     @Override
@@ -173,16 +169,6 @@ final class ShippedStore implements AuditedStore {
     }
 
     @Override
-    public StoreScope scope() {
-        return store.scope();
-    }
-
-    @Override
-    public void rescope(RangeSet ranges, ClockMap logged) {
-        store.rescope(ranges, logged);
-    }
-
-    @Override
     public View view() {
         return store.view();
     }
@@ -225,11 +211,6 @@ final class ShippedStore implements AuditedStore {
     }
 
     @Override
-    public UpdatedFields updatedFields() {
-        return store.updatedFields();
-    }
-
-    @Override
     public void applyLocal(List<Write> writes, List<TickRanges> spans) {
         store.applyLocal(writes, spans);
     }
@@ -260,8 +241,13 @@ final class ShippedStore implements AuditedStore {
     }
 
     @Override
-    public SnapshotReader readSnapshot(SnapshotRequest request) {
-        return snapshots.track(store.readSnapshot(request));
+    public SnapshotReader readSnapshot(ClockMap base, byte[] fromKey) {
+        return snapshots.track(store.readSnapshot(base, fromKey));
+    }
+
+    @Override
+    public SnapshotReader readSnapshot(ClockMap base, byte[] fromKey, ClockMap knownClocks) {
+        return snapshots.track(store.readSnapshot(base, fromKey, knownClocks));
     }
 
     @Override
@@ -283,14 +269,14 @@ final class ShippedStore implements AuditedStore {
 
     /** Often far out, since at this scale a true one would seldom favour a prepared snapshot or a compacted transfer. */
     @Override
-    public SnapshotCost estimateSnapshot(ClockMap base, RangeSet ranges) {
-        SnapshotCost cost = store.estimateSnapshot(base, ranges);
+    public SnapshotCost estimateSnapshot(ClockMap base) {
+        SnapshotCost cost = store.estimateSnapshot(base);
         return new SnapshotCost(cost.sizeBytes() * oneOf(0, 1, 100, 100, 100), cost.makeMillis());
     }
 
     @Override
-    public @Nullable PreparedSnapshot preparedSnapshot(ClockMap base, byte[] fromKey, RangeSet ranges) {
-        return store.preparedSnapshot(base, fromKey, ranges);
+    public @Nullable PreparedSnapshot preparedSnapshot(ClockMap base, byte[] fromKey) {
+        return store.preparedSnapshot(base, fromKey);
     }
 
     /** As a crash does, wherever its background work has got to. */

@@ -5,9 +5,7 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import tideline.base.disk.DiskFullException;
-import tideline.clock.CausalContext;
 import tideline.clock.Lineage;
-import tideline.files.FileService;
 import tideline.log.Log;
 import tideline.log.SalvagedLog;
 import tideline.log.outbox.Outbox;
@@ -38,14 +36,12 @@ public final class SimulatedProcess {
     private final Lineage lineage = new Lineage();
     private final VirtualLoop loop;
     private final AuditedStore store;
-    private final MemorySpare spare;
     private final StateAudit stateAudit;
     private @Nullable Log log;
     private @Nullable Outbox outbox;
     private @Nullable StorageAudit storageAudit;
     private @Nullable OutboxAudit outboxAudit;
     private @Nullable Replica replica;
-    private @Nullable FileService files;
     private WriteSet saved = WriteSet.EMPTY;
     private boolean ended;
 
@@ -62,7 +58,6 @@ public final class SimulatedProcess {
             case StoreImage.InMemory(var flushed) -> inMemory(flushed);
             case StoreImage.InFolder(var folder) -> new ShippedStore(folder, fleet, machine, loop, lineage);
         };
-        spare = new MemorySpare(atStart.disk(), () -> inMemory(StoreContents.EMPTY));
         stateAudit = new StateAudit(fleet.ledger(), machine.settings(), atStart.neverRestored(), fleet.retired());
     }
 
@@ -89,14 +84,10 @@ public final class SimulatedProcess {
                 atStart.setAside().stream().map(SalvagedLog::new).toList();
 
         replica = Replica.open(
-                machine.settings(), host, new Storage(atStart.disk(), lineage, log, outbox, store, salvage, spare));
+                machine.settings(), host, new Storage(atStart.disk(), lineage, log, outbox, store, salvage));
         storageAudit.check();
         fleet.ledger().requireWithin(held(), store.shown().writes(), "saved writes are not shown after a restart");
         store.startIndexes(log);
-        FileAudit fileAudit = fleet.clients().files().audit();
-        fileAudit.add(machine);
-        var fileFolder = new AuditedFileFolder(atStart.fileFolder(), id -> fileAudit.checkGivingUp(machine, id));
-        files = replica.extendWith(facts -> new FileService(facts, machine.fileSettings(), fileFolder, 0));
         replica.start();
         return true;
     }
@@ -114,15 +105,6 @@ public final class SimulatedProcess {
     DiskImage image() {
         return new DiskImage(
                 atStart.disk(), store.image(fleet.random()), atStart.setAside(), held(), stateAudit.neverRestored());
-    }
-
-    /** Null unless the log has all that it lacks. */
-    @Nullable
-    StoreImage readySpare() {
-        StoreContents contents = spare.contents();
-        return !contents.applied().isEmpty() && log().canServe(new CausalContext(lineage, contents.applied()))
-                ? new StoreImage.InMemory(contents)
-                : null;
     }
 
     void end() {
@@ -194,26 +176,13 @@ public final class SimulatedProcess {
         return store;
     }
 
-    FileService files() {
-        return Objects.requireNonNull(files);
-    }
-
     Replica replica() {
         return Objects.requireNonNull(replica);
     }
 
     private MemoryStore inMemory(StoreContents flushed) {
         int batchLimitBytes = fleet.drawBatchLimitBytes();
-        return new MemoryStore(fleet.ledger(), lineage, flushed, batchLimitBytes, this::touchDisk)
-                .stagingAtMost(this::bytesForSnapshots);
-    }
-
-    /** A snapshot that is spooled has taken its room already. */
-    private long bytesForSnapshots() {
-        MemoryDisk disk = atStart.disk();
-        return disk.list().stream().anyMatch(name -> name.endsWith("incoming-snapshot"))
-                ? Long.MAX_VALUE
-                : disk.usableBytes();
+        return new MemoryStore(fleet.ledger(), lineage, flushed, batchLimitBytes, this::touchDisk);
     }
 
     private Connection dial(String address, Connection.Listener listener) {

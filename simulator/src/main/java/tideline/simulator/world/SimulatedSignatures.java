@@ -6,7 +6,6 @@ import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
 import tideline.base.bytes.Checksums;
-import tideline.record.range.RangeSet;
 import tideline.sync.host.Signatures;
 import tideline.sync.model.Role;
 
@@ -16,13 +15,10 @@ record SimulatedSignatures(Signer self) implements Signatures {
 
     @Override
     public Signature sign(byte[] statement) {
-        var out = new ByteWriter()
+        byte[] certificate = new ByteWriter()
                 .string(self.name())
-                .string(self.role() == null ? "" : self.role().name());
-        if (!self.grant().isAll()) {
-            self.grant().writeTo(out);
-        }
-        byte[] certificate = out.toBytes();
+                .string(self.role() == null ? "" : self.role().name())
+                .toBytes();
         return new Signature(certificate, hashOf(certificate, statement));
     }
 
@@ -31,21 +27,10 @@ record SimulatedSignatures(Signer self) implements Signatures {
         if (!Arrays.equals(signature.value(), hashOf(signature.certificate(), statement))) {
             return null;
         }
-        return holderOf(signature.certificate()).signer();
-    }
-
-    /** A thief's certificate goes by its name. */
-    @Override
-    public Holder holderOf(byte[] certificate) {
-        var in = new ByteReader(certificate);
+        var in = new ByteReader(signature.certificate());
         String name = in.string();
         String role = in.string();
-        return new Holder(
-                new Signer(
-                        name,
-                        role.isEmpty() ? null : Role.valueOf(role),
-                        in.remaining() == 0 ? RangeSet.ALL : RangeSet.readFrom(in)),
-                name);
+        return new Signer(name, role.isEmpty() ? null : Role.valueOf(role));
     }
 
     private static byte[] hashOf(byte[] certificate, byte[] statement) {

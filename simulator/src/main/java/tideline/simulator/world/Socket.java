@@ -10,7 +10,6 @@ import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import tideline.record.range.RangeSet;
 import tideline.simulator.audit.TappedMessage;
 import tideline.simulator.time.Timeline;
 import tideline.simulator.time.VirtualLoop;
@@ -122,11 +121,6 @@ public final class Socket implements Connection {
     @Override
     public @Nullable Role provenRole() {
         return proven == null ? null : proven.role();
-    }
-
-    @Override
-    public RangeSet provenGrant() {
-        return proven == null ? RangeSet.ALL : proven.grant();
     }
 
     @Override

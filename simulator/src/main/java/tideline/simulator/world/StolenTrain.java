@@ -1,11 +1,9 @@
 package tideline.simulator.world;
 
 import java.io.ByteArrayOutputStream;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.ByteWriter;
@@ -20,19 +18,14 @@ import tideline.record.Field;
 import tideline.record.Key;
 import tideline.record.Merge;
 import tideline.record.Op;
-import tideline.record.Replaced;
 import tideline.record.Write;
-import tideline.record.block.BaseMap;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
-import tideline.record.block.Needs;
-import tideline.record.block.Seal;
 import tideline.simulator.model.Milestone;
 import tideline.simulator.model.Violation;
 import tideline.simulator.time.VirtualLoop;
 import tideline.sync.host.Connection;
 import tideline.sync.host.FeatureLevel;
-import tideline.sync.host.Keyring;
 import tideline.sync.host.Signatures;
 import tideline.sync.host.Signatures.Signature;
 import tideline.sync.host.Signatures.Signer;
@@ -41,7 +34,6 @@ import tideline.sync.model.ReplicaState;
 import tideline.sync.model.Role;
 import tideline.sync.trust.SignedMap;
 import tideline.sync.trust.SignedMapCoder;
-import tideline.sync.trust.SignedMapFile;
 import tideline.sync.wire.Codec;
 import tideline.sync.wire.Message;
 import tideline.sync.wire.ParcelMessage;
@@ -54,13 +46,6 @@ import tideline.sync.wire.TrustMessage;
 public final class StolenTrain implements Connection {
     public static final String NAME_PREFIX = "stolen-";
 
-    private static final Signatures DEPOT = new SimulatedSignatures(new Signer("depot-1", Role.DEPOT));
-    private static final List<Forgery> SNAPSHOTS =
-            List.of(Forgery.SNAPSHOT, Forgery.SELF_SIGNED_MAP, Forgery.BADLY_SIGNED_MAP);
-
-    /** @param writer of a write in the map that the victim lacks */
-    private record Loot(List<SignedMap> signed, Tag lacked, String writer) {}
-
     private final Fleet fleet;
     private final Machine victim;
     private final VirtualLoop loop;
@@ -70,11 +55,6 @@ public final class StolenTrain implements Connection {
     private final Signatures signatures;
     private final Codec codec = new Codec();
     private @Nullable Listener listener;
-    private final SignedMapCoder maps = new SignedMapCoder(ClockMap.EMPTY);
-    private @Nullable Loot loot;
-    private @Nullable Tag taken;
-    private final List<Message> introductions = new ArrayList<>();
-    private List<Block> realBlocks = List.of();
     private boolean hasForged;
     private boolean isClosed;
 
@@ -94,68 +74,6 @@ public final class StolenTrain implements Connection {
     /** Whether a thief can do no harm at this replica. */
     public static boolean isGuarded(Fleet fleet, Machine victim) {
         return fleet.hasCertificates() && victim.isUp() && victim.status().featureLevel() >= FeatureLevel.SIGNED;
-    }
-
-    /** It first shows the map that this depot signs for any train, and then forges a real write of that depot's which the victim lacks. */
-    public void useMapOf(Machine depot) {
-        ClockMap held = victim.process().log().extent().newest();
-        ClockMap signed = depot.process().log().extent().newest();
-        long clock =
-                signed.writtenBy(depot.toString(), depot.process().lineage()).clock(0);
-        var lacked = new Tag(clock, held.headTick(clock) + 1);
-        Violation.unless(lacked.tick() <= signed.headTick(clock), "%s lacks no write of %s", victim, depot);
-        loot = new Loot(List.of(SignedMap.sign(signed, signed, DEPOT)), lacked, depot.toString());
-    }
-
-    /** After {@link #useMapOf}: it forges the next write of another writer instead, which that map need not cover. */
-    public void forgeNextWriteOf(Machine writer) {
-        Tag last = victim.process()
-                .log()
-                .extent()
-                .newest()
-                .writtenBy(writer.toString(), victim.process().lineage())
-                .heads()
-                .getFirst();
-        loot = new Loot(
-                Objects.requireNonNull(loot).signed(), new Tag(last.clock(), last.tick() + 1), writer.toString());
-    }
-
-    /** As {@link #useMapOf}, but with the maps that are really on a train's disk. */
-    public void useMapsOnDiskOf(Machine train, Machine depot) {
-        useMapOf(depot);
-        List<SignedMap> signed = new SignedMapFile(train.process().outbox().folder()).load();
-        Tag lacked = Objects.requireNonNull(loot).lacked();
-        Violation.unless(
-                signed.stream().anyMatch(map -> map.writes().headTick(lacked.clock()) >= lacked.tick()),
-                "%s has no signed map with %s",
-                train,
-                lacked);
-        loot = new Loot(signed, lacked, depot.toString());
-    }
-
-    /**
-     * In place of its forgery, it passes on these real blocks with the certificates and base maps on a train's disk. They go
-     * in a parcel for {@link Forgery#PARCEL}, and otherwise in a stream.
-     */
-    public void relay(List<Block> blocks, Machine train) {
-        realBlocks = blocks;
-        var keyring = new Keyring(() -> signatures, train.process().outbox());
-        BaseMap last = BaseMap.of(ClockMap.EMPTY);
-        for (Seal seal :
-                blocks.stream().flatMap(block -> block.seals().stream()).toList()) {
-            introductions.add(new TrustMessage.Certificate(Objects.requireNonNull(keyring.certificateOf(seal.key()))));
-            if (seal.needs().baseId() instanceof UUID id) {
-                var base = new BaseMap(
-                        id, Objects.requireNonNull(keyring.baseMaps().find(id)));
-                introductions.add(new TrustMessage.Base(keyring.baseMaps().changes(base, last)));
-                last = base;
-            }
-        }
-    }
-
-    /** In place of its forgery, it offers a parcel that opens one of this writer's ids under its own name. */
-    public void takeClockOf(String writer) {
-        taken = new Tag(Clock.idFor(writer, fleet.random().nextLong()), 1);
     }
 
     /** Whether it has got as far as its forgery. */
@@ -189,13 +107,7 @@ public final class StolenTrain implements Connection {
             case Message.CommonHeads _ -> {
                 say(new Message.CommonHeads(ClockMap.EMPTY, ClockMap.EMPTY));
                 beat();
-                if (taken != null) {
-                    offerParcel(ClockMap.EMPTY, sealed(blockOf(taken, name)));
-                    hasForged = true;
-                }
             }
-            case Message.Request _ when taken != null -> {}
-            case Message.Request request when !realBlocks.isEmpty() -> passOn(request);
             case Message.Request request when !request.newest().isEmpty() -> forge(request);
             default -> {}
         }
@@ -204,104 +116,54 @@ public final class StolenTrain implements Connection {
     private void forge(Message.Request request) {
         ClockMap newest = request.newest();
         Tag head = newest.heads().get(fleet.random().nextInt(newest.size()));
-        String writer = loot != null
-                ? loot.writer()
-                : victim.process().lineage().require(head.clock()).writer();
+        String writer = victim.process().lineage().require(head.clock()).writer();
         // Any peer can falsely confirm a write, and a forgery that the victim has since written itself would do so.
-        Tag next = loot != null
-                ? loot.lacked()
-                : new Tag(head.clock(), head.tick() + (writer.equals(victim.toString()) ? 1 << 20 : 1));
+        Tag next = new Tag(head.clock(), head.tick() + (writer.equals(victim.toString()) ? 1 << 20 : 1));
         ClockMap claimed = newest.union(ClockMap.of(List.of(next)));
         var opening = new Tag(Clock.idFor(writer, fleet.random().nextLong()), 1);
-        var own = new Tag(Clock.idFor(name, fleet.random().nextLong()), 1);
-        Verdict.Kind verdict = SNAPSHOTS.contains(forgery) ? Verdict.Kind.BELOW_CUTOFF : Verdict.Kind.DELTA;
+        boolean isTagged = version == ProtocolVersions.NEWEST;
+        Verdict.Kind verdict = forgery == Forgery.SNAPSHOT ? Verdict.Kind.BELOW_CUTOFF : Verdict.Kind.DELTA;
         say(new Message.VerdictReply(request.stream(), new Verdict(verdict, 1), 0, 1, false));
-        if (loot != null && !hasForged) {
-            loot.signed().forEach(this::show);
-        }
         switch (forgery) {
             case NEW_CLOCK -> stream(request, blockOf(opening, writer));
-            case TAKEN_CLOCK_ID -> stream(request, sealed(blockOf(opening, name)));
+            case TAKEN_CLOCK_ID -> stream(request, blockOf(opening, name));
             case SNAPSHOT -> offerSnapshot(request, claimed);
-            case SELF_SIGNED_MAP, BADLY_SIGNED_MAP -> {
-                showMap(claimed);
-                offerSnapshot(request, claimed);
+            case PARCEL -> {
+                if (isTagged && !hasForged) {
+                    offerParcel(Parcel.of(newest, List.of(blockOf(next, writer))));
+                }
             }
-            case PARCEL -> offerParcel(newest, sealed(blockOf(next, writer)));
-            case HELD_TAG_IN_PARCEL -> offerParcel(newest, sealed(blockOf(head, writer)), sealed(blockOf(own, name)));
-            case NEXT_TICK -> stream(request, blockOf(next, writer));
-            case SELF_SEALED -> stream(request, sealed(blockOf(next, writer)));
-            case BAD_SIGNATURE, MOVED_SEAL, ALTERED_PART -> stream(request, withDepotsSeal(next, writer));
-            case UNUSED_TICKS -> stream(request, sealed(blockOf(deleteReaching(head.clock(), own), name)));
-            case USER -> stream(request, sealed(blockOf(put(own, Key.USERS), name)));
-            case USER_IN_PARCEL -> offerParcel(newest, sealed(blockOf(put(own, Key.USERS), name)));
+            case NEXT_TICK, SELF_SIGNED_MAP, BAD_SIGNATURE -> {
+                if (isTagged && !hasForged && forgery != Forgery.NEXT_TICK) {
+                    showMap(claimed);
+                }
+                stream(request, blockOf(next, writer));
+            }
             case DEPOTS_ROLE, DEPOT_WITH_NO_ROLE -> throw new IllegalStateException("its link never comes up");
         }
         hasForged = true;
         fleet.milestones().count(Milestone.FORGERY);
     }
 
-    private void passOn(Message.Request request) {
-        say(new Message.VerdictReply(request.stream(), new Verdict(Verdict.Kind.DELTA, 1), 0, 1, false));
-        introductions.forEach(this::say);
-        introductions.clear();
-        if (forgery == Forgery.PARCEL) {
-            offerParcel(ClockMap.EMPTY, realBlocks.toArray(Block[]::new));
-        } else {
-            stream(request, realBlocks.toArray(Block[]::new));
-        }
-        hasForged = true;
-    }
-
-    private void stream(Message.Request request, Block... blocks) {
-        say(new Message.Writes(
-                request.stream(), 1, false, Stream.of(blocks).map(Block::bytes).toList()));
+    private void stream(Message.Request request, Block block) {
+        say(new Message.Writes(request.stream(), 1, false, List.of(block.bytes())));
     }
 
     private void showMap(ClockMap claimed) {
-        if (version != ProtocolVersions.NEWEST || hasForged) {
-            return;
+        Signature signature = SignedMap.sign(claimed, signatures).signature();
+        if (forgery == Forgery.BAD_SIGNATURE) {
+            Signature depots = new SimulatedSignatures(new Signer("depot-1", Role.DEPOT)).sign(new byte[0]);
+            signature = new Signature(depots.certificate(), signature.value());
         }
-        Signature signature = SignedMap.sign(claimed, claimed, signatures).signature();
-        if (forgery == Forgery.BADLY_SIGNED_MAP) {
-            signature = new Signature(DEPOT.sign(new byte[0]).certificate(), signature.value());
-        }
-        show(new SignedMap(claimed, claimed, signature));
+        say(new TrustMessage.Signed(new SignedMapCoder(ClockMap.EMPTY)
+                .write(new SignedMap(claimed, signature, true), new SignedMapCoder.Changes())));
     }
 
-    private void show(SignedMap map) {
-        say(new TrustMessage.Signed(maps.write(map, new SignedMapCoder.Changes())));
-    }
-
-    private Block sealed(Block block) {
-        return block.withSeal(sealOf(block, signatures));
-    }
-
-    /** Any member is sent real writes with a depot's seal. That is played here by sealing another write of the same tag. */
-    private Block withDepotsSeal(Tag tag, String writer) {
-        Block real = blockOf(put(tag, "real"), writer);
-        Block forged = blockOf(tag, writer);
-        Seal depots = sealOf(real, DEPOT);
-        byte[] signature = (forgery == Forgery.BAD_SIGNATURE ? sealOf(forged, signatures) : depots).signature();
-        return forged.withSeal(
-                new Seal(depots.key(), signature, Needs.NONE, forgery == Forgery.ALTERED_PART ? real : null));
-    }
-
-    private Seal sealOf(Block block, Signatures signer) {
-        Signature signature = signer.sign(Keyring.statementOf(block, Needs.NONE));
-        if (version == ProtocolVersions.NEWEST) {
-            say(new TrustMessage.Certificate(signature.certificate()));
-        }
-        return Keyring.sealOf(signature, Needs.NONE, signer);
-    }
-
-    private void offerParcel(ClockMap needs, Block... blocks) {
-        if (version != ProtocolVersions.NEWEST || hasForged) {
-            return;
-        }
-        Parcel parcel = Parcel.of(needs, List.of(blocks));
+    private void offerParcel(Parcel parcel) {
+        var signature = new ByteWriter();
+        signatures.sign(parcel.signedBytes()).writeTo(signature);
         var bytes = new ByteWriter();
-        parcel.writeTo(bytes, ClockMap.EMPTY);
+        parcel.withSignature(signature.toBytes()).writeTo(bytes, ClockMap.EMPTY);
         var writes = new TickSet();
         parcel.blocks().forEach(block -> writes.add(block.ranges()));
         say(new ParcelMessage.Offer(writes, writes, List.of(bytes.toBytes())));
@@ -316,23 +178,11 @@ public final class StolenTrain implements Connection {
         Violation.unless(wasOpen == !isClosed, "%s has begun a forged snapshot", victim);
     }
 
-    private static Write put(Tag tag, String collection) {
-        return new Write(
-                tag, 1, Op.PUT, Merge.LATEST, new Key(collection, "forged"), List.of(Field.of("by", "1")), List.of());
-    }
-
-    private static Write deleteReaching(long clock, Tag tag) {
-        var unused = new Replaced(new Tag(clock, 1L << 43), List.of(), true);
-        return new Write(tag, 1, Op.DELETE, Merge.KEEP, new Key("junk", "forged"), List.of(), List.of(unused));
-    }
-
     private static Block blockOf(Tag tag, String writer) {
-        return blockOf(put(tag, "junk"), writer);
-    }
-
-    private static Block blockOf(Write write, String writer) {
         var lineage = new Lineage();
-        lineage.add(new Clock(write.tag().clock(), writer, List.of()));
+        lineage.add(new Clock(tag.clock(), writer, List.of()));
+        var write = new Write(
+                tag, 1, Op.PUT, Merge.LATEST, new Key("junk", "forged"), List.of(Field.of("by", "1")), List.of());
         return Blocks.encode(List.of(write), lineage).getFirst();
     }
 

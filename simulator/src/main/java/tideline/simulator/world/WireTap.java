@@ -1,18 +1,13 @@
 package tideline.simulator.world;
 
-import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 import tideline.clock.Tag;
 import tideline.clock.TickRanges;
 import tideline.clock.Verdict;
 import tideline.record.block.Block;
-import tideline.record.block.Dictionary;
-import tideline.record.range.RangeSet;
 import tideline.simulator.audit.PeerClaims;
-import tideline.simulator.audit.SliceAudit;
 import tideline.simulator.audit.TappedMessage;
 import tideline.simulator.model.Ledger;
 import tideline.simulator.model.Milestone;
@@ -22,8 +17,6 @@ import tideline.simulator.model.WriteSet;
 import tideline.sync.model.Role;
 import tideline.sync.wire.Codec;
 import tideline.sync.wire.Message;
-import tideline.sync.wire.ScopeMessage;
-import tideline.sync.wire.SpareMessage;
 import tideline.sync.wire.Upstream;
 
 /**
@@ -45,11 +38,6 @@ final class WireTap {
     /** Codecs remember maps in both directions, so this one is put through all that the peer's is. */
     private final Codec peersCodec = new Codec();
 
-    private final Map<String, Dictionary> dictionaries;
-    private @Nullable RangeSet scope;
-    private @Nullable SliceAudit slices;
-    private long spareStream = -1;
-    private long wideningStream = -1;
     private WriteSet requesterHolds = WriteSet.EMPTY;
 
     /** What both held at the verdict, and all that the stream has carried since. Later writes may cross on the way. */
@@ -58,7 +46,6 @@ final class WireTap {
     WireTap(Fleet fleet, SimulatedProcess process, Machine machine, Machine peer) {
         this.ledger = fleet.ledger();
         this.milestones = fleet.milestones();
-        this.dictionaries = fleet.dictionaries();
         this.isOnTrain = machine.settings().role() == Role.TRAIN;
         this.isToTrain = peer.settings().role() == Role.TRAIN;
         this.name = machine.settings().name();
@@ -74,16 +61,7 @@ final class WireTap {
         Message message = peersCodec.decode(frame);
         claims.said(message);
         switch (message) {
-            case Message.VerdictReply reply -> {
-                checkVerdict(reply.verdict(), reply.stream() == wideningStream);
-                shared = reply.stream() == spareStream ? WriteSet.EMPTY : shared;
-                slices = scope == null ? null : new SliceAudit(ledger, scope, shared, dictionaries);
-            }
-            case ScopeMessage.Declared declared -> scope = declared.scope();
-            case Message.MapAnnouncement map
-            when isOnTrain && scope != null -> Violation.unless(map.newest().isEmpty(), "a cover is announced as held");
-            case Message.Writes writes
-            when slices != null && !writes.blocks().isEmpty() -> slices.check(writes.blocks());
+            case Message.VerdictReply reply -> checkVerdict(reply.verdict());
             case Message.Writes writes -> writes.blocks().forEach(block -> checkIsMissing(Block.parse(block)));
             case Message.Offer _ ->
                 Violation.unless(
@@ -122,19 +100,12 @@ final class WireTap {
         if (tapped.message() instanceof Message.MapAnnouncement || tapped.message() instanceof Message.Request) {
             peersCodec.encode(tapped.message());
         }
-        if (tapped.message() instanceof ScopeMessage.Declared declared) {
-            scope = declared.scope();
-        }
-        if (tapped.message() instanceof SpareMessage.ForSpareStore(long stream)) {
-            spareStream = stream;
-        }
-        if (tapped.message() instanceof ScopeMessage.Widening widening) {
-            wideningStream = widening.stream();
-        }
         if (tapped.message() instanceof Message.Request) {
             requesterHolds = tapped.announced();
         }
-        claims.heard(tapped, nowMillis);
+        boolean isLive =
+                !isOnTrain && !isToTrain && tapped.message() instanceof Message.MapAnnouncement map && map.restoring();
+        claims.heard(tapped, isLive, nowMillis);
         if (tapped.message() instanceof Message.CommonHeads) {
             process.stateAudit()
                     .onLinkUp(claims, ledger.writtenBy(name, tapped.announced()).minus(process.held()));
@@ -152,10 +123,10 @@ final class WireTap {
         return () -> run == null || fleet.hasClones() || (run.hasEnded() && fleet.disksLost() > disksLost);
     }
 
-    private void checkVerdict(Verdict verdict, boolean lacksRanges) {
+    private void checkVerdict(Verdict verdict) {
         // The log may have been truncated earlier in this very step.
         process.storageAudit().check();
-        if (verdict.kind() == Verdict.Kind.BELOW_CUTOFF && !lacksRanges) {
+        if (verdict.kind() == Verdict.Kind.BELOW_CUTOFF) {
             Violation.unless(
                     !requesterHolds.containsAll(process.storageAudit().unservable()), "a possible delta was refused");
         }

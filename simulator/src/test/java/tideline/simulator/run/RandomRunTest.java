@@ -31,33 +31,15 @@ class RandomRunTest {
     }
 
     @Test
-    void everyPromiseHoldsWhileMachinesAreRevertedWithTheirMemory() {
-        SeedBatch seeds = passing(Simulation.REVERTS, 1, isCi() ? 150 : 20);
-
-        assertTrue(seeds.milestones().of(Milestone.FORK_REISSUED) > 0);
-    }
-
-    @Test
     void everyPromiseHoldsWhileLogsAndStoresAreDamaged() {
         SeedBatch seeds = passing(Simulation.DAMAGE, 1, isCi() ? 150 : 30);
 
         assertTrue(seeds.milestones().of(Milestone.BLIND_WRITE) > 0);
     }
 
-    @Test
-    void everyPromiseAboutFilesHoldsUnderRandomFaults() {
-        SeedBatch seeds = passing(Simulation.FILES, 1, isCi() ? 150 : 30);
-        assertEquals(List.of(), Simulation.FILES.missedBy(seeds.milestones()));
-    }
-
-    @Test
-    void everyIncrementCountsOnceUnderRandomFaults() {
-        passing(Simulation.COUNTERS, 1, isCi() ? 150 : 30);
-    }
-
     @EnabledIf("isCi")
     @ParameterizedTest
-    @CsvSource({"PROTOCOL, 50", "REVOCATIONS, 20", "DAMAGE, 30", "REVERTS, 20", "FILES, 30", "COUNTERS, 20"})
+    @CsvSource({"PROTOCOL, 50", "REVOCATIONS, 20", "DAMAGE, 30"})
     void everyPromiseHoldsOnFreshSeeds(Simulation simulation, int count) {
         long first = ThreadLocalRandom.current().nextLong(1_000_000, 1_000_000_000_000L);
         System.out.printf("Fresh seeds: %s --seed %d --seeds %d%n", simulation.command(), first, count);

@@ -27,7 +27,7 @@ import tideline.sync.wire.Message;
 
 /**
  * The words in which named cases are told. The number of a repetition is its seed. Beneath what a test asserts, every
- * invariant is still checked at every step. With {@code -Dnarrate=2}, the second repetition prints its story.
+ * invariant is still checked at every step.
  */
 public abstract class Script {
     public static final int SEEDS = 3;
@@ -59,10 +59,6 @@ public abstract class Script {
         fleet.tune(TUNING);
         fleet.clients().use(60, 100);
         fleet.listen((_, event) -> events.add(event));
-        if (Long.getLong("narrate", 0) == seed) {
-            fleet.narrate();
-            fleet.network().eavesdrop((from, to, message) -> fleet.tell(() -> from + " > " + to + "  " + message));
-        }
         writeAndWait();
     }
 

@@ -7,7 +7,7 @@ public interface PreparedSnapshot extends AutoCloseable {
     /** What the store had applied when it was last brought up to date, which may be some minutes ago. */
     ClockMap map();
 
-    /** Of all the chunks. It is an estimate if the snapshot has only some ranges. */
+    /** Of all the chunks. */
     long sizeBytes();
 
     int chunks();

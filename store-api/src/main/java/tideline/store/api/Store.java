@@ -11,8 +11,6 @@ import tideline.clock.WallTime;
 import tideline.record.Edit;
 import tideline.record.Write;
 import tideline.record.block.Block;
-import tideline.record.range.RangeSet;
-import tideline.record.update.UpdatedFields;
 
 /**
  * The merged state of the writes applied so far. The log is its write-ahead log: after a crash it holds at least what
@@ -28,18 +26,6 @@ public interface Store extends AutoCloseable {
 
     /** What a crash would leave. From any thread, without blocking. */
     ClockMap flushed();
-
-    /** From any thread, without blocking. */
-    StoreScope scope();
-
-    /**
-     * Keeps only these ranges from now on, and deletes every row that is not held in them, durably and at one instant. Added
-     * ranges are held once a snapshot has {@linkplain SnapshotRanges#fills filled} them, or at once if there are no writes
-     * yet. On the remote thread. An installer that is open is of no more use.
-     *
-     * @param logged the writes that were received for the old scope, whether or not they have been applied
-     */
-    void rescope(RangeSet ranges, ClockMap logged);
 
     /** From any thread. */
     View view();
@@ -83,11 +69,6 @@ public interface Store extends AutoCloseable {
      */
     boolean isSpent(Tag first);
 
-    /** Where any write that is shown may have left a counter or a set. */
-    default UpdatedFields updatedFields() {
-        return UpdatedFields.all();
-    }
-
     /** Shows prepared writes, now logged, at one instant. On the local thread, before the next {@link #prepare}. */
     void applyLocal(List<Write> writes, List<TickRanges> spans);
 
@@ -113,11 +94,18 @@ public interface Store extends AutoCloseable {
     /** Blocks until {@link #flushed} covers all that was applied before the call. From any thread. */
     void flush();
 
-    /** Starts a snapshot, which has no ranges beyond those that the store holds. From any thread. */
-    SnapshotReader readSnapshot(SnapshotRequest request);
+    /**
+     * Starts a snapshot that leaves out whatever {@code base} covers. If that is below the reclaimed map, the tombstones
+     * that its holder lacks may be gone, so the snapshot is whole, and its receiver works them out. From any thread.
+     *
+     * @param fromKey empty, or the {@link SnapshotChunk#completeBefore} that an earlier snapshot had reached, which may
+     *     have been another replica's
+     */
+    SnapshotReader readSnapshot(ClockMap base, byte[] fromKey);
 
-    default SnapshotReader readSnapshot(ClockMap base, byte[] fromKey) {
-        return readSnapshot(new SnapshotRequest(base, fromKey, RangeSet.ALL));
+    /** It may also leave out the lineage of {@code knownClocks}, which an earlier snapshot has brought. */
+    default SnapshotReader readSnapshot(ClockMap base, byte[] fromKey, ClockMap knownClocks) {
+        return readSnapshot(base, fromKey);
     }
 
     default SnapshotReader readSnapshot(ClockMap base) {
@@ -147,7 +135,7 @@ public interface Store extends AutoCloseable {
     void reclaim(ClockMap map);
 
     /** What {@link #readSnapshot} would cost, from a sample. Blocks for some tenths of a second. From any thread. */
-    SnapshotCost estimateSnapshot(ClockMap base, RangeSet ranges);
+    SnapshotCost estimateSnapshot(ClockMap base);
 
     /**
      * A snapshot that was made ahead of time, and so costs next to nothing to send. It has at least all that {@link
@@ -155,7 +143,7 @@ public interface Store extends AutoCloseable {
      *
      * @return null if nothing that is prepared reaches back to {@code base}
      */
-    default @Nullable PreparedSnapshot preparedSnapshot(ClockMap base, byte[] fromKey, RangeSet ranges) {
+    default @Nullable PreparedSnapshot preparedSnapshot(ClockMap base, byte[] fromKey) {
         return null;
     }
 

@@ -5,22 +5,11 @@ import tideline.clock.ClockMap;
 import tideline.record.Key;
 import tideline.record.Merged;
 import tideline.record.entry.StoredRecord;
-import tideline.record.range.RangeSet;
 
 /** The store at one instant. For one thread at a time; cheap to take, but holds disk space until it is closed. */
 public interface View extends AutoCloseable {
     /** Exactly the writes that this view shows. */
     ClockMap applied();
-
-    /** Whoever finds records by other means than this view, as an index does, must leave out any beyond these. */
-    default RangeSet shownRanges() {
-        return scope().held();
-    }
-
-    /** The store's, at this view's instant. What it finds outside the held ranges means nothing. */
-    default StoreScope scope() {
-        return StoreScope.FULL;
-    }
 
     /** Counts the changes to what is applied, since the store was opened. See {@code StoreListener}. */
     long step();

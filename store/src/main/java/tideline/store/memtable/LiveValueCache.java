@@ -17,12 +17,10 @@ import tideline.base.budget.HeapShare;
 import tideline.base.budget.Thresholds;
 import tideline.base.budget.WeightedCache;
 import tideline.clock.Lineage;
-import tideline.clock.Rank;
 import tideline.clock.Tag;
 import tideline.clock.WallTime;
 import tideline.record.Edit;
 import tideline.record.Key;
-import tideline.record.Op;
 import tideline.record.Write;
 import tideline.record.entry.StoredRecord;
 import tideline.record.entry.TombstoneWatch;
@@ -32,10 +30,7 @@ import tideline.record.origin.RecordEdits;
 import tideline.record.origin.StampChooser;
 import tideline.record.origin.TooMuchToReplaceException;
 import tideline.record.origin.WritePreparer;
-import tideline.record.range.RangeSet;
 import tideline.store.api.Draft;
-import tideline.store.api.StoreDamagedException;
-import tideline.store.api.StoreScope;
 import tideline.store.work.WorkerPool;
 
 /**
@@ -49,8 +44,6 @@ public final class LiveValueCache {
         StoredRecord find(Key key);
 
         long highestStamp();
-
-        StoreScope scope();
 
         /** Rises with each change to the store. */
         long step();
@@ -116,7 +109,7 @@ public final class LiveValueCache {
                     first,
                     view.highestStamp(),
                     Math.min(maxWorkBytes, MOST_LISTED_BYTES),
-                    records -> reading.takeAll(heldAmong(records, view)),
+                    reading::takeAll,
                     () -> stampsFor(view, edits, first.clock(), now));
         } catch (TooMuchToReplaceException _) {
             throw reading.work.refusal();
@@ -150,53 +143,21 @@ public final class LiveValueCache {
         }
     }
 
-    Rank[] stampsFor(Records view, List<Edit> edits, long clock, WallTime now) {
+    long[] stampsFor(Records view, List<Edit> edits, long clock, WallTime now) {
         next = null;
         stamps = clock == stampedClock ? stamps : new StampChooser();
         stampedClock = clock;
         tombstones.watch(clock);
-        Rank[] ranks = choose(view, edits, now);
-        for (int i = 0; now.isFast() && now.allowsSubstamps() && i < ranks.length; i++) {
-            // Others may have followed a value of this clock's, and a delete keeps only a rank that has a substamp.
-            if (edits.get(i).op() == Op.DELETE && ranks[i].substamps().isEmpty()) {
-                ranks[i] = new Rank(ranks[i].stamp(), List.of(0L));
-            }
-        }
-        return ranks;
-    }
-
-    private Rank[] choose(Records view, List<Edit> edits, WallTime now) {
         long highestStamp = view.highestStamp();
-        if (!now.isBehind(highestStamp)) {
+        if (!now.isFarBehind(highestStamp)) {
             return stamps.outrankingAll(edits.size(), highestStamp, now.millis());
         }
-
-        Map<Key, Rank> highest = new ConcurrentHashMap<>();
+        // No stamp is right for a record that cannot be read: a low one may be lost, and a high one hides later writes.
+        Map<Key, Long> highest = new ConcurrentHashMap<>();
         forEach(
                 edits.stream().map(Edit::key).distinct().toList(),
-                key -> highest.put(key, highestRankOf(key, view, now)));
+                key -> highest.put(key, view.find(key).highestStamp()));
         return stamps.outrankingEach(edits, key -> Objects.requireNonNull(highest.get(key)), now);
-    }
-
-    /** For a record outside the scope, the depot that admits the write finds its {@code BlindRank}. */
-    private static Rank highestRankOf(Key key, Records view, WallTime now) {
-        try {
-            return view.scope().held().contains(key) ? view.find(key).highestRank() : Rank.LOWEST;
-        } catch (StoreDamagedException damage) {
-            // No stamp is right: a low one may be lost, and a high one hides later writes until its time comes.
-            if (now.isFarBehind(view.highestStamp())) {
-                throw damage;
-            }
-            return Rank.of(view.highestStamp()).plus(1);
-        }
-    }
-
-    /** A list that was made from part of a record could name a whole clock, and so remove values that the edit leaves alone. */
-    static List<RecordEdits> heldAmong(List<RecordEdits> records, Records view) {
-        RangeSet held = view.scope().held();
-        return held.isAll()
-                ? records
-                : records.stream().filter(record -> held.contains(record.key())).toList();
     }
 
     /** Many are read on several threads, since each may have to wait for the disk. */

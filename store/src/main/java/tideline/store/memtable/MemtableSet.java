@@ -17,11 +17,7 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tideline.base.budget.Thresholds;
-import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
-import tideline.record.Key;
-import tideline.record.range.RangeSet;
-import tideline.record.update.UpdatedFields;
 import tideline.store.memtable.StoreState.Layer;
 import tideline.store.rocks.DiskView;
 import tideline.store.rocks.RangeCompaction;
@@ -29,7 +25,6 @@ import tideline.store.rocks.RocksDatabase;
 import tideline.store.rocks.RowWriter;
 import tideline.store.rocks.StagedFiles;
 import tideline.store.row.KeyRange;
-import tideline.store.row.KeyRanges;
 import tideline.store.row.SortedRun;
 import tideline.store.row.StoreListener;
 import tideline.store.snapshot.prepared.FlushSpool;
@@ -50,22 +45,15 @@ public final class MemtableSet implements AutoCloseable {
     private static final long LEAST_FILE_BYTES = Thresholds.of(12 << 20, 2_000);
     private static final long BACKLOG_LINGER_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-    private static final KeyRange USERS = KeyRange.ofCollection(Key.USERS);
-
     private final RocksDatabase database;
     private final Lineage lineage;
     private final WorkerPool workers;
     private final StoreHost host;
-    private final UpdatedFields updatedFields;
     private final LongAdder appliedBytes = new LongAdder();
     private final AtomicLong installs = new AtomicLong();
     private volatile StoreState contents;
     private final Lock ingesting;
-    /** Of the last that {@link #flushAndRetainDisk} made. Guarded by {@link #ingesting}. */
-    private long stepOfLastFlush = -1;
-
     private volatile long backlogUntilNanos;
-    private volatile long usersChangedAtStep;
     private volatile boolean hasOverflows;
 
     private volatile boolean closed;
@@ -84,17 +72,11 @@ public final class MemtableSet implements AutoCloseable {
         try {
             contents = StoreState.of(disk);
             hasOverflows = AppliedMaps.allowsOverflows(disk.label());
-            updatedFields = AppliedMaps.updatedFieldsIn(disk.label());
         } catch (RuntimeException e) {
             disk.release();
             database.close();
             throw e;
         }
-    }
-
-    /** It is saved with each ingest. */
-    public UpdatedFields updatedFields() {
-        return updatedFields;
     }
 
     public StoreState contents() {
@@ -112,18 +94,12 @@ public final class MemtableSet implements AutoCloseable {
         throw new IllegalStateException("the store is closed");
     }
 
-    /** Shows more runs, and the map that goes with them, at one instant. Returns what the scope has kept of them. */
-    public List<SortedRun> add(List<SortedRun> runs, UnaryOperator<AppliedMaps> advance) {
+    /** Shows more runs, and the map that goes with them, at one instant. */
+    public void add(List<SortedRun> runs, UnaryOperator<AppliedMaps> advance) {
         runs.forEach(run -> appliedBytes.add(run.inputBytes()));
-        boolean hasUsers = runs.stream().anyMatch(run -> run.bytesIn(USERS) > 0);
-        List<SortedRun> kept = new ArrayList<>(runs.size());
         update(now -> {
-            runs.forEach(run -> kept.add(run.within(now.applied().scope().kept())));
-            StoreState next = now.adding(kept, advance.apply(now.applied()));
-            if (hasUsers) {
-                usersChangedAtStep = next.step();
-            }
-            listener.beforeWrites(stepOf(next), kept);
+            StoreState next = now.adding(runs, advance.apply(now.applied()));
+            listener.beforeWrites(stepOf(next), runs);
             return next;
         });
         for (List<Layer> crowd = crowd(); !crowd.isEmpty(); crowd = crowd()) {
@@ -131,17 +107,11 @@ public final class MemtableSet implements AutoCloseable {
             Layer merged = Layer.merge(parts);
             update(now -> now.replacing(parts, merged));
         }
-        return kept;
     }
 
     /** Returns once no step is under way that the listener before was told of. */
     public synchronized void listen(StoreListener next) {
         listener = next;
-    }
-
-    /** The last step that may have changed a user. It is set before any view shows that step. */
-    public long usersChangedAtStep() {
-        return usersChangedAtStep;
     }
 
     public StoreListener listener() {
@@ -181,14 +151,8 @@ public final class MemtableSet implements AutoCloseable {
     /** As {@link #retain}, for just what a flush has left on disk. An install in between would leave that at no one step. */
     public StoreState flushAndRetainDisk() {
         AtomicReference<StoreState> flushed = new AtomicReference<>();
-        long wantedStep = contents().step();
         whileIngesting(() -> {
-            // Callers who arrive together share a flush, or each would leave a tiny file for every later read to
-            // search.
-            if (contents().disk().step() < wantedStep || contents().disk().step() != stepOfLastFlush) {
-                flushRuns();
-                stepOfLastFlush = contents().disk().step();
-            }
+            flushRuns();
             flushed.set(retain().onDisk());
         });
         return Objects.requireNonNull(flushed.get());
@@ -213,49 +177,19 @@ public final class MemtableSet implements AutoCloseable {
     public void install(StagedFiles snapshot, AppliedMaps label) {
         whileIngesting(() -> {
             flushRuns();
-            AppliedMaps flushed =
-                    contents().disk().flushed().join(label, lineage).with(label.scope());
+            AppliedMaps flushed = contents().disk().flushed().join(label, lineage);
             // This join may walk years of lineage, so local writes wait only for one of what they have added since.
             AppliedMaps before = contents().applied();
-            AppliedMaps joined = before.join(label, lineage).with(label.scope());
+            AppliedMaps joined = before.join(label, lineage);
             ingest(snapshot, flushed, (now, rows) -> {
                 StoreState next = now.afterInstall(
                         rows, flushed, joined.join(now.applied().since(before), lineage));
-                usersChangedAtStep = next.step();
                 listener.beforeInstall(stepOf(next));
                 return next;
             });
             installs.incrementAndGet();
             database.noteInstall();
         });
-    }
-
-    /** See {@link tideline.store.api.Store#rescope}. Returns the ranges in which it has deleted rows from the disk. */
-    public List<KeyRange> rescope(RangeSet ranges, ClockMap logged) {
-        List<KeyRange> emptied = new ArrayList<>();
-        whileIngesting(() -> {
-            flushRuns();
-            StoreState.Disk disk = contents().disk();
-            AppliedMaps flushed = disk.flushed().rescoped(ranges, logged);
-            List<KeyRange> lost = KeyRanges.outside(ranges).stream()
-                    .flatMap(gap -> KeyRanges.within(disk.flushed().scope().kept(), gap).stream())
-                    .toList();
-            KeyRanges.outside(flushed.scope().held()).stream()
-                    .filter(disk.rows()::mayHaveRowsIn)
-                    .forEach(emptied::add);
-            try (StagedFiles deletions = database.stage()) {
-                deletions.write(out -> emptied.forEach(out::deleteAllIn));
-                ingest(deletions, flushed, (now, rows) -> {
-                    StoreState next =
-                            now.afterRescope(rows, flushed, now.applied().rescoped(ranges, logged));
-                    usersChangedAtStep = next.step();
-                    listener.beforeUnseenWrites(stepOf(next), lost);
-                    return next;
-                });
-            }
-            installs.incrementAndGet();
-        });
-        return emptied;
     }
 
     /**
@@ -268,7 +202,6 @@ public final class MemtableSet implements AutoCloseable {
             AppliedMaps flushed = advance.apply(contents().disk().flushed());
             ingest(writes, flushed, (now, rows) -> {
                 StoreState next = now.afterInstall(rows, flushed, advance.apply(now.applied()));
-                usersChangedAtStep = next.step();
                 listener.beforeUnseenWrites(stepOf(next), keys);
                 return next;
             });
@@ -277,7 +210,7 @@ public final class MemtableSet implements AutoCloseable {
         });
     }
 
-    /** Counts the snapshots, staged writes and changes of scope since the store was opened. */
+    /** Counts the snapshots, and staged writes, that have been merged in since the store was opened. */
     public long installs() {
         return installs.get();
     }
@@ -387,7 +320,7 @@ public final class MemtableSet implements AutoCloseable {
     private void ingest(StagedFiles staging, AppliedMaps label, BiFunction<StoreState, DiskView, StoreState> change) {
         beforeIngest.run();
         hasOverflows = hasOverflows || staging.hasOverflows();
-        database.ingest(staging, label.toLabel(hasOverflows, updatedFields));
+        database.ingest(staging, label.toLabel(hasOverflows));
         replaceDisk(change);
     }
 

@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
 import tideline.base.budget.HeapShare;
 import tideline.base.budget.Thresholds;
 import tideline.clock.Lineage;
-import tideline.clock.Rank;
 import tideline.clock.Tag;
 import tideline.clock.TickRanges;
 import tideline.clock.WallTime;
@@ -66,12 +65,7 @@ public final class StoreDraft implements Draft {
         this.staging = target.memtables().stage();
         try {
             draft = new WriteDraft(
-                    edits,
-                    clock,
-                    view.highestStamp(),
-                    SHARE_BYTES,
-                    this::shelve,
-                    all -> read(LiveValueCache.heldAmong(all, view), view, writer));
+                    edits, clock, view.highestStamp(), SHARE_BYTES, this::shelve, all -> read(all, view, writer));
         } catch (RuntimeException | Error e) {
             staging.close();
             throw e;
@@ -86,7 +80,7 @@ public final class StoreDraft implements Draft {
     private @Nullable Finished makeWrites(Tag first, WallTime now, Predicate<View> isStillRight) {
         WriteDraft lists = Objects.requireNonNull(draft, "the draft is closed");
         target.makeRoom().run();
-        Rank[] stamps;
+        long[] stamps;
         try (StoreView view = target.views().get()) {
             if (!isStillRight.test(view)) {
                 return null;

@@ -91,14 +91,6 @@ public record StoreState(Disk disk, List<Layer> flushing, List<Layer> fresh, App
         return new StoreState(new Disk(rows, nowFlushed, step + 1), flushing, fresh, nowApplied, step + 1);
     }
 
-    /** The runs that have come since the flush before it lose their rows too. */
-    StoreState afterRescope(DiskView rows, AppliedMaps nowFlushed, AppliedMaps nowApplied) {
-        List<Layer> left = fresh.stream()
-                .map(layer -> new Layer(layer.run().within(nowApplied.scope().held()), layer.step()))
-                .toList();
-        return new StoreState(new Disk(rows, nowFlushed, step + 1), flushing, left, nowApplied, step + 1);
-    }
-
     StoreState afterRewrite(DiskView rows) {
         return new StoreState(new Disk(rows, disk.flushed(), disk.step()), flushing, fresh, applied, step);
     }

@@ -14,14 +14,11 @@ import tideline.record.Key;
 import tideline.record.entry.EntrySource;
 import tideline.record.entry.StoredRecord;
 import tideline.record.merge.RecordState;
-import tideline.record.range.RangeSet;
 import tideline.store.api.RecordCursor;
-import tideline.store.api.StoreScope;
 import tideline.store.memtable.HotRecordCache.Known;
 import tideline.store.rocks.DiskCursor;
 import tideline.store.rocks.DiskView;
 import tideline.store.row.KeyRange;
-import tideline.store.row.KeyRanges;
 import tideline.store.row.MergedCursor;
 import tideline.store.row.OperandList;
 import tideline.store.row.RowCursor;
@@ -46,11 +43,6 @@ public final class StoreView implements RowSource, LiveValueCache.Records {
     @Override
     public ClockMap applied() {
         return contents.applied().map();
-    }
-
-    @Override
-    public StoreScope scope() {
-        return contents.applied().scope();
     }
 
     @Override
@@ -101,22 +93,16 @@ public final class StoreView implements RowSource, LiveValueCache.Records {
     }
 
     @Override
-    public List<KeyRange> ranges(long bytes, RangeSet records) {
+    public List<KeyRange> ranges(long bytes) {
         long unflushedBytes =
                 contents.runs().stream().mapToLong(SortedRun::sizeBytes).sum();
         // New ids often sort together, and the files know nothing of them yet.
-        List<byte[]> amongRuns =
+        Stream<byte[]> amongRuns =
                 KeyRange.split(contents.runs(), 1 + (int) (unflushedBytes / bytes), new Random(step())).stream()
-                        .map(KeyRange::from)
-                        .toList();
-        List<KeyRange> parts = new ArrayList<>();
-        for (KeyRange whole : KeyRanges.of(records)) {
-            List<byte[]> cuts = Stream.concat(disk.cuts(bytes, whole).stream(), amongRuns.stream())
-                    .sorted(Arrays::compareUnsigned)
-                    .toList();
-            KeyRange.between(cuts).forEach(part -> part.within(whole).ifPresent(parts::add));
-        }
-        return parts;
+                        .map(KeyRange::from);
+        return KeyRange.between(Stream.concat(disk.cuts(bytes).stream(), amongRuns)
+                .sorted(Arrays::compareUnsigned)
+                .toList());
     }
 
     @Override

@@ -82,21 +82,7 @@ public final class DiskView {
 
     /** Ascending keys with roughly this many bytes of files between each and the next. */
     public List<byte[]> cuts(long everyBytes) {
-        return cuts(everyBytes, new KeyRange(RowKeys.first(), null));
-    }
-
-    /** Likewise, at a cost that follows the size of one range. A few of the keys may lie outside it. */
-    public List<byte[]> cuts(long everyBytes, KeyRange range) {
-        return KeyPartitioner.every(everyBytes, range, db);
-    }
-
-    /** Where there is damage, it cannot tell. */
-    public boolean mayHaveRowsIn(KeyRange range) {
-        try (DiskCursor rows = cursor(range)) {
-            return rows.next() && range.reaches(rows);
-        } catch (StoreDamagedException | RowBuffers.TooLargeException _) {
-            return true;
-        }
+        return KeyPartitioner.every(everyBytes, db);
     }
 
     /** Roughly, of the files as they are now. */

@@ -1,10 +1,8 @@
 package tideline.store.rocks;
 
 import java.math.BigInteger;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import org.rocksdb.Range;
@@ -29,20 +27,18 @@ final class KeyPartitioner {
 
     private final RocksDB db;
     private final long partBytes;
-    private final List<KeyRange> wanted;
     private final List<byte[]> cuts = new ArrayList<>();
     private long bytesSinceCut;
 
-    private KeyPartitioner(RocksDB db, long partBytes, KeyRange records) {
-        this.wanted = List.of(OverflowRef.chunksOf(records), records);
+    private KeyPartitioner(RocksDB db, long partBytes) {
         this.db = db;
         this.partBytes = partBytes;
     }
 
     /** In ascending order. */
-    static List<byte[]> every(long partBytes, KeyRange records, RocksDB db) {
-        KeyPartitioner finder = new KeyPartitioner(db, partBytes, records);
-        finder.walk();
+    static List<byte[]> every(long partBytes, RocksDB db) {
+        KeyPartitioner finder = new KeyPartitioner(db, partBytes);
+        finder.walk(LOWEST, HIGHEST);
         // A cut among the overflows stands for one before the record that they belong to.
         return finder.cuts.stream()
                 .map(cut -> cut[0] == 0 ? OverflowRef.recordKeyOf(cut) : cut)
@@ -57,36 +53,19 @@ final class KeyPartitioner {
         }
     }
 
-    /**
-     * Each part is measured as a difference of two totals. RocksDB gives a table that has only range deletions the same size in
-     * every range, however narrow, so halving by each part's own size might never end.
-     */
-    private void walk() {
-        long bytesBefore = 0;
-        BigInteger from = LOWEST;
-        Deque<BigInteger> ends = new ArrayDeque<>(List.of(HIGHEST));
-        while (ends.peek() instanceof BigInteger until) {
-            long bytes = wantedBytesIn(new KeyRange(keyOf(LOWEST), keyOf(until))) - bytesBefore;
-            BigInteger middle = from.add(until).shiftRight(1);
-            if (bytes > partBytes / 2 && middle.compareTo(from) > 0) {
-                ends.push(middle);
-                continue;
-            }
-            from = ends.pop();
-            bytesBefore += bytes;
-            bytesSinceCut += bytes;
-            if (bytesSinceCut >= partBytes) {
-                cuts.add(keyOf(until));
-                bytesSinceCut = 0;
-            }
+    private void walk(BigInteger from, BigInteger until) {
+        long bytes = bytesIn(new KeyRange(keyOf(from), keyOf(until)), db);
+        BigInteger middle = from.add(until).shiftRight(1);
+        if (bytes > partBytes / 2 && middle.compareTo(from) > 0) {
+            walk(from, middle);
+            walk(middle, until);
+            return;
         }
-    }
-
-    private long wantedBytesIn(KeyRange part) {
-        return wanted.stream()
-                .flatMap(range -> range.within(part).stream())
-                .mapToLong(range -> bytesIn(range, db))
-                .sum();
+        bytesSinceCut += bytes;
+        if (bytesSinceCut >= partBytes) {
+            cuts.add(keyOf(until));
+            bytesSinceCut = 0;
+        }
     }
 
     private static byte[] keyOf(BigInteger number) {

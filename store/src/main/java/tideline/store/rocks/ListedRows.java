@@ -1,16 +1,12 @@
 package tideline.store.rocks;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
-import tideline.base.disk.FileTrees;
 import tideline.store.api.StoreDamagedException;
 
 /**
@@ -18,14 +14,8 @@ import tideline.store.api.StoreDamagedException;
  * whether a sweep has replaced a row, or deleted it. Changes nothing. For one thread.
  */
 final class ListedRows implements AutoCloseable {
-    /** With any limit RocksDB opens tables on demand, so one that is missing costs only the keys in its range. */
-    private static final int MOST_OPEN_TABLES = 5_000;
-
-    private static final String LINKED_LIST = "MANIFEST-000001";
-
     private final RocksOptions options;
     private final RocksDB db;
-    private @Nullable Path links;
 
     private ListedRows(RocksOptions options, RocksDB db) {
         this.options = options;
@@ -37,7 +27,7 @@ final class ListedRows implements AutoCloseable {
         var options = new RocksOptions();
         try {
             ManifestCheck.check(folder);
-            options.options().setCreateIfMissing(false).setParanoidChecks(false).setMaxOpenFiles(MOST_OPEN_TABLES);
+            options.options().setCreateIfMissing(false).setParanoidChecks(false);
             return new ListedRows(options, RocksDB.openReadOnly(options.options(), folder.toString()));
         } catch (RocksDBException | StoreDamagedException _) {
             options.close();
@@ -45,26 +35,12 @@ final class ListedRows implements AutoCloseable {
         }
     }
 
-    /** The same by the {@link ManifestCopy}, through a temporary folder of links. */
-    static @Nullable ListedRows openCopy(Path folder) {
+    /** Whether the list has sound records, though RocksDB may not open it, as when a table is missing. */
+    static boolean hasSoundList(Path folder) {
         try {
-            Path links = Files.createTempDirectory("tideline-salvage");
-            for (Path table : TableRemains.tablesIn(folder)) {
-                Files.createSymbolicLink(links.resolve(table.getFileName()), table.toAbsolutePath());
-            }
-            Files.createSymbolicLink(
-                    links.resolve(LINKED_LIST),
-                    folder.resolve(ManifestCopy.FILE).toAbsolutePath());
-            Files.writeString(links.resolve("CURRENT"), LINKED_LIST + "\n");
-            ListedRows rows = open(links);
-            if (rows == null) {
-                FileTrees.delete(links);
-            } else {
-                rows.links = links;
-            }
-            return rows;
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+            return ManifestCheck.check(folder);
+        } catch (StoreDamagedException _) {
+            return false;
         }
     }
 
@@ -74,16 +50,7 @@ final class ListedRows implements AutoCloseable {
                 .collect(Collectors.toSet());
     }
 
-    /** Null if there is none, or it cannot be read. */
-    byte @Nullable [] label() {
-        try {
-            return db.get(RocksDatabase.LABEL_KEY);
-        } catch (RocksDBException _) {
-            return null;
-        }
-    }
-
-    /** Null if a block that may have some of it is bad, or a table that may is missing. */
+    /** Null if a block that may have some of it is bad. */
     @Nullable
     StoredRow row(byte[] key) {
         try {
@@ -98,8 +65,5 @@ final class ListedRows implements AutoCloseable {
     public void close() {
         db.close();
         options.close();
-        if (links != null) {
-            FileTrees.delete(links);
-        }
     }
 }

@@ -7,7 +7,6 @@ import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -16,7 +15,6 @@ import org.rocksdb.SstFileReader;
 import org.rocksdb.SstFileReaderIterator;
 import tideline.base.bytes.ByteWriter;
 import tideline.base.disk.FileTrees;
-import tideline.clock.Rank;
 import tideline.record.Key;
 import tideline.record.entry.EntrySource;
 import tideline.record.entry.StoredRecord;
@@ -65,20 +63,29 @@ public final class TableRemains implements AutoCloseable {
     }
 
     /**
-     * Goes by the store's own list from now on, or else by its copy, if one is sound and has not lost its end.
-     *
-     * @param isNewest judges a list's label, if there are tables that the list does not name. A crash leaves such tables too
+     * Goes by the store's own list from now on, if that is sound and names just these tables. One that has lost its end
+     * would hide the newest.
      */
-    public void consultListIn(Path folder, Predicate<byte[]> isNewest) {
-        Predicate<ListedRows> isWhole = rows -> rows.tables(folder).containsAll(tablesIn(folder))
-                || (rows.label() instanceof byte[] label && isNewest.test(label));
-        listed = closeUnless(isWhole, ListedRows.open(folder));
-        listed = listed == null ? closeUnless(isWhole, ListedRows.openCopy(folder)) : listed;
+    public void consultListIn(Path folder) {
+        listed = ListedRows.open(folder);
+        if (listed != null && !listed.tables(folder).equals(Set.copyOf(tablesIn(folder)))) {
+            listed.close();
+            listed = null;
+        }
     }
 
-    /** Whether the list that it goes by names a table that is not there. */
-    public boolean lacksListedTable(Path folder) {
-        return listed != null && !Set.copyOf(tablesIn(folder)).containsAll(listed.tables(folder));
+    /** Whether the store's list has sound records, and names a table that is not there. */
+    public static boolean lacksListedTable(Path folder) {
+        try (ListedRows rows = ListedRows.open(folder)) {
+            return rows == null
+                    ? ListedRows.hasSoundList(folder)
+                    : !Set.copyOf(tablesIn(folder)).containsAll(rows.tables(folder));
+        }
+    }
+
+    /** If not, a row may have values that a sweep has since done away with, together with their tombstones. */
+    public boolean isListed() {
+        return listed != null;
     }
 
     /** Just what the store had of this record. Null unless its list says so, and all of that can be read. */
@@ -107,13 +114,14 @@ public final class TableRemains implements AutoCloseable {
     }
 
     /** Among the rows of this record that can be read. */
-    public Rank highestRankOf(Key record) {
+    public long highestStampOf(Key record) {
         byte[] key = RowKeys.of(record);
-        Rank highest = Rank.LOWEST;
+        long highest = 0;
         for (SstFileReader table : tables) {
             if (valueIn(table, key) instanceof byte[] row) {
-                highest = highest.max(
-                        recordOf(key, StoredRow.parse(ByteBuffer.wrap(row))).highestRank());
+                highest = Math.max(
+                        highest,
+                        recordOf(key, StoredRow.parse(ByteBuffer.wrap(row))).highestStamp());
             }
         }
         return highest;
@@ -149,14 +157,6 @@ public final class TableRemains implements AutoCloseable {
         tables.forEach(SstFileReader::close);
         reads.close();
         options.close();
-    }
-
-    private static @Nullable ListedRows closeUnless(Predicate<ListedRows> isWanted, @Nullable ListedRows rows) {
-        if (rows == null || isWanted.test(rows)) {
-            return rows;
-        }
-        rows.close();
-        return null;
     }
 
     private Span spanOf(SstFileReader table) {

@@ -7,7 +7,6 @@ import tideline.record.Key;
 import tideline.record.entry.EntrySource;
 import tideline.record.entry.StoredRecord;
 import tideline.record.merge.RecordState;
-import tideline.record.range.RangeSet;
 
 /**
  * Walks rows in ascending order of key. It starts before the first, and a row is valid until the next step. A row's key
@@ -117,10 +116,6 @@ public abstract class RowCursor {
 
     public final StoredRecord state() {
         return large != null ? large : new RecordState(Arrays.copyOfRange(bytes, stateFrom, end));
-    }
-
-    public final boolean isIn(RangeSet ranges) {
-        return ranges.contains(bytes, keyFrom, stateFrom);
     }
 
     public final boolean keyStartsWith(byte[] prefix) {

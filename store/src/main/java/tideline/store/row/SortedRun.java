@@ -10,7 +10,6 @@ import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.ByteWriter;
 import tideline.record.entry.EntrySource;
-import tideline.record.range.RangeSet;
 
 /**
  * Immutable rows with distinct keys, in order. One array holds them all, so the collector has nothing to trace, and
@@ -74,18 +73,6 @@ public final class SortedRun {
                 roomy.rowBytes,
                 roomy.size,
                 0);
-    }
-
-    /** Itself, unless it has rows outside the ranges. */
-    public SortedRun within(RangeSet ranges) {
-        if (ranges.isAll()
-                || KeyRanges.of(ranges).stream().mapToInt(this::bytesIn).sum() == rowBytes) {
-            return this;
-        }
-        return sifted(new KeyRange(RowKeys.first(), null), (row, entries) -> {
-            entries.raw(row.bytes(), row.stateFrom(), row.stateSize());
-            return row.isIn(ranges);
-        });
     }
 
     public int size() {

@@ -45,7 +45,6 @@ public final class WriteSorter {
     private static void add(DecodedBlock decoded, SortBuffer sortBuffer, TombstoneWatch watch) {
         BlockEntries entries = new BlockEntries(decoded);
         watch.note(decoded.allReplaced());
-        decoded.shapes().forEach(shape -> shape.names().forEach(name -> watch.noteName(shape.collection(), name)));
         byte[][] prefixes = decoded.shapes().stream()
                 .map(shape -> RowKeys.of(shape.collection(), ""))
                 .toArray(byte[][]::new);

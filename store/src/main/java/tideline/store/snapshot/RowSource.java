@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.function.Function;
 import tideline.base.budget.Thresholds;
 import tideline.clock.ClockMap;
-import tideline.record.range.RangeSet;
 import tideline.store.api.View;
 import tideline.store.row.KeyRange;
 import tideline.store.row.RowCursor;
@@ -22,12 +21,7 @@ public interface RowSource extends View {
     }
 
     /** Ranges that cover every key, in order, and take at most about this much of the disk, and of memory, each. */
-    default List<KeyRange> ranges(long bytes) {
-        return ranges(bytes, RangeSet.ALL);
-    }
-
-    /** Likewise, for just the keys of some records. */
-    List<KeyRange> ranges(long bytes, RangeSet records);
+    List<KeyRange> ranges(long bytes);
 
     /** Roughly what a range takes on disk and in memory. Reads no rows. */
     long storedBytes(KeyRange range);

@@ -12,7 +12,6 @@ import tideline.store.rocks.DiskView;
 import tideline.store.rocks.OverflowRef;
 import tideline.store.rocks.RangeCompaction;
 import tideline.store.row.KeyRange;
-import tideline.store.row.KeyRanges;
 import tideline.store.row.RowKeys;
 import tideline.store.work.BackgroundTask;
 import tideline.store.work.StoreHost;
@@ -32,7 +31,6 @@ public final class DeletionCompactor implements AutoCloseable {
     private static final long MOST_DELETED_ROWS = Thresholds.of(1_000, 3);
 
     private static final long LEAST_OVERFLOW_BYTES = Thresholds.of(16 << 20, 4_000);
-    private static final long LEAST_BYTES_OUTSIDE_SCOPE = 1 << 20;
     private static final KeyRange ALL_CHUNKS = OverflowRef.chunksOf(new KeyRange(RowKeys.first(), null));
 
     /** What a sweep has done to the rows of some neighbouring ranges of keys. */
@@ -60,7 +58,6 @@ public final class DeletionCompactor implements AutoCloseable {
     private final AtomicLong deletedOverflowBytes = new AtomicLong();
     private final AtomicBoolean hasJustCompacted = new AtomicBoolean();
     private volatile boolean closed;
-    private boolean hasLookedOutsideScope;
 
     public DeletionCompactor(MemtableSet memtables, StoreHost host) {
         this.memtables = memtables;
@@ -72,12 +69,6 @@ public final class DeletionCompactor implements AutoCloseable {
         if (stretch.deletedRows > MOST_DELETED_ROWS || LEAST_SHARE_FREED * stretch.freedBytes > stretch.readBytes) {
             plan(new KeyRange(stretch.from, until));
         }
-    }
-
-    /** A narrower scope has deleted all of a range's records. */
-    public void noteEmptied(KeyRange records) {
-        plan(records);
-        plan(OverflowRef.chunksOf(records));
     }
 
     /** Their chunks lie apart from the rows. For one thread at a time. */
@@ -109,18 +100,7 @@ public final class DeletionCompactor implements AutoCloseable {
         task.close();
     }
 
-    /** For a narrowing whose compactions a restart has cut short. */
-    private void planOutsideScope() {
-        KeyRanges.outside(memtables.contents().applied().scope().kept()).stream()
-                .filter(gap -> memtables.readDisk(disk -> disk.bytesIn(gap)) >= LEAST_BYTES_OUTSIDE_SCOPE)
-                .forEach(this::noteEmptied);
-    }
-
     private void tend() {
-        if (!hasLookedOutsideScope && planned.isEmpty()) {
-            planOutsideScope();
-            hasLookedOutsideScope = true;
-        }
         if (planned.isEmpty()) {
             memtables.rangeInSmallFiles().ifPresent(this::plan);
         }

@@ -19,7 +19,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tideline.base.disk.DiskFullException;
 import tideline.clock.Clock;
-import tideline.clock.Rank;
 import tideline.clock.Stamps;
 import tideline.clock.Tag;
 import tideline.clock.WallTime;
@@ -103,7 +102,7 @@ class LiveValueCacheTest {
         ann.receive(bob.write(List.of(put("other", "status", "2")), 1L << 40), bob.lineage);
         var cache = new LiveValueCache(ann.lineage, 0, 0);
         var now = new WallTime(5, 0);
-        List<Rank> given = new ArrayList<>();
+        List<Long> given = new ArrayList<>();
         try (var view = (StoreView) ann.store.view()) {
             for (int attempt = 0; attempt < 2; attempt++) {
                 assertThrows(

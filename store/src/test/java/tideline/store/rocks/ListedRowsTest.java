@@ -49,41 +49,25 @@ class ListedRowsTest {
     @Test
     void theListShowsThatTheValueIsGone() {
         try (var remains = new TableRemains(folder)) {
-            remains.consultListIn(folder, _ -> false);
+            remains.consultListIn(folder);
 
-            assertFalse(remains.lacksListedTable(folder));
             assertNotNull(remains.find(KEY).visible(KEY));
             assertEquals(0, remains.findListed(KEY).sizeBytes());
         }
     }
 
     @Test
-    void theCopyOfTheListFollowsACompaction() throws Exception {
-        try (var options = new RocksOptions();
-                var db = RocksDB.open(options.options(), folder.toString())) {
-            options.errors().afterCompactions(new ManifestCopy(folder)::update);
-            db.compactRange();
-        }
-        Path manifest =
-                folder.resolve(Files.readString(folder.resolve("CURRENT")).strip());
-        assertEquals(-1, Files.mismatch(manifest, folder.resolve(ManifestCopy.FILE)));
-    }
-
-    @Test
     void aMissingTableIsNoticed() throws IOException {
+        assertFalse(TableRemains.lacksListedTable(folder));
         Files.delete(TableRemains.tablesIn(folder).getLast());
-        try (var remains = new TableRemains(folder)) {
-            remains.consultListIn(folder, _ -> false);
-            assertTrue(remains.lacksListedTable(folder));
-            assertNull(remains.findListed(KEY));
-        }
+        assertTrue(TableRemains.lacksListedTable(folder));
     }
 
     @Test
     void aListThatDoesNotNameEveryTableIsNotBelieved() throws IOException {
         Files.copy(TableRemains.tablesIn(folder).getFirst(), folder.resolve("999999.sst"));
         try (var remains = new TableRemains(folder)) {
-            remains.consultListIn(folder, _ -> false);
+            remains.consultListIn(folder);
 
             assertNull(remains.findListed(KEY));
         }

@@ -88,9 +88,8 @@ public final class CatchUpMethodPolicy implements SnapshotInstallation.Listener 
         if (answer.decision() != Decision.COMPACT || attempts >= MOST_ATTEMPTS) {
             return false;
         }
-        reason = answer.bytesPerSecond() == 0
-                ? "its scope's records take far fewer bytes than their writes"
-                : "at the %.1f Mbit/s that this replica's %s the rest would take %d s write by write, and about %d s compacted"
+        reason =
+                "at the %.1f Mbit/s that this replica's %s the rest would take %d s write by write, and about %d s compacted"
                         .formatted(
                                 answer.bytesPerSecond() * 8e-6,
                                 coresBytesPerSecond <= answer.bytesPerSecond() * 1.1

@@ -4,8 +4,6 @@ import java.util.OptionalDouble;
 import java.util.function.Consumer;
 import tideline.clock.CausalContext;
 import tideline.store.api.SnapshotCost;
-import tideline.sync.model.SyncTuning;
-import tideline.sync.snapshot.SnapshotChooser;
 import tideline.sync.snapshot.SnapshotPool;
 import tideline.sync.uplink.UplinkScheduler;
 import tideline.sync.wire.DeltaCost;
@@ -25,16 +23,10 @@ import tideline.sync.wire.Peer;
  *
  * <p>The first counts neither the queue nor a share of a crowded link. If those could cause a switch, a storm of
  * returning trains would turn into snapshots for all of them.
- *
- * <p>A scope's long gap is compacted at once, whatever its link, if a prepared snapshot has a quarter fewer bytes than its
- * slices. Measuring the link would take about as long as that snapshot does.
  */
-public record CatchUpMethodRule(UplinkScheduler scheduler, SnapshotPool snapshots, SyncTuning tuning) {
+public record CatchUpMethodRule(UplinkScheduler scheduler, SnapshotPool snapshots, long longestDeltaMillis) {
     /** Compacting costs the source work and the peer's log its history, so it must be clearly quicker. */
     private static final double MOST_SHARE_OF_TIME = 0.75;
-
-    /** About twenty minutes of a twentieth of the railway. */
-    private static final int MOST_READS_AS_SLICES = 16;
 
     /** Whether a peer that has been told to ask for a compacted transfer may still have one. */
     boolean allowsCompacting() {
@@ -42,34 +34,14 @@ public record CatchUpMethodRule(UplinkScheduler scheduler, SnapshotPool snapshot
     }
 
     void decide(Peer peer, boolean hasBeenLive, CausalContext held, EstimateWanted wanted, Consumer<Estimate> then) {
-        if (!peer.isScoped()) {
-            decideByRate(peer, hasBeenLive, held, wanted, then);
-            return;
-        }
-        snapshots.compareWithDelta(held, peer.scope(), sizes -> {
-            if (sizes.filter(this::isClearlySmaller).isPresent()) {
-                then.accept(new Estimate(wanted.stream(), Decision.COMPACT, 0, 0, 0));
-            } else {
-                decideByRate(peer, hasBeenLive, held, wanted, then);
-            }
-        });
-    }
-
-    private boolean isClearlySmaller(SnapshotChooser.Sizes sizes) {
-        return sizes.deltaBytes() > (long) MOST_READS_AS_SLICES * tuning.readBytes()
-                && sizes.preparedBytes() <= MOST_SHARE_OF_TIME * sizes.deltaBytes();
-    }
-
-    private void decideByRate(
-            Peer peer, boolean hasBeenLive, CausalContext held, EstimateWanted wanted, Consumer<Estimate> then) {
         DeltaCost delta = wanted.delta();
         OptionalDouble ownRate = scheduler.ownLinkRate(peer, (double) delta.linkBytesPerSecond(), hasBeenLive);
-        if (ownRate.isEmpty() || !delta.isTooSlow(ownRate.getAsDouble(), tuning.longestDeltaMillis())) {
+        if (ownRate.isEmpty() || !delta.isTooSlow(ownRate.getAsDouble(), longestDeltaMillis)) {
             then.accept(new Estimate(wanted.stream(), Decision.NOT_NOW, 0, 0, 0));
             return;
         }
         double rate = ownRate.getAsDouble();
-        snapshots.estimate(held, peer.scope(), choice -> {
+        snapshots.estimate(held, choice -> {
             SnapshotCost cost = choice.cost();
             long deltaMillis = Math.min(DeltaCost.UNLIMITED, delta.millisFor(delta.leftBytes(), rate));
             // A snapshot is sent while it is being made. What is written meanwhile lengthens both ways in proportion.
@@ -79,9 +51,7 @@ public record CatchUpMethodRule(UplinkScheduler scheduler, SnapshotPool snapshot
                     Math.max(delta.millisFor(cost.sizeBytes() * (1 + peer.followers()), rate), cost.makeMillis());
             Decision decision = compactedMillis > MOST_SHARE_OF_TIME * deltaMillis
                     ? Decision.NOT_QUICKER
-                    : choice.isPrepared() || snapshots.delaysNobody(held, peer.scope())
-                            ? Decision.COMPACT
-                            : Decision.NOT_NOW;
+                    : choice.isPrepared() || snapshots.delaysNobody(held) ? Decision.COMPACT : Decision.NOT_NOW;
             then.accept(
                     new Estimate(wanted.stream(), decision, delta.bytesPerSecond(rate), deltaMillis, compactedMillis));
         });

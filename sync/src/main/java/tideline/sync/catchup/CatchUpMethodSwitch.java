@@ -17,9 +17,6 @@ import tideline.sync.wire.Peer;
 
 /** One link's side of the {@link CatchUpMethodPolicy}: whether this peer will do, and what it is asked. */
 final class CatchUpMethodSwitch {
-    /** A scoped train asks at once if the fleet has made so many live batches' worth of writes: 17 minutes on the railway. */
-    private static final int LONG_GAP_BATCHES = 300;
-
     private final Environment env;
     private final SnapshotInstallation installation;
     private final StagedTransfer staged;
@@ -68,9 +65,7 @@ final class CatchUpMethodSwitch {
 
     /** Returns whether it has asked for an estimate, which the delta should wait for. */
     boolean askFirst(long stream, long missingWrites) {
-        boolean isLongScopedGap = peer.isScoped()
-                && missingWrites / LONG_GAP_BATCHES >= env.tuning().liveWrites();
-        boolean asks = isPossible() && (isLongScopedGap || policy.shouldAskFirst(missingWrites));
+        boolean asks = isPossible() && policy.shouldAskFirst(missingWrites);
         if (asks) {
             ask(stream, missingWrites);
         }

@@ -34,9 +34,6 @@ public final class CatchUpPermit {
         /** See {@link SourceProgress}. */
         boolean hasFailed();
 
-        /** Whether its last snapshot was turned down for want of signatures. It tries again every second. */
-        boolean wasRefused();
-
         /** Whether it will take so long that another source is worth a try. */
         boolean isSlow();
 
@@ -98,11 +95,11 @@ public final class CatchUpPermit {
 
     /**
      * A depot may take it from a train, whose link is slower and less certain. A
-     * source that has failed gets it only if no other can use it.
+     * source that has failed gets it only if no other wants it.
      */
     boolean isOpenTo(Holder stream) {
         if (stream.hasFailed()) {
-            return (holder == null || holder.wasRefused()) && releasedMillis <= env.nowMillis() - LEFT_TO_OTHERS_MILLIS;
+            return holder == null && releasedMillis <= env.nowMillis() - LEFT_TO_OTHERS_MILLIS;
         }
         return holder == null || (stream.peerRole() == Role.DEPOT && holder.peerRole() == Role.TRAIN);
     }
@@ -125,11 +122,8 @@ public final class CatchUpPermit {
     }
 
     void release(Holder stream) {
-        if (!stream.equals(holder)) {
-            return;
-        }
-        holder = null;
-        if (!stream.wasRefused()) {
+        if (stream.equals(holder)) {
+            holder = null;
             releasedMillis = env.nowMillis();
             round++;
             searchMillis = FIRST_SEARCH_MILLIS;

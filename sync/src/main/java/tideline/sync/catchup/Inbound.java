@@ -5,7 +5,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.MalformedException;
@@ -14,13 +13,9 @@ import tideline.clock.ClockMap;
 import tideline.clock.Tag;
 import tideline.clock.Verdict;
 import tideline.record.block.Block;
-import tideline.record.block.Blocks;
-import tideline.store.api.StoreScope;
 import tideline.sync.commit.Confirmations;
 import tideline.sync.commit.GroupCommitter;
-import tideline.sync.delta.BlockChecks;
 import tideline.sync.delta.DeltaReceiver;
-import tideline.sync.delta.PayloadChecks;
 import tideline.sync.host.Environment;
 import tideline.sync.model.CatchUpMethod;
 import tideline.sync.model.DiscardReason;
@@ -28,8 +23,6 @@ import tideline.sync.model.ReplicaEvent;
 import tideline.sync.model.ReplicaStatus;
 import tideline.sync.model.Role;
 import tideline.sync.model.TransferPlan;
-import tideline.sync.slice.KeptDictionaries;
-import tideline.sync.slice.SliceChecks;
 import tideline.sync.snapshot.SnapshotInstallation;
 import tideline.sync.snapshot.SnapshotReceiver;
 import tideline.sync.snapshot.TailReceiver;
@@ -57,7 +50,6 @@ import tideline.sync.wire.Message.VerdictReply;
 import tideline.sync.wire.Message.Writes;
 import tideline.sync.wire.ParcelMessage.Unsettled;
 import tideline.sync.wire.Peer;
-import tideline.sync.wire.ScopeMessage;
 
 /**
  * The requester's side of one link: asks for a verdict, and decides whether to take what it offers. Whatever goes wrong
@@ -110,9 +102,6 @@ public final class Inbound implements CatchUpPermit.Holder {
     /** Takes writes from a log that the source has set aside. The verdict comes with the next request. */
     private record Salvaging(DeltaReceiver receiver) implements Phase {}
 
-    /** Another transfer has the stream. */
-    private record Lent(Consumer<ToRequester> borrower) implements Phase {}
-
     private final GroupCommitter committer;
     private final Confirmations confirmations;
     private final CatchUpPermit permit;
@@ -123,7 +112,6 @@ public final class Inbound implements CatchUpPermit.Holder {
     private final Environment env;
     private final SnapshotInstallation installation;
     private final StagedTransfer staged;
-    private final KeptDictionaries dictionaries;
     private final CatchUpMethodSwitch methodSwitch;
     private final Peer peer;
     private final Listener link;
@@ -134,7 +122,7 @@ public final class Inbound implements CatchUpPermit.Holder {
     private @Nullable CatchUpMethod method;
     private @Nullable Queued queued;
     private long belowCutoffSinceMillis;
-    private boolean wasRefused;
+    private boolean hasHadVerdict;
 
     /** Whether the last verdict was followed by anything but a delta. */
     private boolean lacksDelta;
@@ -155,10 +143,8 @@ public final class Inbound implements CatchUpPermit.Holder {
             CatchUpPermit permit,
             UnloggedBytes unlogged,
             CatchUpMethodPolicy methodPolicy,
-            SnapshotInstallation installation,
-            KeptDictionaries dictionaries) {
+            SnapshotInstallation installation) {
         this.env = env;
-        this.dictionaries = dictionaries;
         this.unlogged = unlogged;
         this.committer = committer;
         this.confirmations = confirmations;
@@ -176,9 +162,6 @@ public final class Inbound implements CatchUpPermit.Holder {
 
     /** Starts or stops the stream, as the link is wanted or not. */
     public void pump(boolean wanted) {
-        if (phase instanceof Lent) {
-            return;
-        }
         if (logging() instanceof DeltaReceiver delta) {
             delta.pump();
         }
@@ -199,22 +182,6 @@ public final class Inbound implements CatchUpPermit.Holder {
         }
     }
 
-    /** Ends the stream, and returns the number of a new one whose messages go to the borrower. */
-    public long lendTo(Consumer<ToRequester> borrower) {
-        close();
-        phase = new Lent(borrower);
-        return ++stream;
-    }
-
-    /** @param isWanted whether the usual stream will follow, for which the peer's lease should stand */
-    public void takeBack(boolean isWanted) {
-        if (phase instanceof Lent && isWanted) {
-            close();
-        } else if (phase instanceof Lent) {
-            cancel();
-        }
-    }
-
     public void on(Unsettled next) {
         unsettled = next;
     }
@@ -232,7 +199,7 @@ public final class Inbound implements CatchUpPermit.Holder {
 
     /** Whether the peer's writes cannot be taken from its log for now. */
     public boolean isHeldUp() {
-        return lacksDelta || phase instanceof Lent || installation.isUnderWay();
+        return lacksDelta || installation.isUnderWay();
     }
 
     public void on(ToRequester message) {
@@ -242,14 +209,11 @@ public final class Inbound implements CatchUpPermit.Holder {
             peer.forgetPayload();
             return;
         }
-        if (phase instanceof Lent(var borrower)) {
-            borrower.accept(message);
-            return;
-        }
         noteProgress(message);
         switch (message) {
             case AncestryWanted wanted -> answer(wanted);
             case VerdictReply given -> {
+                hasHadVerdict = true;
                 consider(given);
                 lacksDelta = !(isTakingDelta() || phase instanceof Estimating);
             }
@@ -257,7 +221,7 @@ public final class Inbound implements CatchUpPermit.Holder {
             case SalvageOffer offer -> on(offer);
             case Writes writes
             when phase instanceof Receiving(TailReceiver tail) ->
-                stageIfAllowed(claimedWith(writes, staged), () -> tail.on(writes));
+                stageIfAllowed(claimedWith(writes), () -> tail.on(writes));
             case Writes writes -> take(writes, marked);
             case Estimate estimate -> considerCompacting(estimate);
             case Queued news -> queued = news.place() == 0 ? null : news;
@@ -324,11 +288,6 @@ public final class Inbound implements CatchUpPermit.Holder {
         return progress.hasFailed();
     }
 
-    @Override
-    public boolean wasRefused() {
-        return wasRefused && method != CatchUpMethod.DELTA;
-    }
-
     public boolean holdsPermit() {
         return permit.isHeldBy(this);
     }
@@ -343,6 +302,11 @@ public final class Inbound implements CatchUpPermit.Holder {
                 && !isBusy()
                 && !(receiver.etaSeconds() instanceof Long seconds && seconds <= SLOW_SECONDS)
                 && (isTakingDelta() || rate() < env.tuning().readBytes());
+    }
+
+    /** How many are missing here by the peer's last verdict, whether or not that was taken up. */
+    public long offeredWrites() {
+        return reply == null ? 0 : reply.verdict().missingWrites();
     }
 
     public @Nullable Long etaSeconds() {
@@ -367,7 +331,7 @@ public final class Inbound implements CatchUpPermit.Holder {
         return switch (phase) {
             case Receiving(var receiver) -> receiver.missingWrites();
             case Estimating(var given) -> given.verdict().missingWrites();
-            case Idle _, Asked _, Salvaging _, Lent _ -> 0;
+            case Idle _, Asked _, Salvaging _ -> 0;
         };
     }
 
@@ -408,7 +372,7 @@ public final class Inbound implements CatchUpPermit.Holder {
         return switch (phase) {
             case Receiving(DeltaReceiver delta) -> delta;
             case Salvaging(var receiver) -> receiver;
-            case Idle _, Asked _, Estimating _, Receiving _, Lent _ -> null;
+            case Idle _, Asked _, Estimating _, Receiving _ -> null;
         };
     }
 
@@ -434,22 +398,22 @@ public final class Inbound implements CatchUpPermit.Holder {
     }
 
     private void stageIfAllowed(ClockMap claimed, Runnable stage) {
-        wasRefused = !link.mayClaim(claimed);
-        if (wasRefused) {
+        if (link.mayClaim(claimed)) {
+            stage.run();
+        } else {
             nextAskMillis = env.nowMillis() + SNAPSHOT_RETRY_MILLIS;
             cancel();
-        } else {
-            stage.run();
         }
     }
 
     /** Only a train's tail is looked into, since a depot's is trusted and may be long. */
-    public ClockMap claimedWith(Writes tail, StagedTransfer transfer) {
+    private ClockMap claimedWith(Writes tail) {
         return peer.role() == Role.DEPOT
-                ? transfer.map()
-                : transfer.map()
-                        .union(Blocks.lastTags(
-                                tail.blocks().stream().map(Block::parseFromPeer).toList()));
+                ? staged.map()
+                : staged.map()
+                        .union(ClockMap.of(tail.blocks().stream()
+                                .flatMap(block -> Block.parseFromPeer(block).ranges().lastTags().stream())
+                                .toList()));
     }
 
     private void onEnd() {
@@ -530,13 +494,6 @@ public final class Inbound implements CatchUpPermit.Holder {
             }
             peer.send(resume);
         }
-        if (peer.isScoped()) {
-            peer.send(dictionaries.describe());
-        }
-        if (env.store().scope() instanceof StoreScope scope && scope.isWidening()) {
-            peer.send(new ScopeMessage.Widening(
-                    stream, scope.held(), scope.wideningNeeds(env.store().reclaimed())));
-        }
         ClockMap newest = env.newest();
         askedWith = newest;
         ClockMap theirs = newest.writtenBy(peer.name(), env.lineage());
@@ -560,6 +517,16 @@ public final class Inbound implements CatchUpPermit.Holder {
         phase = new Asked(asked.request(), true, chosen.plan());
     }
 
+    /** Whether the source is sending writes from a log that it has set aside, which its maps do not name. */
+    public boolean isTakingSalvage() {
+        return phase instanceof Salvaging;
+    }
+
+    /** After that the source sends none on this link. */
+    public boolean hasHadVerdict() {
+        return hasHadVerdict;
+    }
+
     private void on(SalvageOffer offer) {
         MalformedException.unless(phase instanceof Asked, "an offer that nobody asked for");
         peer.send(new SalvageHeld(stream, offer.known().meet(env.logged())));
@@ -571,10 +538,6 @@ public final class Inbound implements CatchUpPermit.Holder {
             throw new MalformedException("an inquiry out of turn");
         }
         phase = new Asked(asked.request(), true, null);
-        tellAncestry(wanted);
-    }
-
-    public void tellAncestry(AncestryWanted wanted) {
         // The peer's own come first, since a replaced disk's old clocks are what it is most likely to be asking about.
         List<Tag> heads = new ArrayList<>(env.lineage().writtenBy(peer.name(), wanted.heads()));
         heads.addAll(wanted.heads());
@@ -642,9 +605,7 @@ public final class Inbound implements CatchUpPermit.Holder {
     }
 
     private Phase receiveDelta(VerdictReply given) {
-        PayloadChecks<BlockChecks.Checked> checks =
-                peer.isScoped() ? new SliceChecks(env, dictionaries) : new BlockChecks(env, peer);
-        return new Receiving(new DeltaReceiver(env, peer, given, link, committer, confirmations, unlogged, checks));
+        return new Receiving(new DeltaReceiver(env, peer, given, link, committer, confirmations, unlogged));
     }
 
     private static boolean isBelowCutoff(@Nullable VerdictReply given) {

@@ -12,7 +12,6 @@ import tideline.clock.Tag;
 import tideline.clock.TickRanges;
 import tideline.clock.Verdict;
 import tideline.log.LogExtent;
-import tideline.store.api.SnapshotRanges;
 import tideline.sync.commit.Confirmations;
 import tideline.sync.custody.PeerCustody;
 import tideline.sync.delta.DeltaSender;
@@ -22,7 +21,6 @@ import tideline.sync.model.CatchUpMethod;
 import tideline.sync.model.ReplicaEvent;
 import tideline.sync.model.ReplicaStatus;
 import tideline.sync.model.Role;
-import tideline.sync.slice.SliceSender;
 import tideline.sync.stream.StreamSender;
 import tideline.sync.stream.TransferNeed;
 import tideline.sync.wire.Message.Ack;
@@ -41,8 +39,6 @@ import tideline.sync.wire.Message.SalvageHeld;
 import tideline.sync.wire.Message.ToSource;
 import tideline.sync.wire.Message.VerdictReply;
 import tideline.sync.wire.Peer;
-import tideline.sync.wire.ScopeMessage.DictionariesHeld;
-import tideline.sync.wire.ScopeMessage.Widening;
 
 /** The source's side of one link: judges each request, and runs the transfer that the verdict calls for. */
 public final class Outbound {
@@ -92,15 +88,10 @@ public final class Outbound {
     private Phase phase = new Idle();
     private long stream;
 
-    /** The last stream that was for a spare store, which has none of what the peer has logged. */
-    private long spareStream = -1;
-
     /** It comes just before the request that it belongs to. */
     private @Nullable Resume resume;
 
     private ResumeHints hints = ResumeHints.NONE;
-    private DictionariesHeld dictionaries = DictionariesHeld.NONE;
-    private @Nullable Widening widening;
 
     private @Nullable Verdict verdict;
     private @Nullable CatchUpMethod method;
@@ -146,7 +137,7 @@ public final class Outbound {
                 noteNewest(request.newest());
                 frontier.peerHolds(request.newest());
                 Resume resumed = resume != null && resume.stream() == stream ? resume : null;
-                phase = new Judging(request, resumed, coveredBy(request.newest()), Inquiry.NOT_MADE);
+                phase = new Judging(request, resumed, heldBy(request.newest()), Inquiry.NOT_MADE);
                 resume = null;
                 pump();
             }
@@ -172,21 +163,8 @@ public final class Outbound {
         }
     }
 
-    public void on(Widening next) {
-        widening = next;
-    }
-
-    public void on(DictionariesHeld held) {
-        dictionaries = held;
-    }
-
-    /** All that the peer is known to hold, given its newest map. A scoped train holds no write for certain. */
+    /** All that the peer is known to hold, given its newest map. */
     public CausalContext heldBy(ClockMap newest) {
-        return peer.hasOnlyCover() ? env.causalContext(ClockMap.EMPTY) : coveredBy(newest);
-    }
-
-    /** All that the peer need not be sent. */
-    private CausalContext coveredBy(ClockMap newest) {
         CausalContext held = env.causalContext(footnotes.safePartOf(newest));
         for (ClockMap more :
                 List.of(common.heads(), common.yours(), ownAtLastRequest, superseded, footnotes.alsoHeld())) {
@@ -204,7 +182,7 @@ public final class Outbound {
     public void noteLacking(ClockMap writes) {
         footnotes.noteLacking(writes.headsIn(env.logged()));
         if (phase instanceof Judging(var request, var resumed, var _, var inquiry)) {
-            phase = new Judging(request, resumed, coveredBy(request.newest()), inquiry);
+            phase = new Judging(request, resumed, heldBy(request.newest()), inquiry);
         } else if (phase instanceof Sending && footnotes.isAnyMisleading(lastMap)) {
             end();
         }
@@ -223,18 +201,9 @@ public final class Outbound {
         return method != null && method != CatchUpMethod.DELTA;
     }
 
-    public boolean isUplinkNeededForDepots() {
-        return senders.isUplinkNeededForDepots();
-    }
-
     /** The action runs just before each such verdict is sent. */
     public void beforeOfferingSnapshot(Runnable action) {
         beforeSnapshot = action;
-    }
-
-    /** Before that stream's request. */
-    public void serveSpareStoreIn(long nextStream) {
-        spareStream = nextStream;
     }
 
     /** The peer's credit, for this delta and later ones. */
@@ -251,9 +220,6 @@ public final class Outbound {
             frontier.peerHolds(writes);
         }
         ClockMap safe = footnotes.safePartOf(writes);
-        if (phase instanceof Sending(SliceSender slices)) {
-            slices.noteCovered(safe);
-        }
         notePeerHolds(held -> held.add(safe));
     }
 
@@ -284,8 +250,6 @@ public final class Outbound {
     public void announce(long logEnd) {
         if (phase instanceof Sending(DeltaSender delta)) {
             delta.announce(logEnd);
-        } else if (phase instanceof Sending(SliceSender slices)) {
-            slices.announce(logEnd);
         }
     }
 
@@ -295,7 +259,7 @@ public final class Outbound {
      */
     public void suspend(boolean installing) {
         suspended = installing;
-        if (installing && (phase instanceof Sending(DeltaSender _) || phase instanceof Sending(SliceSender _))) {
+        if (installing && phase instanceof Sending(DeltaSender _)) {
             end();
         }
     }
@@ -308,8 +272,7 @@ public final class Outbound {
             judge(judging);
         }
         if (phase instanceof Sending(var sender)) {
-            if (sender.isStuck()
-                    || (sender instanceof SliceSender && wantedRanges().hasWholeRanges())) {
+            if (sender.isStuck()) {
                 end();
             } else {
                 sender.pump();
@@ -338,12 +301,7 @@ public final class Outbound {
         return confirmedThrough() >= Math.max(0, logPosition);
     }
 
-    /** Whether the peer is as near to the last heartbeat's position as a live stream is by the next heartbeat. */
-    public boolean keepsUpWith(long logPosition) {
-        return phase instanceof Sending(SliceSender slices) ? slices.keepsUp() : isConfirmedThrough(logPosition);
-    }
-
-    /** The furthest position through which the peer has confirmed a delta of whole blocks, or -1. */
+    /** The furthest such position, or -1. */
     public long confirmedThrough() {
         return method == CatchUpMethod.DELTA && phase instanceof Sending(DeltaSender delta)
                 ? delta.confirmedThrough()
@@ -358,8 +316,7 @@ public final class Outbound {
     }
 
     public boolean isLate() {
-        return (phase instanceof Sending(DeltaSender delta) && delta.isLate())
-                || (phase instanceof Sending(SliceSender slices) && slices.isLate());
+        return phase instanceof Sending(DeltaSender delta) && delta.isLate();
     }
 
     public void noteLoggedFromPeer(long writes) {
@@ -394,7 +351,7 @@ public final class Outbound {
     private void notePeerHolds(Consumer<CausalContext> news) {
         if (phase instanceof Judging judging) {
             news.accept(judging.held());
-        } else if (phase instanceof Sending(DeltaSender delta) && stream != spareStream) {
+        } else if (phase instanceof Sending(DeltaSender delta)) {
             delta.notePeerHolds(news);
         }
     }
@@ -415,28 +372,16 @@ public final class Outbound {
         phase = new Idle();
         frontier.moveToEndOfLog();
         ownAtLastRequest = request.yours();
-        confirmations.confirm(peer, peer.hasOnlyCover() ? heldBy(request.newest()) : held);
+        confirmations.confirm(peer, held);
         if (confirmations.isChecking(peer)) {
             // Its ancestry has shown that it holds tags which never left this disk.
             phase = judging;
             return;
         }
-        SnapshotRanges ranges = wantedRanges();
-        Verdict given = ranges.hasWholeRanges()
-                ? new Verdict(Verdict.Kind.BELOW_CUTOFF, held.countMissing(extent.newest()))
-                : Verdict.of(request.newest(), held, extent.oldest(), extent.newest(), env.logged());
+        Verdict given = Verdict.of(request.newest(), held, extent.oldest(), extent.newest(), env.logged());
         long relayed = obtainableElsewhere(given.missingWrites(), held);
-        TransferNeed need = stream == spareStream
-                ? TransferNeed.ofSpareStore(env.causalContext(ClockMap.EMPTY), judging.resume(), extent)
-                : TransferNeed.of(given, held, judging.resume(), extent, methodRule.allowsCompacting());
-        if (senders.start(
-                        peer,
-                        request,
-                        hints.stream() == stream ? hints : ResumeHints.NONE,
-                        need.limitedTo(ranges),
-                        frontier,
-                        custody,
-                        dictionaries)
+        TransferNeed need = TransferNeed.of(given, held, judging.resume(), extent, methodRule.allowsCompacting());
+        if (senders.start(peer, request, hints.stream() == stream ? hints : ResumeHints.NONE, need, frontier, custody)
                 instanceof StreamSender<?> sender) {
             phase = new Sending(sender);
             limitUnconfirmedBytes(creditBytes);
@@ -467,17 +412,8 @@ public final class Outbound {
         return atOtherDepots > env.tuning().liveWrites() ? atOtherDepots : 0;
     }
 
-    /** A train that is widening its scope is served as any other, until the store here can fill the added ranges. */
-    private SnapshotRanges wantedRanges() {
-        return widening != null
-                        && widening.stream() == stream
-                        && env.causalContext(env.store().applied()).covers(widening.needs())
-                ? new SnapshotRanges(peer.scope(), peer.scope().intersect(widening.held()))
-                : SnapshotRanges.of(peer.scope());
-    }
-
     private boolean tracksFrontier() {
-        return peer.role() == Role.TRAIN && env.isDepot() && !peer.isScoped();
+        return peer.role() == Role.TRAIN && env.isDepot();
     }
 
     /** The peer's unknown heads that might descend from writes which it seems to lack. */
@@ -513,9 +449,8 @@ public final class Outbound {
         boolean isIdle = estimateWanted == null;
         estimateWanted = wanted;
         if (isIdle) {
-            boolean hasBeenLive = (phase instanceof Sending(DeltaSender delta) && delta.hasBeenLive())
-                    || (phase instanceof Sending(SliceSender slices) && slices.hasBeenLive());
-            methodRule.decide(peer, hasBeenLive, coveredBy(wanted.newest()), wanted, answer -> {
+            boolean hasBeenLive = phase instanceof Sending(DeltaSender delta) && delta.hasBeenLive();
+            methodRule.decide(peer, hasBeenLive, heldBy(wanted.newest()), wanted, answer -> {
                 EstimateWanted latest = Objects.requireNonNull(estimateWanted);
                 estimateWanted = null;
                 if (latest.stream() == answer.stream()) {

@@ -50,8 +50,7 @@ final class PermitClaim {
         long nowMillis = env.nowMillis();
         waitingSinceMillis = Objects.requireNonNullElse(waitingSinceMillis, nowMillis);
         long waitedMillis = nowMillis - waitingSinceMillis;
-        boolean mayOust = !stream.hasFailed() && (!stream.wasRefused() || permit.heldMillis() >= FIRST_PATIENCE_MILLIS);
-        if (stages && mayOust && permit.holder() instanceof CatchUpPermit.Holder idle && idle.hasFailed()) {
+        if (stages && !stream.hasFailed() && permit.holder() instanceof CatchUpPermit.Holder idle && idle.hasFailed()) {
             permit.seize(stream);
         } else if (!permit.take(stream, askedInRound)) {
             if (!(permit.holder() instanceof CatchUpPermit.Holder holder)

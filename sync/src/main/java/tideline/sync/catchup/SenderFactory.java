@@ -1,18 +1,14 @@
 package tideline.sync.catchup;
 
 import org.jspecify.annotations.Nullable;
-import tideline.clock.ClockMap;
 import tideline.sync.commit.Confirmations;
 import tideline.sync.custody.PeerCustody;
 import tideline.sync.delta.DeltaSender;
 import tideline.sync.delta.LiveBroadcast;
 import tideline.sync.delta.PeerFrontier;
 import tideline.sync.host.Environment;
-import tideline.sync.model.TransferPlan;
 import tideline.sync.retention.LogLeases;
 import tideline.sync.retention.LogMaintenance;
-import tideline.sync.slice.LiveSlicing;
-import tideline.sync.slice.SliceSender;
 import tideline.sync.snapshot.SnapshotPool;
 import tideline.sync.snapshot.SnapshotSender;
 import tideline.sync.stream.StreamSender;
@@ -21,7 +17,6 @@ import tideline.sync.uplink.UplinkScheduler;
 import tideline.sync.wire.Message.Request;
 import tideline.sync.wire.Message.ResumeHints;
 import tideline.sync.wire.Peer;
-import tideline.sync.wire.ScopeMessage.DictionariesHeld;
 
 /** Starts a replica's outbound streams, and gives each what they all share. */
 public final class SenderFactory {
@@ -30,7 +25,6 @@ public final class SenderFactory {
     private final LogLeases leases;
     private final LogMaintenance logMaintenance;
     private final LiveBroadcast broadcast;
-    private final SliceSender.Source slices;
     private final SnapshotPool snapshots;
     private final Confirmations confirmations;
 
@@ -40,7 +34,6 @@ public final class SenderFactory {
             LogLeases leases,
             LogMaintenance logMaintenance,
             LiveBroadcast broadcast,
-            LiveSlicing slicing,
             SnapshotPool snapshots,
             Confirmations confirmations) {
         this.env = env;
@@ -48,7 +41,6 @@ public final class SenderFactory {
         this.leases = leases;
         this.logMaintenance = logMaintenance;
         this.broadcast = broadcast;
-        slices = new SliceSender.Source(slicing, confirmations, logMaintenance);
         this.snapshots = snapshots;
         this.confirmations = confirmations;
     }
@@ -61,23 +53,13 @@ public final class SenderFactory {
             ResumeHints hints,
             TransferNeed need,
             PeerFrontier frontier,
-            PeerCustody custody,
-            DictionariesHeld dictionaries) {
+            PeerCustody custody) {
         var outlet = new StreamSender.Outlet(peer, request.stream(), scheduler, leases, custody);
-        if (peer.isScoped() && need.plan() == TransferPlan.DELTA) {
-            ClockMap cover =
-                    env.newest().meet(need.held()).union(request.newest().headsIn(need.held()));
-            return new SliceSender(env, outlet, need, cover, dictionaries, slices);
-        }
         return switch (need.plan()) {
             case DELTA, TAIL -> new DeltaSender(env, outlet, need, frontier, broadcast, confirmations, logMaintenance);
             case SNAPSHOT -> new SnapshotSender(env, outlet, need, request, hints, snapshots, confirmations);
             case DIVERGED -> null;
         };
-    }
-
-    boolean isUplinkNeededForDepots() {
-        return scheduler.holdsBackAnyDepot();
     }
 
     /** The peer wants no stream, so the log need not be kept for it. */

@@ -67,10 +67,7 @@ public final class Applier {
         if (waiting.isEmpty() || !applying.isEmpty() || gathering || resting) {
             return;
         }
-        for (long bytes = 0;
-                (bytes < env.store().batchLimitBytes()
-                                || applying.getLast().block().isContinued())
-                        && !waiting.isEmpty(); ) {
+        for (long bytes = 0; bytes < env.store().batchLimitBytes() && !waiting.isEmpty(); ) {
             Logged next = waiting.remove();
             applying.add(next);
             bytes += next.block().rawBytes();

@@ -4,31 +4,24 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tideline.base.disk.DiskFullException;
+import tideline.clock.Clock;
 import tideline.clock.ClockMap;
 import tideline.clock.Tag;
-import tideline.clock.WallTime;
 import tideline.log.outbox.Outbox;
 import tideline.log.outbox.Parcel;
 import tideline.record.Edit;
-import tideline.record.Origin;
 import tideline.record.Precondition;
-import tideline.record.Write;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
 import tideline.record.block.FittedWrites;
-import tideline.record.merge.RecordState;
 import tideline.record.origin.BlindEdit;
-import tideline.record.origin.BlindTotals;
-import tideline.record.origin.UpdateExpander;
 import tideline.store.api.StoreFailedException;
-import tideline.store.api.View;
 import tideline.sync.host.Environment;
-import tideline.sync.host.FeatureLevel;
 import tideline.sync.model.BlindConditionException;
 import tideline.sync.model.WriteOutcome;
 
 /**
- * Commits clients' writes while the replica has {@link LostWrites}. It lists no replaced values and adds nothing to the log: each
+ * Commits clients' writes while the replica has {@link LostWrites}. It reads no record and adds nothing to the log: each
  * commit becomes a blind parcel, which is parked like a peer's until its needs are held. On the commit lane.
  */
 final class BlindWriter {
@@ -38,9 +31,7 @@ final class BlindWriter {
     private final ReceiptFile receipts;
 
     private final SideClock clock;
-    private final BlindTotals totals = new BlindTotals("b");
     private @Nullable Tag last;
-    private long lastStamp;
     private long runningHash = Parcel.FIRST_HASH;
 
     BlindWriter(Environment env, OutboxWriter outbox, LostWrites lost, ReceiptFile receipts) {
@@ -56,28 +47,18 @@ final class BlindWriter {
      * @throws DiskFullException if nothing was saved
      * @throws RequestFault likewise
      */
-    List<WriteOutcome> commit(List<ClientRequest> requests, WallTime now, long chance) throws RequestFault {
+    List<WriteOutcome> commit(List<ClientRequest> requests, long wallMillis, long chance) throws RequestFault {
         if (requests.stream()
                 .flatMap(request -> request.edits().stream())
                 .anyMatch(edit -> !(edit.precondition() instanceof Precondition.None))) {
             throw new RequestFault(new BlindConditionException());
         }
-
         Tag first = nextTag(chance);
         ClockMap needs = lost.needs().where(head -> head.clock() != first.clock());
-        List<List<Edit>> asked = requests.stream().map(ClientRequest::edits).toList();
-        var writer = new UpdateExpander.Writer(first, now.millis(), env.store().updatedFields(), totals);
-        var updates = new UpdateExpander(asked, writer, _ -> false, _ -> RecordState.EMPTY);
         FittedWrites fitted;
         List<Block> blocks;
         try {
-            fitted = prepare(
-                    asked.stream()
-                            .flatMap(edits -> updates.expand(edits).stream())
-                            .toList(),
-                    first,
-                    needs,
-                    now);
+            fitted = prepare(requests, first, needs, wallMillis);
             blocks = Blocks.encode(fitted.writes(), env.lineage());
         } catch (DiskFullException | StoreFailedException notTheRequests) {
             throw notTheRequests;
@@ -96,30 +77,23 @@ final class BlindWriter {
             park(
                     Parcel.ofCommit(needs, blocks, runningHash, true),
                     fitted.writes().getLast().tag());
-            updates.noteSaved();
             receipts.keep();
         }
         return answers;
     }
 
-    private FittedWrites prepare(List<Edit> edits, Tag first, ClockMap needs, WallTime now) {
-        long highest = highestStamp();
-        // See BlindRank. After an accepted loss this write stands without a copy, and whoever removes it must remove
-        // any.
-        boolean mayBeRaised = now.isBehind(highest);
-        boolean isNamed = mayBeRaised && FeatureLevel.reached(env) >= FeatureLevel.ORIGINS;
-        List<Write> writes = BlindEdit.writesOf(
-                        edits, first, env.causalContext(needs), mayBeRaised ? lastStamp : highest, now.millis())
-                .stream()
-                .map(write -> isNamed ? write.withOrigin(new Origin(write.tag())) : write)
-                .toList();
-        return FittedWrites.of(env.store().prepareAsGiven(_ -> writes, env.name()));
-    }
-
-    private long highestStamp() {
-        try (View view = env.store().view()) {
-            return Math.max(view.highestStamp(), env.outbox().highestStamp());
-        }
+    private FittedWrites prepare(List<ClientRequest> requests, Tag first, ClockMap needs, long wallMillis) {
+        List<Edit> edits =
+                requests.stream().flatMap(request -> request.edits().stream()).toList();
+        return FittedWrites.of(env.store()
+                .prepareAsGiven(
+                        view -> BlindEdit.writesOf(
+                                edits,
+                                first,
+                                env.causalContext(needs),
+                                Math.max(view.highestStamp(), env.outbox().highestStamp()),
+                                wallMillis),
+                        env.name()));
     }
 
     private void park(Parcel parcel, Tag newLast) {
@@ -133,7 +107,6 @@ final class BlindWriter {
             throw full;
         }
         last = newLast;
-        lastStamp = parcel.highestStamp();
         runningHash = parcel.hashAfter();
         lost.noteParked(newLast);
     }
@@ -148,10 +121,9 @@ final class BlindWriter {
             return new Tag(id, last.tick() + 1);
         }
         last = null;
-        lastStamp = 0;
         // The needs name the writer's earlier writes. As parents, any that are gone for good would strand this clock.
         if (!env.lineage().knows(id)) {
-            new MadeWrites(env).open(id, List.of());
+            env.lineage().add(new Clock(id, env.name(), List.of()));
         }
         runningHash = Parcel.FIRST_HASH;
         return new Tag(id, 1);

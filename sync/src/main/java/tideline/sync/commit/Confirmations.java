@@ -1,15 +1,12 @@
 package tideline.sync.commit;
 
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.CausalContext;
-import tideline.clock.Clock;
 import tideline.clock.ClockMap;
 import tideline.clock.Tag;
 import tideline.clock.TickSet;
@@ -41,15 +38,11 @@ public final class Confirmations {
     /** Own writes that may have left this replica. After a start, that is all of them. */
     private ClockMap sent;
 
-    /** Own writes that a peer other than a neighbour has confirmed to this process. What was only sent may never have arrived. */
+    /** Own writes that this process has sent to a peer other than a neighbour, or that such a peer has confirmed to it. */
     private ClockMap delivered;
 
     private final UnsettledWrites unsettled;
     private final ParkedParcels parked;
-
-    /** What was parked when each change to the log that is under way began. */
-    private final List<TickSet> admitting = new ArrayList<>();
-
     private final LostWrites lost;
 
     /** With any that damage has taken from the log. */
@@ -61,16 +54,7 @@ public final class Confirmations {
     /** Writes whose tags a peer holds, and which it has yet to show to be the same. */
     private final Map<Peer, ClockMap> unchecked = new LinkedHashMap<>();
 
-    /** Ticks of the running clock that a peer holds, and that a commit under way may be using. */
-    private final Map<Peer, Tag> claimedAhead = new LinkedHashMap<>();
-
-    /** Depots that hold ticks which this replica has yet to use. What others have confirmed says nothing of them. */
-    private final Set<Peer> overclaiming = new HashSet<>();
-
-    /** Heads of this replica's name in a peer's first map, whose clocks the lineage has yet to learn. */
-    private final Map<Peer, ClockMap> unknownOwn = new LinkedHashMap<>();
-
-    /** From unchecked peers, and from all while a fork is open. Counting these would let the log drop what peers only seem to hold. */
+    /** From those peers, and from all while a fork is open. Counting these would let the log drop what peers only seem to hold. */
     private final Map<Peer, ClockMap> withheld = new LinkedHashMap<>();
 
     /** Of reissued writes. Until a peer has this, it may hold only the tags of the originals. */
@@ -79,7 +63,6 @@ public final class Confirmations {
     /** Own writes that a peer has kept while they were parked here, so that no map of the log could name them. */
     private final TickSet parkedOnPeers = new TickSet();
 
-    private ClockMap checkedSnapshot = ClockMap.EMPTY;
     private ClockMap unattributed;
 
     private ClockMap doubted;
@@ -92,8 +75,7 @@ public final class Confirmations {
             LostWrites lost,
             ClockMap confirmed,
             String confirmer,
-            ClockMap doubted,
-            boolean isRestored) {
+            ClockMap doubted) {
         this.env = env;
         this.lost = lost;
         confirmedAtStart = confirmed;
@@ -104,10 +86,9 @@ public final class Confirmations {
         this.unattributed = ClockMap.EMPTY;
         this.doubted = doubted.meet(env.causalContext(written));
         attribute(confirmer, this.confirmed);
-        forks = new Forks(env, unsettled, isRestored);
-
-        sent = written.meet(env.causalContext(forks.evidence().sent()));
+        sent = written;
         delivered = this.confirmed;
+        forks = new Forks(env);
     }
 
     public UnsettledWrites unsettled() {
@@ -137,7 +118,6 @@ public final class Confirmations {
     public void noteKept(Peer peer, TickSet kept) {
         if (peer.role() == Role.DEPOT) {
             keptByDepot.put(peer, kept);
-            forks.noteKept(peer, kept, written);
         }
         if (!lost.areAllBack()) {
             parkedOnPeers.add(ownAmong(parked.writes()).within(kept));
@@ -187,10 +167,19 @@ public final class Confirmations {
         return forks;
     }
 
-    /** These own writes are on their way to a peer, or may reach one in some other way. */
+    /** These own writes are on their way to a peer. */
+    public void noteSent(Peer peer, ClockMap own) {
+        noteSent(own);
+        delivered = peer.isNeighbour() ? delivered : join(delivered, own);
+    }
+
+    /** These own writes may reach peers in some other way. */
     public void noteSent(ClockMap own) {
         sent = join(sent, own);
-        forks.evidence().noteSent(own);
+    }
+
+    public long lastSentTick(long clock) {
+        return env.causalContext(sent).tickOf(clock);
     }
 
     /** This replica's own writes, apart from any that peers have given back to it and are still taken to hold. */
@@ -220,19 +209,7 @@ public final class Confirmations {
     public long unsentWrites() {
         long logged =
                 written.equals(confirmed) ? 0 : env.causalContext(confirmed).countMissing(written);
-        return lost.areAllBack() && parked.isEmpty() && admitting.isEmpty() ? logged : logged + unloggedUnsentWrites();
-    }
-
-    /**
-     * For a change to the log, which may bring parked writes a moment before the loop hears of that. They count as unsent until
-     * the result is run.
-     */
-    Runnable keepCountingParked() {
-        TickSet own = ownAmong(parked.writes());
-        if (!own.isEmpty()) {
-            admitting.add(own);
-        }
-        return () -> admitting.remove(own);
+        return lost.areAllBack() ? logged : logged + unloggedUnsentWrites();
     }
 
     /** Own writes that are parked here, or that damage has taken, and that no depot is known to keep. */
@@ -242,7 +219,6 @@ public final class Confirmations {
         CausalContext safe = env.causalContext(env.newest().union(confirmedAtStart));
         long taken = safe.countMissing(own)
                 - ownParked.minus(safe).within(env.causalContext(own)).writeCount();
-        admitting.forEach(writes -> ownParked.add(writes.minus(env.causalContext(written))));
         return Math.max(0, taken) + keptOnlyHere(ownParked).writeCount();
     }
 
@@ -265,13 +241,6 @@ public final class Confirmations {
         return isClaimed(tag) && (lastCopy == null || isClaimed(lastCopy));
     }
 
-    /** On a train. Without neighbours, it has all others' writes from a depot. */
-    public boolean isAtDepot(Tag shown) {
-        boolean isOwn = !ownPartOf(ClockMap.of(List.of(shown))).isEmpty();
-        boolean isReported = env.settings().hasNeighbours() ? covers(heldByDepots, shown) : !isOwn;
-        return (isReported || covers(confirmed, shown)) && (!isOwn || isOnPeer(shown));
-    }
-
     private boolean isClaimed(Tag tag) {
         return covers(confirmed, tag) || covers(onNeighbours, tag) || parkedOnPeers.contains(tag);
     }
@@ -282,7 +251,7 @@ public final class Confirmations {
             return;
         }
 
-        if (hasUnchecked(peer) || unknownOwn.containsKey(peer) || forks.open() != null) {
+        if (isChecking(peer) || forks.open() != null) {
             withheld.merge(peer, own, this::join);
         } else {
             count(peer, own);
@@ -292,17 +261,9 @@ public final class Confirmations {
     /** The peer's map has all this. */
     public void confirm(Peer peer, CausalContext held) {
         env.runningClock().notePeerHolds(held);
-        long running = env.runningClock().id();
-        if (held.tickOf(running) > written.headTick(running)
-                && env.runningClock().isSpent()) {
-            claimedAhead.put(peer, new Tag(running, held.tickOf(running)));
-        }
         ClockMap own = written.meet(held);
         if (!covers(sent, own)) {
             unchecked.merge(peer, own, this::join);
-        }
-        if (hasUnchecked(peer) || forks.needsOwnParcels() || env.runningClock().isSpent()) {
-            forks.evidence().noteClaims(held);
         }
         confirm(peer, own);
     }
@@ -310,66 +271,24 @@ public final class Confirmations {
     /** For a new link. The machine may have been reverted since the last, and the peer hold other writes under its tags. */
     public void checkFirst(Peer peer, CausalContext held) {
         ClockMap own = written.meet(held);
-        if (peer.role() == Role.DEPOT
-                && written.heads().stream().anyMatch(last -> held.covers(last.clock(), last.tick() + 1))) {
-            overclaiming.add(peer);
-        }
-        if (!needsNoCheck(peer).covers(own)) {
+        if (!needsNoCheck().covers(own)) {
             unchecked.put(peer, own);
-        }
-    }
-
-    /** If the machine restarted before it was reverted, only such a clock's parents show that the peer holds the forked tags. */
-    public void checkOnceKnown(Peer peer, ClockMap first) {
-        ClockMap unknown = first.notPlainlyIn(env.newest())
-                .where(head -> !env.lineage().knows(head.clock()) && Clock.isBound(head.clock(), env.name()));
-        if (!unknown.isEmpty() && !written.isEmpty()) {
-            unknownOwn.put(peer, unknown);
-        }
-    }
-
-    private void reviewUnknownOwn() {
-        for (var each = unknownOwn.entrySet().iterator(); each.hasNext(); ) {
-            var entry = each.next();
-            if (env.lineage().knows(entry.getValue())) {
-                each.remove();
-                CausalContext held = env.causalContext(entry.getValue());
-                if (entry.getKey().role() == Role.DEPOT) {
-                    overclaiming.add(entry.getKey());
-                }
-                checkFirst(entry.getKey(), held);
-                forks.evidence().noteClaims(held);
-                reviewWithheld();
-                env.changed();
-            }
         }
     }
 
     /** Whether the peer holds tags whose writes have yet to be compared. Streams could then remove what must be copied. */
     public boolean isChecking(Peer peer) {
-        return hasUnchecked(peer) || forks.disputes().holdsLink(peer);
-    }
-
-    /** Also true of a neighbour while a depot is being asked, since the neighbour could hand that depot the rest of a fork. */
-    public boolean holdsBackParcelsFrom(Peer peer) {
-        return isChecking(peer)
-                || (peer.isNeighbour() && unchecked.keySet().stream().anyMatch(each -> each.role() == Role.DEPOT));
-    }
-
-    /** Likewise, for this replica's own writes. */
-    public boolean hasUnchecked(Peer peer) {
-        reviewUnknownOwn();
         return unchecked.containsKey(peer);
     }
 
     /** Those tags, parents before children. */
     public List<TickSpan> uncheckedAt(Peer peer) {
-        return TickSpan.between(needsNoCheck(peer), unchecked.getOrDefault(peer, ClockMap.EMPTY), env);
+        return TickSpan.between(needsNoCheck(), unchecked.getOrDefault(peer, ClockMap.EMPTY), env);
     }
 
     /** The peer has shown that it holds the very same writes up to this one. The next link need not ask again. */
     public void noteSame(Peer peer, Tag last) {
-        if (forks.open() == null && !forks.hasCopied(last.clock())) {
+        if (forks.open() == null && forks.reissuedTick(last.clock()) == 0) {
             count(peer, ClockMap.of(List.of(last)));
         }
     }
@@ -383,48 +302,20 @@ public final class Confirmations {
 
     /** Its link has ended, and its word with it. */
     public void forgetUnchecked(Peer peer) {
-        claimedAhead.remove(peer);
-        overclaiming.remove(peer);
-        if (mayHoldOnlyTags(peer)) {
+        if (unchecked.remove(peer) != null) {
             withheld.remove(peer);
         }
-        unknownOwn.remove(peer);
-        unchecked.remove(peer);
-    }
-
-    private boolean mayHoldOnlyTags(Peer peer) {
-        return unchecked.containsKey(peer) || unknownOwn.containsKey(peer);
     }
 
     /** Whether a peer may say that it holds this replica's writes, and hold only their tags. */
     public boolean areInDoubt() {
-        reviewUnknownOwn();
-        return !unchecked.isEmpty()
-                || unknownOwn.keySet().stream().anyMatch(peer -> peer.role() == Role.DEPOT)
-                || forks.open() != null;
+        return !unchecked.isEmpty() || forks.open() != null;
     }
 
     /** A snapshot takes the place of the writes whose tags it has, so any of those must be compared first. */
     public boolean allowInstalling(ClockMap map) {
         env.runningClock().notePeerHolds(env.causalContext(map));
-        reviewUnknownOwn();
-        if (!unknownOwn.isEmpty() && !map.equals(checkedSnapshot)) {
-            // It is older than those clocks, which only the writes after it define. So its own map says what to
-            // compare.
-            checkedSnapshot = map;
-            unknownOwn.keySet().forEach(peer -> checkFirst(peer, env.causalContext(map)));
-            env.changed();
-        }
-        if (env.isDepot() && !parked.isEmpty()) {
-            // Their writers may have left, and no link compares parked writes. The store must show that it has had
-            // them.
-            parked.writes()
-                    .within(env.causalContext(map))
-                    .lastTags()
-                    .heads()
-                    .forEach(last -> forks.keepParked(last.clock()));
-        }
-        return (unchecked.isEmpty() && forks.open() == null) || covers(confirmed, written.meet(env.causalContext(map)));
+        return !areInDoubt() || covers(confirmed, written.meet(env.causalContext(map)));
     }
 
     void copied(Tag last) {
@@ -435,19 +326,16 @@ public final class Confirmations {
     void reviewWithheld() {
         if (forks.open() == null) {
             withheld.forEach((peer, own) -> {
-                if (!mayHoldOnlyTags(peer)) {
+                if (!unchecked.containsKey(peer)) {
                     count(peer, own);
                 }
             });
-            withheld.keySet().removeIf(peer -> !mayHoldOnlyTags(peer));
+            withheld.keySet().retainAll(unchecked.keySet());
         }
     }
 
     /** A depot that has just linked holds only this. It may be the one that confirmed the rest, and have lost its disk since. */
     public void keepOnly(CausalContext held) {
-        if (!env.isDepot()) {
-            unsettled.reopenIfLackedBy(held);
-        }
         withheld.replaceAll((_, own) -> own.meet(held));
         if (!held.covers(confirmed)) {
             doubted = env.settings().hasNeighbours() ? doubted.join(confirmed, env.lineage()) : doubted;
@@ -507,13 +395,7 @@ public final class Confirmations {
 
     private CausalContext confirmedOrCut() {
         CausalContext safe = env.causalContext(confirmed);
-        // A refill that ran out of room puts the cutoff above unsent writes which the log still has.
-        ClockMap cut = ownPartOf(env.log().extent().oldest());
-        safe.add(unsettled.settledPartOf(cut));
-        // Writes whose parcels are gone were settled once, even if a depot has lost them since.
-        cut.heads().stream()
-                .filter(last -> unsettled.settledTick(last.clock(), last.tick()) == last.tick())
-                .forEach(safe::add);
+        safe.add(ownPartOf(env.log().extent().oldest()));
         return safe;
     }
 
@@ -521,13 +403,11 @@ public final class Confirmations {
      * A train's settled writes have been through a depot's check, or none will be made. A depot may have settled its own alone,
      * but it can compare only those that its log or its outbox has.
      */
-    private CausalContext needsNoCheck(Peer peer) {
-        // What a depot's trains have confirmed says nothing of another depot.
-        boolean ignoresOthers = overclaiming.contains(peer) || (env.isDepot() && peer.role() == Role.DEPOT);
-        ClockMap onPeers = confirmed.union(delivered);
-        CausalContext known = env.causalContext(ignoresOthers ? ClockMap.EMPTY : onPeers);
+    private CausalContext needsNoCheck() {
+        CausalContext known = env.causalContext(confirmed);
+        known.add(delivered);
         ClockMap unasked = env.isDepot() || forks.needsOwnParcels()
-                ? ownPartOf(env.log().extent().oldest()).union(onPeers)
+                ? ownPartOf(env.log().extent().oldest())
                 : written;
         for (TickSpan span : TickSpan.between(known, unasked, env)) {
             long settledTick = unsettled.settledTick(span.clock(), span.lastTick());
@@ -576,29 +456,16 @@ public final class Confirmations {
         boolean isOnlyHead = written.size() == 1 && written.clock(0) == last.clock();
         written = isOnlyHead ? latest : written.join(latest, env.lineage());
         // A map that came during this commit may have claimed its tags.
-        claimedAhead.forEach((peer, claimed) -> {
-            if (claimed.clock() == last.clock()) {
-                unchecked.merge(peer, latest, this::join);
-            }
-        });
-        claimedAhead.clear();
         reopenings += env.runningClock().isSpent() ? 1 : 0;
     }
 
     private void count(Peer peer, ClockMap own) {
-        noteSent(own);
+        noteSent(peer, own);
         if (peer.isNeighbour()) {
             onNeighbours = join(onNeighbours, own);
         } else {
             confirmed = join(confirmed, own);
-            delivered = join(delivered, own);
             attribute(peer.name(), own);
-            // Parcels are kept for as long as their tags may name other writes at the peer.
-            if ((peer.role() == Role.DEPOT || forks.hasNoDepot())
-                    && !forks.needsOwnParcels()
-                    && !forks.needsAllParcels()) {
-                forks.evidence().noteDelivered(own);
-            }
         }
         env.changed();
     }

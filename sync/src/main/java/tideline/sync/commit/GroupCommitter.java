@@ -18,7 +18,6 @@ import tideline.store.api.View;
 import tideline.sync.commit.HeavyRequests.Drafted;
 import tideline.sync.host.DiskRoom;
 import tideline.sync.host.Environment;
-import tideline.sync.host.FeatureLevel;
 import tideline.sync.host.Lane;
 import tideline.sync.model.ReplicaEvent;
 import tideline.sync.model.WriteOutcome;
@@ -38,21 +37,19 @@ public final class GroupCommitter {
 
     private record BlindDelivery(RemoteBatch batch, Removals removals) {}
 
-    private interface Logging {
-        LogWriter.@Nullable Commit run() throws RequestFault;
-    }
-
     private sealed interface Attempt {}
 
     private record Committed(LogWriter.Commit commit) implements Attempt {}
 
     private record NoRoom(long roomBytes) implements Attempt {}
 
-    /** A draft must be made again, or a fork has no more writes to copy. */
-    private record NothingLogged() implements Attempt {}
+    /** Its clock has been left since, or a condition has changed. */
+    private record StaleDraft() implements Attempt {}
 
     /** Its writes are logged, and the store had no room to show them. */
     private record UnshownDraft(LogWriter.Commit commit, long roomBytes) implements Attempt {}
+
+    private record AllCopied() implements Attempt {}
 
     private record Faulted(RuntimeException cause) implements Attempt {}
 
@@ -100,6 +97,10 @@ public final class GroupCommitter {
         commitNext();
     }
 
+    public void noteCopiesIn(CopyNotes notes) {
+        logWriter.noteCopiesIn(notes);
+    }
+
     public void deliver(RemoteBatch batch) {
         deliveries.add(batch);
         commitNext();
@@ -109,10 +110,6 @@ public final class GroupCommitter {
     public void deliverBlind(RemoteBatch batch, Removals removals) {
         blindDeliveries.add(new BlindDelivery(batch, removals));
         commitNext();
-    }
-
-    public ExposedValues exposedValues() {
-        return logWriter.exposedValues();
     }
 
     public boolean isOutboxBehind() {
@@ -157,11 +154,8 @@ public final class GroupCommitter {
 
     /** Raises the log's maps to a snapshot that the store has installed, waiting for room if need be. */
     public void raise(ClockMap installed, Runnable then) {
-        Runnable endCounting = confirmations.keepCountingParked();
         env.loop().offload(Lane.COMMIT, () -> DiskRoom.suffices(() -> logWriter.raise(installed)), raised -> {
-            endCounting.run();
             if (raised) {
-                confirmations.tookBack(confirmations.ownPartOf(installed));
                 then.run();
             } else {
                 env.loop().schedule(RETRY_MILLIS, () -> raise(installed, then));
@@ -173,7 +167,7 @@ public final class GroupCommitter {
         if (committing) {
             return;
         }
-        if (confirmations.forks().open() instanceof Fork fork) {
+        if (confirmations.forks().open() instanceof Forks.Fork fork) {
             reissue(fork);
             return;
         }
@@ -198,39 +192,25 @@ public final class GroupCommitter {
             commitAnyBlind();
             return;
         }
-        gatherUntilMillis = slice.isEmpty() ? gatherUntilMillis : env.nowMillis() + GATHER_MILLIS;
-        LogWriter.Moment now = now();
-        commit(slice, () -> logWriter.commit(group, slice, now), attempt -> {
-            if (attempt instanceof Faulted(TooHeavyException found)) {
-                putBack(heavy.takeHeaviest(group, found), slice);
-            } else {
-                answer(group, slice, attempt);
-            }
-        });
-    }
-
-    /** @param slice the deliveries that the work logs */
-    private void commit(List<RemoteBatch> slice, Logging work, Consumer<Attempt> then) {
         committing = true;
         logging = slice;
-        Runnable endCounting = confirmations.keepCountingParked();
-        env.loop().offload(Lane.COMMIT, () -> show(tryToLog(work)), attempt -> {
+        gatherUntilMillis = slice.isEmpty() ? gatherUntilMillis : env.nowMillis() + GATHER_MILLIS;
+        LogWriter.Moment now = now();
+
+        env.loop().offload(Lane.COMMIT, () -> tryCommit(group, slice, now), attempt -> {
             committing = false;
             logging = List.of();
-            then.accept(attempt);
-            endCounting.run();
+            switch (attempt) {
+                case Committed(var commit) -> announce(group, slice, commit);
+                case NoRoom(long roomBytes) -> refuse(group, slice, roomBytes);
+                case Faulted(TooHeavyException found) -> putBack(heavy.takeHeaviest(group, found), slice);
+                case Faulted(var cause) -> isolate(group, slice, cause);
+                case StaleDraft _, UnshownDraft _ -> throw new IllegalStateException("there was no draft");
+                case AllCopied _ -> throw new IllegalStateException("nothing was being copied");
+            }
             env.changed();
             commitNext();
         });
-    }
-
-    private void answer(List<ClientRequest> group, List<RemoteBatch> slice, Attempt attempt) {
-        switch (attempt) {
-            case Committed(var commit) -> announce(group, slice, commit);
-            case NoRoom(long roomBytes) -> refuse(group, slice, roomBytes);
-            case Faulted(var cause) -> isolate(group, slice, cause);
-            case NothingLogged _, UnshownDraft _ -> throw new IllegalStateException("there was no draft or fork");
-        }
     }
 
     /** Commits a draft, or says why there is none. */
@@ -253,7 +233,8 @@ public final class GroupCommitter {
                 case NoRoom(long roomBytes) -> refuse(group, List.of(), roomBytes);
                 case Faulted(var cause) when group.size() == 1 -> isolate(group, List.of(), cause);
                 case Faulted _ -> group.reversed().forEach(request -> heavy.retry(List.of(request)));
-                case NothingLogged _, UnshownDraft _ -> heavy.retry(group);
+                case StaleDraft _, UnshownDraft _ -> heavy.retry(group);
+                case AllCopied _ -> throw new IllegalStateException("nothing was being copied");
             }
             env.changed();
             commitNext();
@@ -267,15 +248,19 @@ public final class GroupCommitter {
                     ? new NoRoom(env.storage().disk().usableBytes())
                     : new Faulted(cause);
         }
-        Attempt attempt = new NothingLogged();
+        LogWriter.Commit commit = null;
         try {
-            attempt = tryToLog(() -> logWriter.commit(drafted, now));
+            commit = logWriter.commit(drafted, now);
+        } catch (DiskFullException _) {
+            return new NoRoom(env.storage().disk().usableBytes());
+        } catch (RequestFault fault) {
+            return new Faulted(fault.reason);
         } finally {
-            if (!(attempt instanceof Committed)) {
+            if (commit == null) {
                 drafted.draft().close();
             }
         }
-        return attempt instanceof Committed(var commit) ? tryToShow(drafted.draft(), commit) : attempt;
+        return commit == null ? new StaleDraft() : tryToShow(drafted.draft(), commit);
     }
 
     private Attempt tryToShow(Draft draft, LogWriter.Commit commit) {
@@ -290,9 +275,7 @@ public final class GroupCommitter {
         return new LogWriter.Moment(
                 env.loop().wallMillis(),
                 env.nowMillis(),
-                env.fleetTime()
-                        .stampTime(this::highestStamp)
-                        .allowingSubstamps(FeatureLevel.reached(env) >= FeatureLevel.USERS),
+                env.fleetTime().stampTime(this::highestStamp),
                 env.host().random().nextLong());
     }
 
@@ -303,18 +286,17 @@ public final class GroupCommitter {
         }
     }
 
-    private void reissue(Fork fork) {
+    private void reissue(Forks.Fork fork) {
         committing = true;
-        boolean copiesOwn =
-                fork instanceof Fork.Own own && confirmations.forks().isNew(own);
+        boolean copiesOwn = confirmations.forks().reissuedTick(fork.differing().clock()) == 0;
         LogWriter.Moment now = now();
         env.loop().offload(Lane.COMMIT, () -> logWriter.leave(fork, copiesOwn, now), reissue -> copy(fork, reissue));
     }
 
     /** Nothing else is committed until all are copied, so that a copy is of what stands at that moment. */
-    private void copy(Fork fork, ForkCopies reissue) {
+    private void copy(Forks.Fork fork, ForkCopies reissue) {
         LogWriter.Moment now = now();
-        env.loop().offload(Lane.COMMIT, () -> show(tryToLog(() -> logWriter.copy(reissue, now))), attempt -> {
+        env.loop().offload(Lane.COMMIT, () -> tryToCopy(reissue, now), attempt -> {
             if (attempt instanceof NoRoom(long roomBytes)) {
                 suspects = 0;
                 refuse(takeRequests(), List.of(), roomBytes);
@@ -327,11 +309,21 @@ public final class GroupCommitter {
                 copy(fork, reissue);
             } else {
                 committing = false;
-                confirmations.forks().noteReissued(fork, reissue.isEnough());
+                confirmations.forks().noteReissued(fork, reissue.leavesTrace());
                 confirmations.reviewWithheld();
             }
             env.changed();
         });
+    }
+
+    private Attempt tryToCopy(ForkCopies reissue, LogWriter.Moment now) {
+        LogWriter.Commit commit;
+        try {
+            commit = logWriter.copy(reissue, now);
+        } catch (DiskFullException _) {
+            return new NoRoom(env.storage().disk().usableBytes());
+        }
+        return commit == null ? new AllCopied() : show(commit);
     }
 
     /** Salvaged edits read no record, and an operator vouches for their place among the others. */
@@ -352,33 +344,63 @@ public final class GroupCommitter {
     }
 
     private void writeBlind(List<ClientRequest> group) {
+        committing = true;
         LogWriter.Moment now = now();
-        Logging park = () -> {
-            List<WriteOutcome> answers = logWriter.commitBlind(group, now);
-            confirmations.parked().review();
-            return new LogWriter.Commit(List.of(), List.of(), answers, List.of());
-        };
-        commit(List.of(), park, attempt -> {
-            if (attempt instanceof Committed) {
-                setDiskFull(false);
+        env.loop().offload(Lane.COMMIT, () -> tryToWriteBlind(group, now), attempt -> {
+            committing = false;
+            switch (attempt) {
+                case Committed(var commit) -> {
+                    setDiskFull(false);
+                    announce(group, List.of(), commit);
+                }
+                case NoRoom(long roomBytes) -> refuse(group, List.of(), roomBytes);
+                case Faulted(var cause) -> isolate(group, List.of(), cause);
+                case StaleDraft _, UnshownDraft _, AllCopied _ ->
+                    throw new IllegalStateException("it was a blind commit");
             }
-            answer(group, List.of(), attempt);
+            env.changed();
+            commitNext();
         });
     }
 
+    private Attempt tryToWriteBlind(List<ClientRequest> group, LogWriter.Moment now) {
+        try {
+            List<WriteOutcome> answers = logWriter.commitBlind(group, now);
+            confirmations.parked().review();
+            return new Committed(new LogWriter.Commit(List.of(), List.of(), answers, List.of()));
+        } catch (DiskFullException _) {
+            return new NoRoom(env.storage().disk().usableBytes());
+        } catch (RequestFault fault) {
+            return new Faulted(fault.reason);
+        }
+    }
+
     private void admit(BlindDelivery blind) {
+        committing = true;
+        logging = List.of(blind.batch);
         LogWriter.Moment now = now();
-        Logging log = () -> new LogWriter.Commit(
-                List.of(), List.of(), List.of(), List.of(logWriter.admit(blind.batch, blind.removals, now)));
-        commit(List.of(blind.batch), log, attempt -> {
-            if (attempt instanceof NoRoom(long roomBytes)) {
-                refuse(List.of(), List.of(), roomBytes);
+        env.loop().offload(Lane.COMMIT, () -> tryToAdmit(blind, now), attempt -> {
+            committing = false;
+            logging = List.of();
+            if (attempt instanceof Committed(var commit)) {
+                announce(List.of(), List.of(blind.batch), commit);
+            } else {
+                refuse(List.of(), List.of(), ((NoRoom) attempt).roomBytes);
                 retryDeliveriesMillis = env.nowMillis() + RETRY_MILLIS;
                 blindDeliveries.addFirst(blind);
-            } else {
-                answer(List.of(), List.of(blind.batch), attempt);
             }
+            env.changed();
+            commitNext();
         });
+    }
+
+    private Attempt tryToAdmit(BlindDelivery blind, LogWriter.Moment now) {
+        try {
+            RemoteBatch.Outcome outcome = logWriter.admit(blind.batch, blind.removals, now);
+            return new Committed(new LogWriter.Commit(List.of(), List.of(), List.of(), List.of(outcome)));
+        } catch (DiskFullException _) {
+            return new NoRoom(env.storage().disk().usableBytes());
+        }
     }
 
     /** Whether live blocks should wait for others to share their fsync. If so, this comes back for them. */
@@ -410,22 +432,23 @@ public final class GroupCommitter {
         return bytes >= MAX_REMOTE_BYTES;
     }
 
-    /** Showing the writes must not be part of the work, since a full disk here means that nothing was logged. */
-    private Attempt tryToLog(Logging work) {
+    private Attempt tryCommit(List<ClientRequest> group, List<RemoteBatch> slice, LogWriter.Moment now) {
+        LogWriter.Commit commit;
         try {
-            return work.run() instanceof LogWriter.Commit commit ? new Committed(commit) : new NothingLogged();
+            commit = logWriter.commit(group, slice, now);
         } catch (DiskFullException _) {
             return new NoRoom(env.storage().disk().usableBytes());
         } catch (RequestFault fault) {
             return new Faulted(fault.reason);
         }
+        return show(commit);
     }
 
-    private Attempt show(Attempt attempt) {
-        if (attempt instanceof Committed(var commit) && !commit.writes().isEmpty()) {
+    private Attempt show(LogWriter.Commit commit) {
+        if (!commit.writes().isEmpty()) {
             env.store().applyLocal(commit.writes(), commit.spans());
         }
-        return attempt;
+        return new Committed(commit);
     }
 
     private void announce(List<ClientRequest> group, List<RemoteBatch> slice, LogWriter.Commit commit) {

@@ -7,11 +7,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import tideline.clock.Tag;
 import tideline.record.Edit;
 import tideline.record.Key;
-import tideline.record.origin.BlindTotals;
-import tideline.record.origin.UpdateExpander;
 import tideline.store.api.Draft;
 import tideline.store.api.StoreFailedException;
 import tideline.store.api.TooHeavyException;
@@ -87,9 +84,8 @@ final class HeavyRequests {
         if (locked.isEmpty() && !yields && waiting.poll() instanceof List<ClientRequest> group) {
             locked = keysOf(group);
             long clock = env.runningClock().id();
-            long wallMillis = env.loop().wallMillis();
 
-            env.loop().offload(Lane.DRAFT, () -> draft(group, clock, wallMillis), made -> {
+            env.loop().offload(Lane.DRAFT, () -> draft(group, clock), made -> {
                 result = made;
                 env.changed();
             });
@@ -112,15 +108,11 @@ final class HeavyRequests {
         return freed;
     }
 
-    private Result draft(List<ClientRequest> group, long clock, long wallMillis) {
+    private Result draft(List<ClientRequest> group, long clock) {
         var preconditions =
                 new Preconditions(group.stream().map(ClientRequest::edits).toList());
         try {
-            var first = new Tag(clock, env.causalContext(env.store().applied()).tickOf(clock) + 1);
-            var writer =
-                    new UpdateExpander.Writer(first, wallMillis, env.store().updatedFields(), new BlindTotals("d"));
-            Draft draft =
-                    env.store().draft(view -> preconditions.admit(view, writer, Long.MAX_VALUE), env.name(), clock);
+            Draft draft = env.store().draft(preconditions::admit, env.name(), clock);
             return new Drafted(group, preconditions, draft, clock);
         } catch (StoreFailedException notTheRequests) {
             throw notTheRequests;

@@ -21,16 +21,13 @@ import tideline.record.block.Block;
 import tideline.record.block.Blocks;
 import tideline.record.block.FittedWrites;
 import tideline.record.origin.BlindRemovals;
-import tideline.record.origin.BlindTotals;
 import tideline.record.origin.SalvagedCopies;
-import tideline.record.origin.UpdateExpander;
 import tideline.store.api.Draft;
 import tideline.store.api.StoreDamagedException;
 import tideline.store.api.StoreFailedException;
 import tideline.store.api.View;
 import tideline.sync.custody.OutboxRoom;
 import tideline.sync.host.Environment;
-import tideline.sync.host.FeatureLevel;
 import tideline.sync.model.RunningClock;
 import tideline.sync.model.WriteOutcome;
 import tideline.sync.wire.Message;
@@ -63,11 +60,7 @@ final class LogWriter {
     /** Showing a draft may take a small file, and once it is logged it can only wait for room. */
     private static final long ROOM_TO_SHOW_BYTES = 1 << 20;
 
-    /** Of the records whose counters and sets one commit reads. More would keep other writes waiting. */
-    private static final long MAX_UPDATED_BYTES = 32 << 20;
-
     private final Environment env;
-    private final BlindTotals outOfScopeTotals = new BlindTotals("s");
 
     /** Opened by its first write, so that a restart without writes leaves no trace in the fleet's lineage. */
     private final RunningClock running;
@@ -75,9 +68,8 @@ final class LogWriter {
     private final OutboxWriter outbox;
     private final ReceiptFile receipts;
     private final BlindWriter blindWriter;
-    private final RaisedCopies raisedCopies;
-    private final ExposedValues exposed;
 
+    private volatile CopyNotes copyNotes = CopyNotes.NONE;
     private volatile boolean isInstalling;
     private long lastStampMillis;
     private long lastTick;
@@ -97,8 +89,6 @@ final class LogWriter {
         this.running = env.runningClock();
         this.receipts = new ReceiptFile(env.storage().disk());
         this.removalClock = new SideClock(env);
-        this.raisedCopies = lost.raisedCopies();
-        this.exposed = new ExposedValues(env);
         this.blindWriter = new BlindWriter(env, outbox, lost, receipts);
         this.logged = env.causalContext(env.newest());
     }
@@ -106,11 +96,10 @@ final class LogWriter {
     /** From the loop. */
     void expectSnapshot(boolean isExpected) {
         isInstalling = isExpected;
-        exposed.expectSnapshot(isExpected);
     }
 
-    ExposedValues exposedValues() {
-        return exposed;
+    void noteCopiesIn(CopyNotes notes) {
+        copyNotes = notes;
     }
 
     /**
@@ -127,7 +116,18 @@ final class LogWriter {
         if (clock != running.id()) {
             leaveClock(clock);
         }
-        Commit commit = log(requests, deliveries, now);
+        long notedClock = running.id();
+        Commit commit;
+        try {
+            commit = log(requests, deliveries, now);
+        } catch (DiskFullException | RequestFault nothingLogged) {
+            // Any other failure ends the process, and may have left the copies in the log.
+            if (copyNotes.withdraw(notedClock)) {
+                // What is left of the note must not take other writes for its copies.
+                leaveClock(~now.newClock());
+            }
+            throw nothingLogged;
+        }
         if (lastTick > 0) {
             // Its next value in a field would replace the copy's, seen or not.
             leaveClock(~now.newClock());
@@ -180,15 +180,18 @@ final class LogWriter {
                 forgetAllBut(blocks);
             }
         }
-        append(blocks, local, preconditions, streamed.toParcels(env.newest()), deliveries);
-        preconditions.noteSaved();
+        append(blocks, local, streamed.toParcels(env.newest()));
         return new Commit(writes, spans, answers, outcomes);
     }
 
     /** Writes no more under the forked clock, and so knows which writes there are to copy. */
-    ForkCopies leave(Fork fork, boolean copiesOwn, Moment now) {
+    ForkCopies leave(Forks.Fork fork, boolean copiesOwn, Moment now) {
         leaveClock(now);
-        return new ForkCopies(env, fork, copiesOwn, ~now.newClock());
+        TickSpan differing = fork.differing();
+        long lastTick = copiesOwn && !fork.isShadowed() ? logged.tickOf(differing.clock()) : differing.afterTick();
+        var own = new TickSpan(differing.clock(), differing.afterTick(), lastTick);
+        return new ForkCopies(
+                env, own, fork.isShadowed() ? ShadowedWrites.find(env).copies() : fork.theirs(), ~now.newClock());
     }
 
     /**
@@ -221,7 +224,7 @@ final class LogWriter {
             }
             receipts.write(Receipt.allOf(drafted.group(), answers));
 
-            append(finished.blocks(), finished.blocks(), drafted.preconditions(), List.of(), List.of());
+            append(finished.blocks(), finished.blocks(), List.of());
             forgetAllBut(List.of());
         }
         return new Commit(
@@ -245,11 +248,7 @@ final class LogWriter {
             open(copies.getFirst().tag().clock());
         }
         List<Block> blocks = Blocks.encode(copies, env.lineage());
-        appendAfterAllThatIsShown(
-                blocks,
-                reissue.blindNeeds() instanceof ClockMap needs
-                        ? parcelOf(blocks, Parcel.NO_HASH, needs, true)
-                        : parcelOf(blocks, Parcel.NO_HASH));
+        appendAfterAllThatIsShown(blocks, parcelOf(blocks, Parcel.NO_HASH));
         reissue.noteLogged();
         forgetAllBut(List.of());
         return new Commit(copies, blocks.stream().map(Block::ranges).toList(), List.of(), List.of());
@@ -258,7 +257,7 @@ final class LogWriter {
     /** See {@link BlindWriter}. */
     List<WriteOutcome> commitBlind(List<ClientRequest> requests, Moment now) throws RequestFault {
         reviewClock(now);
-        return blindWriter.commit(requests, now.stampTime(), ~now.newClock());
+        return blindWriter.commit(requests, now.stampTime().millis(), ~now.newClock());
     }
 
     /**
@@ -268,21 +267,13 @@ final class LogWriter {
      */
     RemoteBatch.Outcome admit(RemoteBatch blind, Removals removals, Moment now) {
         reviewClock(now);
-        try (var raising = raisedCopies.begin(logged, now.stampTime(), Long.reverse(now.newClock()))) {
+        try {
             CausalContext before = logged.copy();
             List<Block> fresh = fit(blind, List.of());
-            List<Block> own = Blocks.encode(prepare(removals, before, raising, now), env.lineage());
-            List<Write> copies = env.store().prepareAsGiven(_ -> raising.copies(), env.name());
-            copies.forEach(copy -> open(copy.tag().clock()));
-            List<Block> raised = Blocks.encode(copies, env.lineage());
-            List<Block> blocks = Blocks.join(
-                    Stream.of(own, fresh, raised).flatMap(List::stream).toList());
-            // A peer that admitted the removals before the blind writes would show neither the old values nor the new.
-            List<Parcel> parcels =
-                    parcelOf(Stream.concat(own.stream(), raised.stream()).toList(), Parcel.NO_HASH).stream()
-                            .map(parcel -> parcel.alsoNeeding(Blocks.lastTags(fresh)))
-                            .toList();
-            appendAfterAllThatIsShown(blocks, parcels);
+            List<Block> own = Blocks.encode(prepare(removals, before, now), env.lineage());
+            List<Block> blocks =
+                    Blocks.join(Stream.concat(own.stream(), fresh.stream()).toList());
+            appendAfterAllThatIsShown(blocks, parcelOf(own, Parcel.NO_HASH));
             long duplicates = Blocks.writeCount(blind.blocks()) - Blocks.writeCount(fresh);
             return new RemoteBatch.Logged(blocks, duplicates, env.log().extent().end());
         } catch (MalformedException e) {
@@ -295,13 +286,13 @@ final class LogWriter {
         }
     }
 
-    private List<Write> prepare(Removals removals, CausalContext held, RaisedCopies.Raising raising, Moment now) {
+    private List<Write> prepare(Removals removals, CausalContext held, Moment now) {
         long clock = removalClock.id(~now.newClock());
         var first = new Tag(clock, held.tickOf(clock) + 1);
         Function<View, List<Write>> make = view -> {
             var made = new BlindRemovals(
                     view::find, first, lastRemovalStamp, now.stampTime().millis());
-            removals.addTo(made, held, raising);
+            removals.addTo(made, held);
             return made.writes();
         };
         List<Write> writes = env.store().prepareAsGiven(make, env.name());
@@ -326,18 +317,10 @@ final class LogWriter {
     }
 
     /** @param local those of the blocks that are the running clock's */
-    private void append(
-            List<Block> blocks,
-            List<Block> local,
-            Preconditions admitted,
-            List<Parcel> streamed,
-            List<RemoteBatch> deliveries) {
+    private void append(List<Block> blocks, List<Block> local, List<Parcel> streamed) {
         long localWrites = Blocks.writeCount(local);
-        List<Parcel> parcels = new ArrayList<>(
-                admitted.isBlind()
-                        ? parcelOf(local, runningHash, admitted.seen(), true)
-                        : parcelOf(local, runningHash));
-        parcels.addAll(ScopedParcels.toKeep(streamed, deliveries, env));
+        List<Parcel> parcels = new ArrayList<>(parcelOf(local, runningHash));
+        parcels.addAll(streamed);
         running.useThrough(lastTick + localWrites);
         try {
             OutboxRoom.FOR_STREAMS.require(streamed, env);
@@ -356,17 +339,13 @@ final class LogWriter {
 
     /** None if there are no blocks. What the store shows now includes all that it showed as the writes were made. */
     private List<Parcel> parcelOf(List<Block> local, long hashBefore) {
-        return parcelOf(local, hashBefore, env.store().applied(), false);
-    }
-
-    private List<Parcel> parcelOf(List<Block> local, long hashBefore, ClockMap seen, boolean isBlind) {
         if (local.isEmpty()) {
             return List.of();
         }
         // Without the clock's own head, all the commits in a tunnel have the same needs.
         TickRanges first = local.getFirst().ranges();
-        ClockMap needs = seen.where(head -> first.indexOf(head.clock()) < 0);
-        return List.of(Parcel.ofCommit(needs, local, hashBefore, isBlind));
+        ClockMap needs = env.store().applied().where(head -> first.indexOf(head.clock()) < 0);
+        return List.of(Parcel.ofCommit(needs, local, hashBefore, false));
     }
 
     /**
@@ -379,9 +358,7 @@ final class LogWriter {
             outbox.raise(unlogged);
             logged.add(unlogged);
         }
-        exposed.saveBefore(blocks);
         outbox.append(blocks, parcels, env.steadyWallMillis());
-        exposed.saveAfter(blocks);
     }
 
     /** A clock's stamps must rise in each record, so only a new one is free of a time that was wrong. */
@@ -398,7 +375,6 @@ final class LogWriter {
     }
 
     private void leaveClock(long next) {
-        new MadeWrites(env).close(new Tag(running.id(), lastTick));
         running.replace(Clock.idFor(env.name(), next));
         runningHash = Parcel.FIRST_HASH;
         lastTick = 0;
@@ -409,24 +385,25 @@ final class LogWriter {
             // Holding this clock will imply holding its parents, so they must be both logged and readable.
             ClockMap own = env.store().applied().writtenBy(env.name(), env.lineage());
             ClockMap parents = own.meet(logged);
-            new MadeWrites(env).open(clock, parents.heads());
+            env.lineage().add(new Clock(clock, env.name(), parents.heads()));
         }
     }
 
     private List<Write> prepare(Preconditions preconditions, WallTime now) {
-        var writer =
-                new UpdateExpander.Writer(nextTag(), now.millis(), env.store().updatedFields(), outOfScopeTotals);
-        return env.store()
-                .prepare(view -> preconditions.admit(view, writer, MAX_UPDATED_BYTES), env.name(), writer.first(), now);
+        return env.store().prepare(preconditions::admit, env.name(), nextTag(), now);
     }
 
     private FittedWrites copiesOf(ClientRequest request) {
         long clock = nextTag().clock();
-        List<Write> copies = env.store()
-                .prepareAsGiven(
-                        view -> new SalvagedCopies(env.lineage(), view.applied(), view.highestStamp(), view::find)
-                                .of(request.edits(), clock, FeatureLevel.reached(env) >= FeatureLevel.ORIGINS),
-                        env.name());
+        var held = env.causalContext(ClockMap.EMPTY);
+        Function<View, List<Write>> copy = view -> {
+            held.add(view.applied());
+            return SalvagedCopies.of(request.edits(), clock, held, view.highestStamp());
+        };
+        List<Write> copies = env.store().prepareAsGiven(copy, env.name());
+        if (!copies.isEmpty()) {
+            copyNotes.note(request.edits(), held, copies.getLast().tag());
+        }
         return new FittedWrites(copies, copies.stream().map(Write::tag).toList());
     }
 
@@ -446,9 +423,7 @@ final class LogWriter {
     private List<Block> fit(RemoteBatch batch, List<Block> before) {
         List<Block> fresh = new ArrayList<>();
         var newest = new AdvancingMap(env.newest(), before);
-        for (Block given : batch.blocks()) {
-            // A depot's word needs no proof, and without seals it can repack its log.
-            Block block = env.isDepot() ? given.unsealed() : given;
+        for (Block block : batch.blocks()) {
             TickRanges ranges = block.ranges();
             MalformedException.unless(logged.admits(ranges), "it would leave a hole");
             int own = ranges.indexOf(running.id());

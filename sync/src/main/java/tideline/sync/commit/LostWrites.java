@@ -27,13 +27,12 @@ public final class LostWrites {
 
     private record Refilling(ClockMap lost) implements Phase {}
 
-    private record Draining(boolean holdsClients) implements Phase {}
+    private record Draining(long sinceMillis) implements Phase {}
 
     private record Whole() implements Phase {}
 
     private final Environment env;
     private final ClockMap shownAtStart;
-    private final RaisedCopies raisedCopies;
     private volatile Phase phase;
 
     /** The last of this replica's own writes in the outbox, by clock. */
@@ -47,17 +46,14 @@ public final class LostWrites {
         this.env = env;
         shownAtStart = OutboxRebuild.shownIn(env.storage());
         phase = new Refilling(shownAtStart);
-        raisedCopies = new RaisedCopies(env);
         if (!env.causalContext(env.newest()).covers(env.outbox().lastTags())) {
-            env.outbox().forEach(entry -> {
-
-                // The lineage learns of a blind clock only when its first write is logged.
-                entry.parcel().blocks().getFirst().ranges().openings().stream()
-                        .filter(clock -> clock.writer().equals(env.name())
-                                && clock.parents().isEmpty())
-                        .filter(clock -> !env.lineage().knows(clock.id()))
-                        .forEach(env.lineage()::add);
-            });
+            // The lineage learns of a blind clock only when its first write is logged.
+            env.outbox()
+                    .forEach(entry -> entry.parcel().blocks().getFirst().ranges().openings().stream()
+                            .filter(clock -> clock.writer().equals(env.name())
+                                    && clock.parents().isEmpty())
+                            .filter(clock -> !env.lineage().knows(clock.id()))
+                            .forEach(env.lineage()::add));
         }
         own = env.outbox().lastTags().writtenBy(env.name(), env.lineage());
         review();
@@ -77,13 +73,9 @@ public final class LostWrites {
         return shownAtStart;
     }
 
-    public RaisedCopies raisedCopies() {
-        return raisedCopies;
-    }
-
-    /** All that a blind write must follow. The store shows a snapshot a moment before the shown map has it. */
+    /** All that a blind write must follow. */
     public ClockMap needs() {
-        return env.outbox().shown().union(env.store().applied()).union(lost()).union(ownStillKept());
+        return env.outbox().shown().union(lost()).union(ownStillKept());
     }
 
     /** The shown map has been lowered, and own parked writes may have other tags now. On the commit lane. */
@@ -98,7 +90,7 @@ public final class LostWrites {
     }
 
     boolean holdsClientsBack() {
-        return phase instanceof Draining(boolean holdsClients) && holdsClients;
+        return phase instanceof Draining(long sinceMillis) && (env.nowMillis() - sinceMillis) / HOLD_MILLIS % 2 == 0;
     }
 
     /** Only between commits, or a blind one could still be under way. */
@@ -116,23 +108,12 @@ public final class LostWrites {
         CausalContext readable = env.causalContext(applied);
         if (phase instanceof Refilling) {
             ClockMap lost = lost().where(head -> !readable.covers(head));
-            phase = lost.isEmpty() ? takeTurn(true) : new Refilling(lost);
+            phase = lost.isEmpty() ? new Draining(env.nowMillis()) : new Refilling(lost);
         }
         if (phase instanceof Draining && readable.covers(ownStillKept())) {
             phase = new Whole();
-
             env.changed();
         }
-    }
-
-    private Phase takeTurn(boolean holdsClients) {
-        env.loop().schedule(HOLD_MILLIS, () -> {
-            if (phase instanceof Draining) {
-                phase = takeTurn(!holdsClients);
-                env.changed();
-            }
-        });
-        return new Draining(holdsClients);
     }
 
     /** A parcel that has left the outbox is either logged or dropped for good, as when another replica has reissued it. */

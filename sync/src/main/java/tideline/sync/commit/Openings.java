@@ -48,16 +48,17 @@ public final class Openings {
     public static void settleDoubts(Environment env) {
         List<Long> doubted = env.lineage().takeDoubted();
         if (!doubted.isEmpty()) {
-            env.loop().offload(Lane.COMMIT, () -> disownUnlessHeld(doubted, env));
+            env.loop().offload(Lane.COMMIT, () -> disownUnlessHeld(doubted, env), _ -> {});
         }
     }
 
-    private static void disownUnlessHeld(List<Long> clocks, Environment env) {
+    private static boolean disownUnlessHeld(List<Long> clocks, Environment env) {
         CausalContext held = env.causalContext(env.newest());
         held.add(env.store().applied());
         clocks.stream()
                 .filter(clock ->
                         !held.covers(clock, 1) && clock != env.runningClock().id())
                 .forEach(env.lineage()::disown);
+        return true;
     }
 }

@@ -14,7 +14,6 @@ import tideline.log.outbox.Parcel;
 import tideline.record.block.Block;
 import tideline.store.api.View;
 import tideline.sync.host.DiskRoom;
-import tideline.sync.host.Scopes;
 import tideline.sync.host.Storage;
 
 /**
@@ -26,24 +25,17 @@ import tideline.sync.host.Storage;
  * log instead: after a crash between the two, or in a folder that had none. It then makes its parcels from the log.
  */
 public final class OutboxWriter {
-    /** An empty file beside the log, which says that the replica has saved writes in its outbox alone. */
-    public static final String PARKING_MARK = "parked-own-writes";
-
     private static final int READ_BYTES = 1 << 20;
     private static final int BATCH_PARCELS = 100;
 
     private final Storage storage;
-    private final String writer;
     private final Log log;
     private final Outbox outbox;
-
-    private boolean hasMarkedParking;
 
     /** While this is so, nothing is added to the log. */
     private volatile boolean mayBeBehind = true;
 
-    public OutboxWriter(Storage storage, String writer) {
-        this.writer = writer;
+    public OutboxWriter(Storage storage) {
         this.storage = storage;
         this.log = storage.log();
         this.outbox = storage.outbox();
@@ -74,10 +66,6 @@ public final class OutboxWriter {
     /** @throws DiskFullException if there is no room for it */
     Outbox.Prepared prepareToPark(Parcel own) {
         catchUp();
-        if (!hasMarkedParking) {
-            storage.disk().replace(PARKING_MARK, new byte[0]);
-            hasMarkedParking = true;
-        }
         return outbox.prepare(List.of(own), ClockMap.EMPTY, own.highestStamp());
     }
 
@@ -105,10 +93,7 @@ public final class OutboxWriter {
         if (OutboxRebuild.in(outbox) instanceof OutboxRebuild rebuild) {
             rebuild(rebuild, extent);
         } else {
-            makeParcels(
-                    new CausalContext(storage.lineage(), outbox.shown()),
-                    ticksKeptIf(!Scopes.held(outbox).isAll()),
-                    extent);
+            makeParcels(new CausalContext(storage.lineage(), outbox.shown()), new TickSet(), extent);
         }
         outbox.show(extent.newest(), highestStoredStamp());
         outbox.root().stage(OutboxRebuild.KEY, null);
@@ -117,7 +102,8 @@ public final class OutboxWriter {
 
     private void rebuild(OutboxRebuild rebuild, LogExtent extent) {
         var safe = new CausalContext(storage.lineage(), rebuild.safe());
-        TickSet kept = ticksKeptIf(true);
+        var kept = new TickSet();
+        outbox.forEach(entry -> entry.parcel().blocks().forEach(block -> kept.add(block.ranges())));
         makeParcels(safe, kept, extent);
         var logged = new CausalContext(storage.lineage(), extent.newest());
         long[] highestStamp = {0};
@@ -126,8 +112,9 @@ public final class OutboxWriter {
                 .filter(old -> !old.isAbandoned())
                 .forEach(old -> old.forEachUnplaced(logged, (needs, block) -> {
                     highestStamp[0] = Math.max(highestStamp[0], block.highestStamp());
-                    if (!safe.covers(block.ranges())) {
-                        parcels.addAll(parcelsOf(block, needs, kept));
+                    if (!safe.covers(block.ranges()) && !kept.covers(block.ranges())) {
+                        kept.add(block.ranges());
+                        parcels.add(Parcel.of(needs, List.of(block)));
                     }
                     if (parcels.size() >= BATCH_PARCELS) {
                         outbox.keep(parcels);
@@ -135,14 +122,6 @@ public final class OutboxWriter {
                     }
                 }));
         outbox.prepare(parcels, rebuild.shown(), highestStamp[0]).save();
-    }
-
-    private TickSet ticksKeptIf(boolean matters) {
-        var kept = new TickSet();
-        if (matters) {
-            outbox.forEach(entry -> entry.parcel().blocks().forEach(block -> kept.add(block.ranges())));
-        }
-        return kept;
     }
 
     /** A block needs no more than what was logged before it, and that is all that is known of its needs. */
@@ -168,8 +147,9 @@ public final class OutboxWriter {
                 if (log.checkpointBefore(position).position() == position) {
                     before = log.checkpointBefore(position).held();
                 }
-                if (!safe.covers(block.ranges())) {
-                    parcels.addAll(parcelsOf(block, before, kept));
+                if (!safe.covers(block.ranges()) && !kept.covers(block.ranges())) {
+                    kept.add(block.ranges());
+                    parcels.add(Parcel.of(before, List.of(block)));
                 }
                 before = before.advance(block.ranges());
                 position += block.writeCount();
@@ -177,18 +157,6 @@ public final class OutboxWriter {
             outbox.prepare(parcels, before, 0).save();
             position = found.next();
         }
-    }
-
-    /** @param kept the writes that have parcels, to which the block's are added */
-    private List<Parcel> parcelsOf(Block block, ClockMap needs, TickSet kept) {
-        if (kept.covers(block.ranges())) {
-            return List.of();
-        }
-        List<Parcel> parcels = !Scopes.held(outbox).isAll() || block.isSparse()
-                ? ScopedParcels.of(block, needs, kept, writer, storage)
-                : List.of(Parcel.of(needs, List.of(block)));
-        kept.add(block.ranges());
-        return parcels;
     }
 
     private long highestStoredStamp() {

@@ -6,7 +6,6 @@ import java.util.function.Predicate;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.clock.Tag;
-import tideline.clock.TickSet;
 import tideline.log.LogExtent;
 import tideline.log.LogRead;
 import tideline.record.Write;
@@ -41,7 +40,7 @@ public record TickSpan(long clock, long afterTick, long lastTick) {
         return afterTick >= lastTick;
     }
 
-    public boolean contains(long tick) {
+    boolean contains(long tick) {
         return tick > afterTick && tick <= lastTick;
     }
 
@@ -49,91 +48,79 @@ public record TickSpan(long clock, long afterTick, long lastTick) {
         return new TickSpan(clock, tick, lastTick);
     }
 
-    /** Those up to this tick. */
-    public TickSpan through(long tick) {
-        return new TickSpan(clock, afterTick, Math.min(tick, lastTick));
-    }
-
-    /** The last tick of the clock that has left the log. */
-    public long cutTick(Environment env) {
-        return env.causalContext(env.log().extent().oldest()).tickOf(clock);
-    }
-
-    /** For a span whose first write cannot be read: the part from the next one that perhaps can. Blocks. */
-    public TickSpan fromNextReadable(Environment env) {
-        var readable = new TickSet();
-        if (env.outbox().lastTags().headTick(clock) > afterTick) {
-            env.outbox().forEach(entry -> entry.parcel().blocks().forEach(block -> readable.add(block.ranges())));
-        }
-        long keptTick = afterTick + 2 > lastTick ? 0 : readable.firstAmong(clock, afterTick + 2, lastTick);
-        long cutTick = cutTick(env);
-        return after(Math.min(keptTick == 0 ? lastTick : keptTick - 1, cutTick > afterTick ? cutTick : lastTick));
-    }
-
     /** The first few of these writes, with no hole, or none if neither the log nor the outbox can give the first. Blocks. */
     public List<Write> readFirst(Environment env, int mostWrites, long mostBytes) {
-        var run = new Run(mostWrites, mostBytes);
-        if (env.lineage().knows(clock)) {
-            readLog(env, run);
-        }
-        if (run.writes.isEmpty() && env.outbox().lastTags().headTick(clock) > afterTick) {
-            env.outbox().forEach(entry -> entry.parcel().blocks().forEach(block -> run.addFrom(block, this)));
-        }
-        return run.writes;
+        List<Write> logged = readFromLog(env, mostWrites, mostBytes);
+        return logged.isEmpty() && env.outbox().lastTags().headTick(clock) > afterTick
+                ? readFromOutbox(env, mostWrites, mostBytes)
+                : logged;
     }
 
-    private void readLog(Environment env, Run run) {
-        LogExtent log = env.log().extent();
-        ClockMap writers = log.newest().writtenBy(env.lineage().require(clock).writer(), env.lineage());
-        CausalContext unwanted =
-                env.causalContext(log.newest().notPlainlyIn(writers).union(before(env)));
-        boolean wantsMore = true;
-        for (long position = env.log().find(unwanted);
-                wantsMore
-                        && position < log.end()
-                        && env.log().read(position, log.end(), unwanted, 1) instanceof LogRead.Found found;
-                position = found.next()) {
-            wantsMore = found.blocks().stream().allMatch(block -> run.addFrom(block, this));
-        }
-    }
-
-    private static final class Run {
-        final List<Write> writes = new ArrayList<>();
-        final int mostWrites;
-        long bytesLeft;
-
-        Run(int mostWrites, long mostBytes) {
-            this.mostWrites = mostWrites;
-            bytesLeft = mostBytes;
-        }
-
-        /** False once it is full, or has met a hole. */
-        boolean addFrom(Block block, TickSpan span) {
-            if (wantsMore(span) && block.ranges().indexOf(span.clock) >= 0) {
-                DecodedBlock rows = block.decoded();
-                for (int row = 0; row < rows.size() && wantsMore(span); row++) {
-                    long lead = rows.clock(row) == span.clock ? rows.tick(row) - span.afterTick - writes.size() : 0;
-                    if (lead > 1) {
-                        return false;
-                    } else if (lead == 1) {
-                        writes.add(rows.write(row));
-                        bytesLeft -= writes.getLast().heapBytes();
+    private List<Write> readFromOutbox(Environment env, int mostWrites, long mostBytes) {
+        List<Write> writes = new ArrayList<>();
+        long[] bytes = {0};
+        env.outbox().forEach(entry -> {
+            if (writes.size() < mostWrites
+                    && bytes[0] < mostBytes
+                    && entry.parcel().lastTags().headTick(clock) > afterTick) {
+                for (Write write : entry.parcel().blocks().stream()
+                        .flatMap(block -> block.writes().stream())
+                        .toList()) {
+                    long wantedTick = afterTick + writes.size() + 1;
+                    if (write.tag().equals(new Tag(clock, wantedTick))
+                            && wantedTick <= lastTick
+                            && writes.size() < mostWrites
+                            && bytes[0] < mostBytes) {
+                        writes.add(write);
+                        bytes[0] += write.heapBytes();
                     }
                 }
             }
-            return wantsMore(span);
-        }
-
-        boolean wantsMore(TickSpan span) {
-            return bytesLeft > 0 && writes.size() < Math.min(mostWrites, span.lastTick - span.afterTick);
-        }
+        });
+        return writes;
     }
 
-    /** The latest writes that come before these. */
-    public ClockMap before(Environment env) {
-        return ClockMap.of(
-                afterTick > 0
-                        ? List.of(new Tag(clock, afterTick))
-                        : env.lineage().require(clock).parents());
+    private List<Write> readFromLog(Environment env, int mostWrites, long mostBytes) {
+        LogExtent log = env.log().extent();
+        CausalContext unwanted = allBut(log.newest(), env);
+        List<Write> writes = new ArrayList<>();
+        long bytes = 0;
+        for (long position = env.log().find(unwanted);
+                position < log.end() && env.log().read(position, log.end(), unwanted, 1) instanceof LogRead.Found found;
+                position = found.next()) {
+            for (Block block : found.blocks()) {
+                if (block.ranges().indexOf(clock) < 0) {
+                    continue;
+                }
+                DecodedBlock rows = block.decoded();
+                for (int row = 0; row < rows.size(); row++) {
+                    long wantedTick = afterTick + writes.size() + 1;
+                    if (rows.clock(row) != clock || rows.tick(row) < wantedTick) {
+                        continue;
+                    }
+                    if (rows.tick(row) > wantedTick) {
+                        return writes;
+                    }
+                    writes.add(rows.write(row));
+                    bytes += writes.getLast().heapBytes();
+                    if (wantedTick >= lastTick || writes.size() >= mostWrites || bytes >= mostBytes) {
+                        return writes;
+                    }
+                }
+            }
+        }
+        return writes;
+    }
+
+    /** As much of the map as can be held without any of these writes. */
+    CausalContext allBut(ClockMap map, Environment env) {
+        ClockMap writers = map.writtenBy(env.lineage().require(clock).writer(), env.lineage());
+        CausalContext others = env.causalContext(map.notPlainlyIn(writers));
+        if (afterTick > 0) {
+            others.add(new Tag(clock, afterTick));
+        } else {
+            env.lineage().require(clock).parents().forEach(others::add);
+        }
+        return others;
     }
 }

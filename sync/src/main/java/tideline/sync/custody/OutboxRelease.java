@@ -1,12 +1,10 @@
 package tideline.sync.custody;
 
-import java.util.function.UnaryOperator;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.sync.host.DiskRoom;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
-import tideline.sync.host.Scopes;
 
 /**
  * Drops a parcel from the outbox once it is settled, logged here, and flushed to the store. A busy store flushes often by
@@ -21,36 +19,24 @@ public final class OutboxRelease {
     private final Environment env;
     private final UnsettledWrites unsettled;
     private final ParkedParcels parked;
-    private final UnaryOperator<ClockMap> provablePart;
-    private volatile boolean keepsOwnWhileLogged;
     private boolean isWorking;
     private long unflushedSinceMillis = NOT_WAITING;
 
-    /** @param provablePart of some writes, those that a depot which has lost them would take back without their parcels */
-    public OutboxRelease(
-            Environment env, UnsettledWrites unsettled, ParkedParcels parked, UnaryOperator<ClockMap> provablePart) {
-        this.provablePart = provablePart;
+    public OutboxRelease(Environment env, UnsettledWrites unsettled, ParkedParcels parked) {
         this.env = env;
         this.unsettled = unsettled;
         this.parked = parked;
     }
 
-    /** A fleet's only depot settles writes alone. If it loses its disk, a scoped train can give its own back only as parcels. */
-    public void noteOnlyOneDepot(boolean isSo) {
-        keepsOwnWhileLogged = isSo && Scopes.isScoped(env);
-    }
-
     /** @param isUrgent whether a flush is worth it for any parcel */
-    public void tick(boolean isUrgent, boolean keepsOwn, boolean keepsAll) {
+    public void tick(boolean isUrgent, boolean keepsOwn) {
         if (isWorking || (env.outbox().sizeBytes() == 0 && !parked.needsReview())) {
             return;
         }
         isWorking = true;
         // Beside a damaged store, a parcel may be the last readable copy of its writes.
-        boolean mayRelease = !keepsAll && env.storeHealth().damage() == null;
-        // The store has a snapshot a moment before the log does.
-        ClockMap newest = isUrgent ? env.newest() : provablePart.apply(env.newest());
-        env.loop().offload(Lane.COMMIT, () -> release(newest, mayRelease, keepsOwn), awaitsFlush -> {
+        boolean mayRelease = env.storeHealth().damage() == null;
+        env.loop().offload(Lane.COMMIT, () -> release(mayRelease, keepsOwn), awaitsFlush -> {
             unflushedSinceMillis = awaitsFlush ? Math.min(unflushedSinceMillis, env.nowMillis()) : NOT_WAITING;
             isWorking = awaitsFlush && env.nowMillis() - unflushedSinceMillis >= patienceMillis(isUrgent);
             if (isWorking) {
@@ -61,19 +47,16 @@ public final class OutboxRelease {
     }
 
     /** Returns whether a flush would let more go, and none has since the last call. */
-    private boolean release(ClockMap newest, boolean mayRelease, boolean keepsOwn) {
+    private boolean release(boolean mayRelease, boolean keepsOwn) {
         parked.review();
         if (!mayRelease) {
             return false;
         }
         long bytesBefore = env.outbox().sizeBytes();
-        CausalContext logged = env.causalContext(
-                keepsOwn || keepsOwnWhileLogged
-                        ? newest.notPlainlyIn(newest.writtenBy(env.name(), env.lineage()))
-                        : newest);
-        if (!keepsOwn && keepsOwnWhileLogged) {
-            logged.add(env.log().extent().oldest());
-        }
+        // The store has a snapshot a moment before the log does.
+        ClockMap newest = env.newest();
+        CausalContext logged =
+                env.causalContext(keepsOwn ? newest.notPlainlyIn(newest.writtenBy(env.name(), env.lineage())) : newest);
         ClockMap flushed = unsettled.settledPartOf(env.store().flushed().meet(logged));
         DiskRoom.suffices(() -> env.outbox().release(flushed));
         return env.outbox().sizeBytes() == bytesBefore

@@ -1,7 +1,5 @@
 package tideline.sync.custody;
 
-import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
 import tideline.clock.TickSet;
 import tideline.sync.host.Environment;
@@ -16,10 +14,6 @@ public final class PeerCustody {
     private final UnsettledWrites unsettled;
     private TickSet kept = new TickSet();
     private boolean hasOutbox = true;
-    private Predicate<ClockMap> hasUsersOf = _ -> true;
-
-    /** The writes of the peer's first offer that have yet to arrive. */
-    private @Nullable TickSet backlog;
 
     public PeerCustody(Environment env, Peer peer, UnsettledWrites unsettled) {
         this.peer = peer;
@@ -37,29 +31,9 @@ public final class PeerCustody {
         hasOutbox = false;
     }
 
-    /** For a peer that is sent its users apart from the writes, and must have them first. */
-    public void awaitUsers(Predicate<ClockMap> hasThemAsOf) {
-        hasUsersOf = hasThemAsOf;
-    }
-
-    /** Whether each change to a user among these writes will be in effect at the peer as soon as it shows them. */
-    public boolean hasUsersOf(ClockMap map) {
-        return hasUsersOf.test(map);
-    }
-
     /** It may have kept them before, and have dropped them since for their copies. */
     public void noteLacking(TickSet writes) {
         kept = kept.minus(writes);
-    }
-
-    /** The peer offers these writes, and this replica lacks them. */
-    public void noteOnlyAtPeer(TickSet writes) {
-        backlog = backlog == null ? writes : backlog.within(writes);
-    }
-
-    /** Whether the peer is still sending the parcels that it came with. */
-    public boolean isUploadingBacklog() {
-        return backlog != null && !backlog.isEmpty();
     }
 
     /** Goes before a message of writes. A depot settles another depot's by logging them, and so need not be told. */

@@ -4,7 +4,6 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import java.util.function.UnaryOperator;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.clock.TickRanges;
@@ -12,7 +11,6 @@ import tideline.clock.TickSet;
 import tideline.log.outbox.Parcel;
 import tideline.record.block.Block;
 import tideline.sync.host.Environment;
-import tideline.sync.host.Lane;
 import tideline.sync.wire.ParcelMessage.Unsettled;
 
 /**
@@ -26,11 +24,10 @@ public final class UnsettledWrites {
     /** A healthy fleet settles a write well within this time. One that takes longer is <em>overdue</em>. */
     public static final long OVERDUE_MILLIS = 1_000;
 
-    private record Sample(long atMillis, TickSet ticks, TickSet logged) {}
+    private record Sample(long atMillis, TickSet ticks) {}
 
     private final Environment env;
     private final BooleanSupplier mayLackParcels;
-    private final FreedBlindWrites freed;
 
     /** Has no write that {@link #settled} covers. */
     private TickSet ticks = new TickSet();
@@ -41,22 +38,16 @@ public final class UnsettledWrites {
     private long revision;
     private boolean isOnlyDepot;
 
-    // These four are the loop's.
+    // These three are the loop's.
     private final Deque<Sample> samples = new ArrayDeque<>();
     private TickSet overdue = new TickSet();
-    private TickSet overdueInLog = new TickSet();
     private boolean isSettlingLate;
 
     /** @param mayLackParcels whether a full disk has left the outbox behind the log, so that any write may be unsettled */
     public UnsettledWrites(Environment env, BooleanSupplier mayLackParcels) {
         this.mayLackParcels = mayLackParcels;
         this.env = env;
-        freed = new FreedBlindWrites(env);
         env.outbox().listen(entry -> add(entry.parcel()));
-    }
-
-    public FreedBlindWrites freed() {
-        return freed;
     }
 
     /** A copy. */
@@ -78,11 +69,6 @@ public final class UnsettledWrites {
         return overdue.within(ticks);
     }
 
-    /** A parked write cannot be settled, so for these the time counts from when they were logged. On the loop. */
-    public synchronized TickSet overdueInLog() {
-        return overdueInLog.within(ticks);
-    }
-
     /** Whether some logged write is overdue, so that there is no point in waiting for the next to settle. On the loop. */
     public boolean isSettlingLate() {
         return isSettlingLate;
@@ -97,9 +83,7 @@ public final class UnsettledWrites {
     public synchronized boolean areAllSettled(ClockMap logged) {
         return isOnlyDepot
                 || ticks.isEmpty()
-                || (ticks.spans().stream().allMatch(span -> span.firstTick() > logged.headTick(span.clock()))
-                        // Streams ask this at every step while they wait, so the costly look at the lineage comes last.
-                        && ticks.within(env.causalContext(logged)).isEmpty());
+                || ticks.within(env.causalContext(logged)).isEmpty();
     }
 
     /** The last settled tick of a clock that is logged through this tick. */
@@ -146,23 +130,6 @@ public final class UnsettledWrites {
         }
     }
 
-    /** A depot lacks some of this train's settled writes. All that the outbox still has is then unsettled, as after a restart. */
-    public void reopenIfLackedBy(CausalContext heldByDepot) {
-        reopenIfLackedBy(heldByDepot, all -> all.writtenBy(env.name(), env.lineage()));
-    }
-
-    /** @param partThatMatters of the settled writes */
-    public synchronized void reopenIfLackedBy(CausalContext heldByDepot, UnaryOperator<ClockMap> partThatMatters) {
-        if (!heldByDepot.covers(partThatMatters.apply(settled))) {
-            settled = settled.meet(heldByDepot);
-            env.runRetryable(
-                    Lane.COMMIT,
-                    "reading the outbox",
-                    () -> env.outbox().forEach(entry -> add(entry.parcel())),
-                    _ -> env.changed());
-        }
-    }
-
     /** Their parcels have been discarded. */
     public synchronized void forget(TickSet gone) {
         ticks = ticks.minus(gone);
@@ -185,19 +152,16 @@ public final class UnsettledWrites {
             settle(env.logged());
         }
         long nowMillis = env.nowMillis();
-        samples.add(new Sample(nowMillis, ticks.copy(), ticks.within(env.logged())));
-        List<TickSet> before = List.of(overdue, overdueInLog);
+        samples.add(new Sample(nowMillis, ticks.copy()));
+        TickSet before = overdue;
         while (samples.element().atMillis() <= nowMillis - OVERDUE_MILLIS) {
-            Sample due = samples.remove();
-            overdue = due.ticks().within(ticks);
-            overdueInLog = due.logged().within(ticks);
+            overdue = samples.remove().ticks().within(ticks);
         }
-        revision += List.of(overdue, overdueInLog).equals(before) ? 0 : 1;
-        isSettlingLate = !overdueInLog().isEmpty();
+        revision += overdue.equals(before) ? 0 : 1;
+        isSettlingLate = !overdue.isEmpty() && !overdue().within(env.logged()).isEmpty();
     }
 
     private synchronized void add(Parcel parcel) {
-        freed.add(parcel);
         for (Block block : parcel.blocks()) {
             TickRanges ranges = block.ranges();
             for (int i = 0; i < ranges.size(); i++) {

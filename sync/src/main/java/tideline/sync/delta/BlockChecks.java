@@ -8,41 +8,31 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import tideline.base.bytes.MalformedException;
 import tideline.record.block.Block;
-import tideline.record.block.Seal;
-import tideline.record.range.RangeSet;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
-import tideline.sync.model.Role;
-import tideline.sync.wire.Peer;
 
 /**
  * Verifies one stream's messages, several at once. A kilobyte can unpack to 32 MB, so the work goes to the lanes in
  * slices, a few at a time. Other streams then have their turns, and nothing is left to do once this one has ended.
  */
-public final class BlockChecks implements PayloadChecks<BlockChecks.Checked> {
+public final class BlockChecks {
     /** Verifying so little takes the loop less time than waking another thread would. */
     private static final int TINY_BYTES = 1 << 10;
 
     private static final int TINY_RAW_BYTES = 8 << 10;
     private static final int LIVE_RAW_BYTES = 4 << 20;
 
-    /** Verifying a seal takes about as long as unpacking so much. */
-    private static final int SEAL_RAW_BYTES = 256 << 10;
-
     /** Enough for every thread of a lane. */
     private static final int MOST_SLICES = 16;
 
     public sealed interface Checked {}
 
-    /** @param claims none if it comes from a depot, as for the next */
-    public record CheckedBlock(Block block, List<Claim> claims, List<SealedOrder> orders) {}
-
-    public record Sound(List<CheckedBlock> blocks) implements Checked {}
+    public record Sound(List<Block> blocks) implements Checked {}
 
     public record Unsound(String problem) implements Checked {}
 
     private static final class Job {
-        final List<CheckedBlock> sound = new ArrayList<>();
+        final List<Block> sound = new ArrayList<>();
         final Consumer<Checked> then;
         Lane lane;
 
@@ -57,18 +47,14 @@ public final class BlockChecks implements PayloadChecks<BlockChecks.Checked> {
     }
 
     private final Environment env;
-    private final boolean isFromTrain;
-    private final RangeSet grant;
     private final Deque<Job> waiting = new ArrayDeque<>();
     private final List<Job> running = new ArrayList<>();
 
-    public BlockChecks(Environment env, Peer peer) {
+    public BlockChecks(Environment env) {
         this.env = env;
-        isFromTrain = peer.role() == Role.TRAIN;
-        grant = peer.grant();
     }
 
-    @Override
+    /** @param then may run at once, and does not run after {@link #cancel} */
     public void check(List<byte[]> blocks, long sizeBytes, boolean isBacklog, Consumer<Checked> then) {
         if (blocks.isEmpty() || (!isBacklog && sizeBytes <= TINY_BYTES && rawBytes(blocks) <= TINY_RAW_BYTES)) {
             then.accept(checkFirst(blocks, TINY_RAW_BYTES));
@@ -78,7 +64,6 @@ public final class BlockChecks implements PayloadChecks<BlockChecks.Checked> {
         }
     }
 
-    @Override
     public void cancel() {
         waiting.clear();
         running.forEach(job -> job.blocks = List.of());
@@ -119,43 +104,21 @@ public final class BlockChecks implements PayloadChecks<BlockChecks.Checked> {
             long rawBytes = 0;
             for (byte[] bytes : encoded) {
                 Block block = Block.parseFromPeer(bytes);
-                rawBytes += workOf(block);
+                rawBytes += block.rawBytes();
                 if (rawBytes > mostRawBytes) {
                     break;
                 }
                 blocks.add(block);
             }
-            if (isFromTrain && env.signatures() != null) {
-                // So that the store and the claims share one decoding.
-                blocks.forEach(Block::verify);
-            }
             env.store().verify(blocks);
             blocks.forEach(Block::requireParentsFirst);
-            return new Sound(blocks.stream().map(this::checked).toList());
+            return new Sound(blocks);
         } catch (MalformedException e) {
             return new Unsound("bad block: " + Objects.toString(e.getMessage()));
         }
     }
 
-    private CheckedBlock checked(Block block) {
-        if (!isFromTrain) {
-            return new CheckedBlock(block, List.of(), List.of());
-        }
-        List<SealedOrder> orders =
-                block.seals().stream().map(seal -> SealedOrder.of(seal, block)).toList();
-        return new CheckedBlock(block, Claim.allIn(block, grant, env), orders);
-    }
-
-    private long rawBytes(List<byte[]> blocks) {
-        return blocks.stream().map(Block::parse).mapToLong(this::workOf).sum();
-    }
-
-    /** In bytes that are unpacked. */
-    private long workOf(Block block) {
-        long work = block.rawBytes();
-        for (Seal seal : isFromTrain ? block.seals() : List.<Seal>of()) {
-            work += SEAL_RAW_BYTES + (seal.original() instanceof Block original ? original.rawBytes() : 0);
-        }
-        return Math.min(work, Block.MAX_BYTES);
+    private static long rawBytes(List<byte[]> blocks) {
+        return blocks.stream().map(Block::parse).mapToLong(Block::rawBytes).sum();
     }
 }

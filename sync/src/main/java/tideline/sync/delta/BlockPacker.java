@@ -11,7 +11,6 @@ import tideline.record.block.Block;
 import tideline.record.block.Blocks;
 import tideline.sync.commit.Confirmations;
 import tideline.sync.wire.ParcelMessage.Unsettled;
-import tideline.sync.wire.Sealer;
 
 /**
  * Chooses the form in which a stretch of log goes to one peer. Large blocks that are wholly missing go as they are,
@@ -22,7 +21,7 @@ import tideline.sync.wire.Sealer;
  * @param betweenDepots whether bytes matter less than work. Each write is relayed over several such links, and would
  *     otherwise be packed again for every one.
  */
-public record BlockPacker(Lineage lineage, String peer, Sealer sealer, boolean allowsEcho, boolean betweenDepots) {
+public record BlockPacker(Lineage lineage, String peer, boolean allowsEcho, boolean betweenDepots) {
     private static final int LARGE_WRITES = 2_000;
     private static final int LARGE_WRITES_BETWEEN_DEPOTS = 200;
     private static final int LARGE_BYTES = 64 << 10;
@@ -35,35 +34,23 @@ public record BlockPacker(Lineage lineage, String peer, Sealer sealer, boolean a
      * @param wasTiny whether the blocks were all tiny as they were stored
      * @param isPartial whether some of what was read is left for the next message
      */
-    record Batch(LogRead read, ClockMap ownWrites, Unsettled unsettled, boolean wasTiny, boolean isPartial) {
-        /** With the writes that are still unsettled now. */
-        Batch reviewed(Confirmations confirmations) {
-            return read instanceof LogRead.Found found
-                    ? new Batch(read, ownWrites, confirmations.unsettled().among(found.blocks()), wasTiny, isPartial)
-                    : this;
-        }
-    }
+    record Batch(LogRead read, ClockMap ownWrites, Unsettled unsettled, boolean wasTiny, boolean isPartial) {}
 
     /**
      * Packs what a read found, and adds it to what the peer holds.
      *
      * @param mostBytes a first block that is far larger than this goes in parts of about this size
      */
-    Batch pack(LogRead read, CausalContext held, HeldPrefix prefix, Confirmations confirmations, int mostBytes) {
-        if (!(read instanceof LogRead.Found(var found, long next))) {
+    Batch pack(LogRead read, CausalContext held, Confirmations confirmations, int mostBytes) {
+        if (!(read instanceof LogRead.Found(var stored, long next))) {
             return new Batch(read, ClockMap.EMPTY, Unsettled.NONE, false, false);
         }
-        List<Block> stored = found.stream().map(sealer::open).toList();
         List<Block> part = partOfFirst(stored, held, mostBytes);
         int fitting = part.isEmpty() ? countFitting(stored, held) : 0;
         List<Block> blocks = part.isEmpty() ? pack(stored.subList(0, fitting), held) : part;
-        List<Block> sealed = new ArrayList<>();
-        for (Block block : blocks) {
-            held.add(block.ranges());
-            sealed.add(sealer.seal(block, () -> prefix.of(held, next)));
-        }
+        blocks.forEach(block -> held.add(block.ranges()));
         return new Batch(
-                new LogRead.Found(sealed, next),
+                new LogRead.Found(blocks, next),
                 confirmations.ownPartOf(blocks),
                 confirmations.unsettled().among(blocks),
                 ReadSize.areTiny(stored),
@@ -79,10 +66,7 @@ public record BlockPacker(Lineage lineage, String peer, Sealer sealer, boolean a
             long missing = block.writeCount() - held.overlap(block.ranges());
             if (missing > 0) {
                 long fitting = Math.max(1, (long) block.writeCount() * mostBytes / block.bytes().length);
-                // Each part of a sealed block would carry the whole.
-                return missing > 2 * fitting && !block.isSealed()
-                        ? Blocks.firstMissing(block, held, fitting)
-                        : List.of();
+                return missing > 2 * fitting ? Blocks.firstMissing(block, held, fitting) : List.of();
             }
         }
         return List.of();
@@ -119,10 +103,9 @@ public record BlockPacker(Lineage lineage, String peer, Sealer sealer, boolean a
                 continue;
             }
             boolean whole = overlap == 0 || isEcho(block.ranges(), overlap, held);
-            if (block.isSealed()
-                    || (whole && isLarge(block, betweenDepots ? LARGE_WRITES_BETWEEN_DEPOTS : LARGE_WRITES))) {
+            if (whole && isLarge(block, betweenDepots ? LARGE_WRITES_BETWEEN_DEPOTS : LARGE_WRITES)) {
                 packed.addAll(join(run, runIsWhole, held));
-                packed.add(whole ? block : cutIfOnePart(block, held));
+                packed.add(block);
                 run = new ArrayList<>();
                 runIsWhole = true;
             } else {
@@ -134,18 +117,12 @@ public record BlockPacker(Lineage lineage, String peer, Sealer sealer, boolean a
         return packed;
     }
 
-    /** Several parts of a sealed block, each of which carries the whole, might not fit a frame. */
-    private static Block cutIfOnePart(Block sealed, CausalContext held) {
-        List<Block> parts = Blocks.without(List.of(sealed), held);
-        return parts.size() == 1 ? parts.getFirst() : sealed;
-    }
-
-    /** Joins each run of small blocks that have no seals, for a peer that lacks them all. */
+    /** Joins each run of small blocks, for a peer that lacks them all. */
     public static List<Block> joinSmall(List<Block> blocks) {
         List<Block> packed = new ArrayList<>();
         int runStart = 0;
         for (int i = 0; i < blocks.size(); i++) {
-            if (blocks.get(i).isSealed() || isLarge(blocks.get(i), LARGE_WRITES)) {
+            if (isLarge(blocks.get(i), LARGE_WRITES)) {
                 packed.addAll(Blocks.join(blocks.subList(runStart, i)));
                 packed.add(blocks.get(i));
                 runStart = i + 1;

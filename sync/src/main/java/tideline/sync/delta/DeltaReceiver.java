@@ -1,12 +1,11 @@
 package tideline.sync.delta;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.OptionalDouble;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.clock.Stamps;
 import tideline.clock.TickRanges;
@@ -18,13 +17,11 @@ import tideline.sync.commit.Confirmations;
 import tideline.sync.commit.GroupCommitter;
 import tideline.sync.commit.RemoteBatch;
 import tideline.sync.delta.BlockChecks.Checked;
-import tideline.sync.delta.BlockChecks.CheckedBlock;
 import tideline.sync.delta.BlockChecks.Sound;
 import tideline.sync.delta.BlockChecks.Unsound;
 import tideline.sync.host.Environment;
 import tideline.sync.model.LinkCounters;
 import tideline.sync.model.ReplicaEvent;
-import tideline.sync.model.Role;
 import tideline.sync.stream.EtaEstimator;
 import tideline.sync.stream.ReceiveWindow;
 import tideline.sync.stream.StreamReceiver;
@@ -56,14 +53,11 @@ public final class DeltaReceiver implements StreamReceiver, RemoteBatch.Origin {
         long announcedEnd();
 
         /**
-         * False while a train's block must wait, in which case this is asked again.
+         * False while the blocks must wait, in which case this is asked again.
          *
-         * @param earlier the stream's blocks before it
+         * @param logPart may be given some of their first writes, which need not wait
          */
-        boolean mayLog(CheckedBlock block, CausalContext earlier);
-
-        /** Which of the blocks' writes need a parcel: those that the peer has marked, and any that only a parcel could prove. */
-        Unsettled toKeep(List<Block> blocks, Unsettled marked);
+        boolean mayLog(List<Block> blocks, Consumer<List<Block>> logPart);
 
         /** The peer has sent these writes. */
         void onSent(TickRanges ranges);
@@ -85,13 +79,8 @@ public final class DeltaReceiver implements StreamReceiver, RemoteBatch.Origin {
         }
 
         @Override
-        public Unsettled toKeep(List<Block> blocks, Unsettled marked) {
-            return link.toKeep(blocks, marked);
-        }
-
-        @Override
-        public boolean mayLog(CheckedBlock block, CausalContext earlier) {
-            return link.mayLog(block, earlier);
+        public boolean mayLog(List<Block> blocks, Consumer<List<Block>> logPart) {
+            return link.mayLog(blocks, logPart);
         }
 
         @Override
@@ -119,14 +108,12 @@ public final class DeltaReceiver implements StreamReceiver, RemoteBatch.Origin {
         @Nullable
         Checked checked;
 
-        /** How many of its first blocks have gone to the log, because a later one had to wait. */
-        int delivered;
-
         Arrival(Writes writes, Unsettled unsettled) {
             this.unsettled = unsettled;
             through = writes.through();
             backlog = writes.backlog();
-            sizeBytes = writes.sizeBytes();
+            sizeBytes =
+                    writes.blocks().stream().mapToLong(block -> block.length).sum();
             heldBytes = sizeBytes + (1L + writes.blocks().size()) * OVERHEAD_BYTES;
         }
     }
@@ -142,12 +129,8 @@ public final class DeltaReceiver implements StreamReceiver, RemoteBatch.Origin {
     private final ReceiveWindow window;
     private final EtaEstimator eta;
     private final ApplyRate applyRate;
-    private final PayloadChecks<Checked> checks;
+    private final BlockChecks checks;
     private final Deque<Arrival> arrivals = new ArrayDeque<>();
-
-    /** The blocks of a train that have been allowed so far. */
-    private final CausalContext allowed = CausalContext.ofTicks(ClockMap.EMPTY);
-
     private long loggedThrough = -1;
     private long loggedWrites;
     private long loggedWritesWhenLevel;
@@ -182,8 +165,7 @@ public final class DeltaReceiver implements StreamReceiver, RemoteBatch.Origin {
             Listener link,
             GroupCommitter committer,
             Confirmations confirmations,
-            UnloggedBytes unlogged,
-            PayloadChecks<Checked> checks) {
+            UnloggedBytes unlogged) {
         this.env = env;
         this.unlogged = unlogged;
         this.committer = committer;
@@ -194,7 +176,7 @@ public final class DeltaReceiver implements StreamReceiver, RemoteBatch.Origin {
         this.reply = reply;
         window = new ReceiveWindow(peer, reply.stream());
         eta = new EtaEstimator(env.nowMillis(), reply.verdict().missingWrites());
-        this.checks = checks;
+        checks = new BlockChecks(env);
         applyRate = new ApplyRate(env.host().processors(), env.nowMillis());
         if (reply.verdict().missingWrites() > 0) {
             env.counters().deltasReceived++;
@@ -202,7 +184,7 @@ public final class DeltaReceiver implements StreamReceiver, RemoteBatch.Origin {
         noteAnyBacklog();
     }
 
-    /** For the writes that a peer of the previous release sends from a log that it has set aside. */
+    /** For what a {@link SalvageSender} sends. */
     public static DeltaReceiver ofSalvage(
             Environment env,
             Peer peer,
@@ -212,15 +194,7 @@ public final class DeltaReceiver implements StreamReceiver, RemoteBatch.Origin {
             Confirmations confirmations,
             UnloggedBytes unlogged) {
         var uncounted = new VerdictReply(stream, new Verdict(Verdict.Kind.DELTA, 0), 0, 0, false);
-        return new DeltaReceiver(
-                env,
-                peer,
-                uncounted,
-                new SalvageListener(link),
-                committer,
-                confirmations,
-                unlogged,
-                new BlockChecks(env, peer));
+        return new DeltaReceiver(env, peer, uncounted, new SalvageListener(link), committer, confirmations, unlogged);
     }
 
     /** False if there is no room for them, and the stream must end. */
@@ -334,52 +308,33 @@ public final class DeltaReceiver implements StreamReceiver, RemoteBatch.Origin {
     /** Logs whatever has been verified, and may be logged. */
     public void pump() {
         while (arrivals.peek() instanceof Arrival first && first.checked instanceof Checked next) {
-            List<Block> blocks = next instanceof Sound(var sound) ? takeAllowed(first, sound) : List.of();
             boolean wasHeldBack = isHeldBack;
-            isHeldBack = next instanceof Sound(var sound) && first.delivered < sound.size();
+            isHeldBack = next instanceof Sound(var blocks) && !link.mayLog(blocks, part -> logPart(first, part));
             if (isHeldBack) {
-                logPart(first, blocks);
                 return;
             }
             movedMillis = wasHeldBack ? env.nowMillis() : movedMillis;
             arrivals.remove();
             switch (next) {
-                case Sound _ ->
-                    committer.deliver(new RemoteBatch(
-                            this,
-                            blocks,
-                            link.toKeep(blocks, first.unsettled),
-                            first.backlog,
-                            outcome -> onLogged(first, blocks, outcome)));
+                case Sound(var blocks) -> {
+                    blocks.forEach(block -> link.onSent(block.ranges()));
+                    var batch = new RemoteBatch(
+                            this, blocks, first.unsettled, first.backlog, outcome -> onLogged(first, blocks, outcome));
+                    committer.deliver(batch);
+                }
                 case Unsound(var problem) -> peer.drop(problem);
             }
         }
     }
 
-    /** The message's next blocks, up to the first that must wait. */
-    private List<Block> takeAllowed(Arrival arrival, List<CheckedBlock> sound) {
-        List<Block> blocks = new ArrayList<>();
-        for (CheckedBlock next : sound.subList(arrival.delivered, sound.size())) {
-            if (peer.role() == Role.TRAIN) {
-                if (!link.mayLog(next, allowed)) {
-                    break;
-                }
-                allowed.add(next.block().ranges());
-            }
-            link.onSent(next.block().ranges());
-            blocks.add(next.block());
-        }
-        arrival.delivered += blocks.size();
-        return blocks;
-    }
-
-    /** The rest of the message follows later, and only then is it confirmed. */
+    /** The whole message follows later, and only that is confirmed. */
     private void logPart(Arrival arrival, List<Block> part) {
-        if (!part.isEmpty()) {
-            committer.deliver(new RemoteBatch(this, part, link.toKeep(part, arrival.unsettled), false, outcome -> {
+        if (!closed) {
+            part.forEach(block -> link.onSent(block.ranges()));
+            committer.deliver(new RemoteBatch(this, part, arrival.unsettled, false, outcome -> {
                 switch (outcome) {
                     case RemoteBatch.Rejected(var reason) -> peer.drop(reason);
-                    case RemoteBatch.Logged logged -> count(logged.fresh(), logged.duplicates());
+                    case RemoteBatch.Logged logged -> count(logged.fresh(), 0);
                 }
             }));
         }

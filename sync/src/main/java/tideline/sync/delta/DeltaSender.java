@@ -14,7 +14,6 @@ import tideline.log.LogRead;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
 import tideline.sync.commit.Confirmations;
-import tideline.sync.custody.UnsettledWrites;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
 import tideline.sync.model.ReplicaEvent;
@@ -26,7 +25,6 @@ import tideline.sync.stream.StreamSender;
 import tideline.sync.stream.TransferNeed;
 import tideline.sync.wire.Message.Writes;
 import tideline.sync.wire.ParcelMessage.Unsettled;
-import tideline.sync.wire.Sealer;
 
 /**
  * Sends a peer what it lacks of the log, in log order, for as long as the link lasts. Catching up and streaming live
@@ -61,8 +59,6 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
     private final PeerFrontier frontier;
     private final PeerWrites peerWrites;
     private final boolean followsBroadcast;
-    private final Sealer sealer;
-    private final HeldPrefix prefix;
 
     /** A tail is only staged, and may be thrown away, so confirming it makes no write safe. */
     private final boolean isLoggedByPeer;
@@ -100,8 +96,8 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
     /** Whether the last confirmation left the peer more than a live stream's worth behind. */
     private boolean lagging;
 
-    /** The next message, while its writes wait to settle, or a tail's peer has yet to keep their parcels. */
-    private BlockPacker.@Nullable Batch heldBack;
+    /** A tail's next message, while the peer has yet to keep the parcels of its unsettled writes. */
+    private BlockPacker.@Nullable Batch awaitingParcels;
 
     public DeltaSender(
             Environment env,
@@ -119,8 +115,6 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
         peerWrites = new PeerWrites(need.held());
         isLoggedByPeer = need.plan() == TransferPlan.DELTA;
         followsBroadcast = env.isDepot() && peer.role() == Role.TRAIN;
-        sealer = isLoggedByPeer ? peer.sealer() : Sealer.NONE;
-        prefix = new HeldPrefix(env);
         readSize = new ReadSize(env.tuning().readBytes());
         verdictEnd = need.logEnd();
         announcedEnd = verdictEnd;
@@ -169,9 +163,9 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
         if (phase != Phase.READY || !hasRoom()) {
             return;
         }
-        if (heldBack instanceof BlockPacker.Batch batch) {
-            heldBack = null;
-            onRead(batch.reviewed(confirmations), env.log().extent().end());
+        if (awaitingParcels instanceof BlockPacker.Batch batch) {
+            awaitingParcels = null;
+            onRead(batch, env.log().extent().end());
             return;
         }
         long end = followsBroadcast ? broadcast.end() : env.log().extent().end();
@@ -287,16 +281,9 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
         }
         isSkipping = false;
         position = batch.next();
-        ClockMap newest = Objects.requireNonNull(batch.newest());
-        peerWrites.sentThrough(newest);
+        peerWrites.sentThrough(Objects.requireNonNull(batch.newest()));
         if (!batch.blocks().isEmpty()) {
-            // Under TLS they are sealed already, so this can only take seals off.
-            send(
-                    batch.blocks().stream()
-                            .map(block -> sealer.seal(block, () -> newest))
-                            .toList(),
-                    batch.ownWrites(),
-                    batch.unsettled());
+            send(batch.blocks(), batch.ownWrites(), batch.unsettled());
         }
         pump();
         return true;
@@ -310,20 +297,18 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
         Supplier<LogRead> stretch = stretchUpTo(end, held, mostBytes);
         boolean allowsEcho = followsBroadcast && broadcast.allowsEcho();
         BlockPacker packer =
-                new BlockPacker(env.lineage(), peer.name(), sealer, allowsEcho, env.isDepot() && !followsBroadcast);
-        long from = position;
-        Supplier<BlockPacker.Batch> pack = () -> {
-            LogRead read = stretch.get();
-            prefix.noteRead(from, read);
-            return packer.pack(read, held, prefix, confirmations, mostBytes);
-        };
-        env.loop().offload(backlog ? Lane.BULK : Lane.LIVE, pack, batch -> {
-            if (endReading()) {
-                peerWrites.takeBack();
-                onRead(batch, end);
-            }
-            noteRead();
-        });
+                new BlockPacker(env.lineage(), peer.name(), allowsEcho, env.isDepot() && !followsBroadcast);
+        env.loop()
+                .offload(
+                        backlog ? Lane.BULK : Lane.LIVE,
+                        () -> packer.pack(stretch.get(), held, confirmations, mostBytes),
+                        batch -> {
+                            if (endReading()) {
+                                peerWrites.takeBack();
+                                onRead(batch, end);
+                            }
+                            noteRead();
+                        });
     }
 
     /** The broadcast's batches if it has this stretch, and otherwise a read of the log, for a lane to run. */
@@ -342,10 +327,7 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
     private void onRead(BlockPacker.Batch batch, long end) {
         switch (batch.read()) {
             case LogRead.Found(var blocks, long _)
-            when !isLoggedByPeer && !custody.keepsParcelsOf(Blocks.lastTags(blocks)) -> heldBack = batch;
-            case LogRead.Found(var blocks, long _) when mustFollowParcels(blocks) -> heldBack = batch;
-            // A block that has just been repacked can reach into writes that the broadcast is holding back to settle.
-            case LogRead.Found(var _, long next) when followsBroadcast && next > broadcast.end() -> heldBack = batch;
+            when !isLoggedByPeer && !custody.keepsParcelsOf(lastTagsOf(blocks)) -> awaitingParcels = batch;
             case LogRead.Found(var blocks, long next) -> {
                 position = batch.isPartial() ? position : next;
                 partlySentThrough = Math.max(partlySentThrough, next);
@@ -376,19 +358,6 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
         }
     }
 
-    private boolean mustFollowParcels(List<Block> blocks) {
-        UnsettledWrites unsettled = confirmations.unsettled();
-        return !followsBroadcast
-                && !unsettled.freed().isEmpty()
-                && unsettled
-                        .freed()
-                        .holdBack(
-                                peer.name(),
-                                Blocks.lastTags(blocks)
-                                        .where(last -> unsettled.settledTick(last.clock(), last.tick()) < last.tick()),
-                                peerWrites::covers);
-    }
-
     /** False if the stream was closed meanwhile. */
     private boolean endReading() {
         phase = phase == Phase.READING ? Phase.READY : phase;
@@ -402,25 +371,31 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
         }
     }
 
+    private static ClockMap lastTagsOf(List<Block> blocks) {
+        return ClockMap.of(blocks.stream()
+                .flatMap(block -> block.ranges().lastTags().stream())
+                .toList());
+    }
+
     private void send(List<Block> blocks, ClockMap ownWrites, Unsettled unsettled) {
         Invariant.require(position <= env.log().extent().end(), "a stream at %d has passed the durable log", position);
         peer.willSendWrites(Math.max(position, partlySentThrough));
-        sealer.introduceSignersOf(blocks);
         long writes = Blocks.writeCount(blocks);
         List<byte[]> bytes = blocks.stream().map(Block::bytes).toList();
         boolean backlog = env.log().extent().end() - position > env.tuning().liveWrites();
         boolean isBetweenDepots = env.isDepot() && peer.role() == Role.DEPOT;
         ClockMap settledByIt = !(isBetweenDepots && isLoggedByPeer)
                 ? ClockMap.EMPTY
-                : unsettled.isAll()
-                        ? Blocks.lastTags(blocks)
-                        : unsettled.writes().lastTags();
+                : unsettled.isAll() ? lastTagsOf(blocks) : unsettled.writes().lastTags();
         if (isLoggedByPeer) {
             custody.warnOf(unsettled);
         }
-        window.sent(Blocks.sizeBytes(blocks), env.nowMillis(), new Sent(position, writes, ownWrites, settledByIt));
+        window.sent(
+                bytes.stream().mapToLong(block -> block.length).sum(),
+                env.nowMillis(),
+                new Sent(position, writes, ownWrites, settledByIt));
         reportedThrough = position;
-        confirmations.noteSent(ownWrites);
+        confirmations.noteSent(peer, ownWrites);
         env.counters().writesSent += writes;
         peer.send(new Writes(stream(), position, backlog, bytes));
     }

@@ -10,7 +10,6 @@ import org.jspecify.annotations.Nullable;
 import tideline.base.budget.LinkShare;
 import tideline.clock.ClockMap;
 import tideline.clock.Tag;
-import tideline.log.Checkpoint;
 import tideline.log.LogExtent;
 import tideline.log.LogRead;
 import tideline.record.block.Block;
@@ -22,7 +21,7 @@ import tideline.sync.host.Lane;
 
 /**
  * A depot's live stream to its trains. The log's newest blocks are too small to compress well, so five times a second they
- * are joined and sealed, once, and every train is sent the same bytes. The batches are kept for about as long as it takes the log to
+ * are joined, once, and every train is sent the same bytes. The batches are kept for about as long as it takes the log to
  * repack that stretch itself, so they also serve a train that has fallen behind, or is near the end of its backlog.
  */
 public final class LiveBroadcast {
@@ -47,8 +46,7 @@ public final class LiveBroadcast {
         boolean lagsBehind(long position);
     }
 
-    private record Joined(
-            long next, ClockMap held, @Nullable BroadcastBatch batch) {}
+    private record Joined(long next, @Nullable BroadcastBatch batch) {}
 
     private final Environment env;
     private final Confirmations confirmations;
@@ -59,10 +57,6 @@ public final class LiveBroadcast {
 
     private long keptBytes;
     private long end;
-
-    /** The map of the log there. */
-    private ClockMap held = ClockMap.EMPTY;
-
     private long restUntilMillis = Long.MIN_VALUE;
     private boolean joining;
 
@@ -87,7 +81,6 @@ public final class LiveBroadcast {
         boolean spansInstall = from < env.log().extent().raisedAt();
         if (followers.isEmpty() || spansInstall || to - from > env.tuning().liveWrites()) {
             end = to;
-            held = log.newest();
             return;
         }
         restUntilMillis = settlingSinceMillis + INTERVAL_MILLIS;
@@ -98,13 +91,9 @@ public final class LiveBroadcast {
                 .filter(Objects::nonNull)
                 .toList();
         boolean allowsEcho = allowsEcho();
-        // A snapshot may have been installed just there.
-        Checkpoint checkpoint = env.log().checkpointBefore(from);
-        var start = checkpoint.position() == from ? checkpoint : new Checkpoint(from, held);
-        env.loop().offload(Lane.LIVE, () -> join(start, log, independent, allowsEcho), joined -> {
+        env.loop().offload(Lane.LIVE, () -> join(from, log, independent, allowsEcho), joined -> {
             joining = false;
             end = joined.next();
-            held = joined.held();
             if (joined.batch() != null) {
                 keep(from, joined.batch());
             }
@@ -210,29 +199,21 @@ public final class LiveBroadcast {
         return followers.stream().anyMatch(follower -> follower.lagsBehind(batch.next()));
     }
 
-    private Joined join(Checkpoint start, LogExtent log, List<Tag> independent, boolean allowsEcho) {
-        long from = start.position();
+    private Joined join(long from, LogExtent log, List<Tag> independent, boolean allowsEcho) {
         var nothing = env.causalContext(ClockMap.EMPTY);
         LogRead read = env.log().read(from, log.end(), nothing, 4 * env.tuning().readBytes());
         if (!(read instanceof LogRead.Found(var logged, long next))) {
             // Each stream will find that out for itself.
-            return new Joined(log.end(), log.newest(), null);
+            return new Joined(log.end(), null);
         }
         // If the log has just been repacked, the first block reaches back into the batch before, and cannot follow it.
         if (Blocks.writeCount(logged) != next - from) {
-            return new Joined(next, start.held().join(Blocks.lastTags(logged), env.lineage()), null);
+            return new Joined(next, null);
         }
-        List<Block> blocks = new ArrayList<>();
-        ClockMap through = start.held();
-        for (Block block : BroadcastBatch.arrange(logged, independent, allowsEcho)) {
-            ClockMap map = through.advance(block.ranges());
-            blocks.add(env.keyring().seal(block, () -> map));
-            through = map;
-        }
+        List<Block> blocks = List.copyOf(BroadcastBatch.arrange(logged, independent, allowsEcho));
         ClockMap newest = next == log.end() ? log.newest() : null;
         return new Joined(
                 next,
-                through,
                 new BroadcastBatch(
                         blocks,
                         next,

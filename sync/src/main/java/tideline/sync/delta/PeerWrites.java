@@ -31,11 +31,6 @@ final class PeerWrites {
         sentUnread = newest;
     }
 
-    /** Not while it is lent. */
-    boolean covers(ClockMap writes) {
-        return held.covers(writes);
-    }
-
     CausalContext lend() {
         held.add(sentUnread);
         sentUnread = ClockMap.EMPTY;

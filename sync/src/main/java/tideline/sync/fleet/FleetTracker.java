@@ -1,6 +1,5 @@
 package tideline.sync.fleet;
 
-import static tideline.sync.wire.Message.Heartbeat.SILENCE_MILLIS;
 import static tideline.sync.wire.Sighting.Presence.GONE;
 import static tideline.sync.wire.Sighting.Presence.LINKED;
 import static tideline.sync.wire.Sighting.Presence.RETIRED;
@@ -10,7 +9,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Stream;
 import tideline.base.ReleaseVersion;
 import tideline.base.bytes.MalformedException;
 import tideline.clock.Clock;
@@ -35,10 +33,7 @@ public final class FleetTracker {
     private static final long ANSWER_MILLIS = 2_000;
 
     /** @param isLinked to a depot that is in reach */
-    public record Seen(Sighting sighting, String depot, boolean isLinked) {}
-
-    /** A run of a depot that is in reach, and the run of the linked depot with which the way to it starts. */
-    public record Reached(String depot, long instance, long firstHop) {}
+    public record Seen(Sighting sighting, boolean isLinked) {}
 
     private final Environment env;
     private final ReportTable table;
@@ -47,10 +42,6 @@ public final class FleetTracker {
     private final LatestSightings sightings;
     private final Map<Session, ReportExchange> exchanges = new LinkedHashMap<>();
     private final Map<Long, Long> askedMillis = new HashMap<>();
-
-    /** For each live report, by instance. */
-    private final Map<Long, Long> liveSinceMillis = new HashMap<>();
-
     private boolean hasRunBefore;
 
     /** @param instance as in this run's greetings */
@@ -127,7 +118,7 @@ public final class FleetTracker {
     /** The latest news of each replica, even of those that are retired. */
     public List<Seen> latest() {
         return sightings.all().stream()
-                .map(entry -> new Seen(entry.sighting(), entry.report().depot(), entry.isLinked()))
+                .map(entry -> new Seen(entry.sighting(), entry.isLinked()))
                 .toList();
     }
 
@@ -136,13 +127,6 @@ public final class FleetTracker {
         return table.all().stream()
                 .filter(table::isLive)
                 .map(DepotReport::depot)
-                .toList();
-    }
-
-    public List<Reached> waysToDepots() {
-        return table.all().stream()
-                .filter(table::isLive)
-                .map(report -> new Reached(report.depot(), report.instance(), table.firstHopTo(report)))
                 .toList();
     }
 
@@ -210,45 +194,7 @@ public final class FleetTracker {
         var build =
                 new Sighting.Build(Role.DEPOT, own.instance(), env.settings().linkVersion(), ReleaseVersion.CURRENT);
         var progress = LinkObserver.progress(state, missing, unsentWrites, null);
-        var self = new Sighting(env.name(), LINKED, env.nowMillis(), build, progress);
-        note(self, true);
-        if (own.sightingOf(env.name()) instanceof Sighting last
-                && env.nowMillis() - last.heardMillis() >= RECOUNT_MILLIS
-                && namesakesOf(own).findAny().isPresent()
-                && live().anyMatch(FleetTracker::isRestoring)) {
-            // Beside the previous release, a roll call needs a sign that this copy and its links go on.
-            own.put(self);
-        }
-    }
-
-    /** The runs that have been heard of lately, and too long after a live run of the same depot began to be earlier ones. */
-    private List<Long> clones() {
-        liveSinceMillis.keySet().retainAll(live().map(DepotReport::instance).toList());
-        live().forEach(report -> liveSinceMillis.putIfAbsent(report.instance(), env.nowMillis()));
-        return table.all().stream()
-                .filter(report ->
-                        report.confirmedMillis() > env.nowMillis() - SILENCE_MILLIS && !table.hasWayTo(report))
-                .filter(report -> namesakesOf(report).anyMatch(other -> hasOutlasted(report, other)))
-                .map(DepotReport::instance)
-                .toList();
-    }
-
-    private boolean hasOutlasted(DepotReport report, DepotReport namesake) {
-        return liveSinceMillis.get(namesake.instance()) instanceof Long sinceMillis
-                && report.confirmedMillis() > sinceMillis + 2 * SILENCE_MILLIS;
-    }
-
-    private Stream<DepotReport> namesakesOf(DepotReport report) {
-        return live().filter(other -> other != report && other.depot().equals(report.depot()));
-    }
-
-    private Stream<DepotReport> live() {
-        return table.all().stream().filter(table::isLive);
-    }
-
-    private static boolean isRestoring(DepotReport report) {
-        return report.sightingOf(report.depot()) instanceof Sighting self
-                && self.progress().state() == ReplicaState.RESTORING;
+        note(new Sighting(env.name(), LINKED, env.nowMillis(), build, progress), true);
     }
 
     private void observe(Session session) {
@@ -294,11 +240,11 @@ public final class FleetTracker {
                 .forEach(session -> heardMillis.put(session.link().instance(), session.heardMillis()));
         // Before the table drops the reports that this run inherits from.
         hasRunBefore = hasRunBefore || table.all().stream().anyMatch(this::showsEarlierRun);
-        table.review(heardMillis.keySet(), clones());
+        table.review(heardMillis.keySet());
         table.noteRevocations(env.host().revocations().digest(), env.nowMillis());
         for (DepotReport report : table.all()) {
 
-            if (table.hasWayTo(report)) {
+            if (table.isLive(report)) {
                 report.confirm(heardMillis.getOrDefault(report.instance(), env.nowMillis()));
             }
         }

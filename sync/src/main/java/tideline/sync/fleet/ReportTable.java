@@ -27,13 +27,15 @@ final class ReportTable {
     /** Enough for each of 2,400 replicas to have met each of 60 depots. */
     private static final int MOST_SIGHTINGS = 150_000;
 
+    /** @param first the linked depot that it starts with */
+    private record Way(long first, int links) {}
+
     private final DepotReport own;
     private final Map<Long, DepotReport> byInstance = new LinkedHashMap<>();
     private Set<Long> linkedDepots = Set.of();
-    private List<Long> clones = List.of();
 
-    /** For each live report, the linked depot with which the way to its author starts. */
-    private Map<Long, Long> live;
+    /** For each live report, the way to its author. */
+    private Map<Long, Way> live;
 
     /** Those that a thief who has since been revoked may have forged, with a sequence that no real edition will reach. */
     private final Set<Long> doubted = new LinkedHashSet<>();
@@ -51,7 +53,7 @@ final class ReportTable {
     ReportTable(DepotReport own) {
         this.own = own;
         byInstance.put(own.instance(), own);
-        live = Map.of(own.instance(), own.instance());
+        live = Map.of(own.instance(), new Way(own.instance(), 0));
     }
 
     DepotReport own() {
@@ -76,18 +78,8 @@ final class ReportTable {
         return byInstance.containsKey(instance) || replaced.containsKey(instance);
     }
 
-    /** Of a live report: the linked depot with which the way to its author starts. */
-    long firstHopTo(DepotReport report) {
-        return Objects.requireNonNull(live.get(report.instance()));
-    }
-
     boolean isLive(DepotReport report) {
         return live.containsKey(report.instance());
-    }
-
-    /** Whether it is live, and not only because it has changed lately. */
-    boolean hasWayTo(DepotReport report) {
-        return live.get(report.instance()) instanceof Long firstHop && isFirstHand(firstHop);
     }
 
     /** Whether it is the report of this depot or of one that is linked to it, which no third may speak for. */
@@ -122,7 +114,7 @@ final class ReportTable {
     /** Those of them that this linked depot is the nearest to. */
     List<Long> toRefetchFrom(long depot) {
         return doubted.stream()
-                .filter(instance -> live.get(instance) instanceof Long firstHop && firstHop == depot)
+                .filter(instance -> live.get(instance) instanceof Way way && way.first() == depot)
                 .toList();
     }
 
@@ -161,18 +153,12 @@ final class ReportTable {
         return true;
     }
 
-    /**
-     * Works out which reports are live, and drops those of runs that have ended and been inherited from.
-     *
-     * @param nowClones runs that go on beside another of the same depot. No link need lead to them, since a report names
-     *     only one run of each depot.
-     */
-    void review(Set<Long> nowLinked, List<Long> nowClones) {
-        if (changesReviewed == changes() && nowLinked.equals(linkedDepots) && nowClones.equals(clones)) {
+    /** Works out which reports are live, and drops those of runs that have ended and been inherited from. */
+    void review(Set<Long> nowLinked) {
+        if (changesReviewed == changes() && nowLinked.equals(linkedDepots)) {
             return;
         }
         linkedDepots = nowLinked;
-        clones = nowClones;
         live = reachable();
         noteReplaced();
         for (DepotReport report : List.copyOf(all())) {
@@ -198,30 +184,23 @@ final class ReportTable {
                 .forEach(edition -> replaced.merge(edition.instance(), edition.sequence(), Math::max));
     }
 
-    private Map<Long, Long> reachable() {
-        Map<Long, Long> reached = new HashMap<>(Map.of(own.instance(), own.instance()));
+    private Map<Long, Way> reachable() {
+        Map<Long, Way> reached = new HashMap<>(Map.of(own.instance(), new Way(own.instance(), 0)));
         Deque<Long> frontier = new ArrayDeque<>(linkedDepots);
-        linkedDepots.forEach(depot -> reached.put(depot, depot));
-        follow(frontier, reached);
-        clones.stream()
-                .filter(clone -> reached.putIfAbsent(clone, clone) == null)
-                .forEach(frontier::add);
-        follow(frontier, reached);
-        return reached;
-    }
-
-    private void follow(Deque<Long> frontier, Map<Long, Long> reached) {
+        linkedDepots.forEach(depot -> reached.put(depot, new Way(depot, 1)));
         while (!frontier.isEmpty()) {
             if (get(frontier.remove()) instanceof DepotReport report) {
-                long firstHop = Objects.requireNonNull(reached.get(report.instance()));
+                Way way = Objects.requireNonNull(reached.get(report.instance()));
+                Way onward = new Way(way.first(), way.links() + 1);
                 report.sightings()
                         .filter(Sighting::isLinked)
                         .map(Sighting::build)
                         .filter(build ->
-                                build.role() == Role.DEPOT && reached.putIfAbsent(build.instance(), firstHop) == null)
+                                build.role() == Role.DEPOT && reached.putIfAbsent(build.instance(), onward) == null)
                         .forEach(build -> frontier.add(build.instance()));
             }
         }
+        return reached;
     }
 
     /** Drops those that are not live, oldest first, and then the largest. Only made-up reports can be so many. */

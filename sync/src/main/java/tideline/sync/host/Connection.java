@@ -2,7 +2,6 @@ package tideline.sync.host;
 
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
-import tideline.record.range.RangeSet;
 import tideline.sync.model.Role;
 
 /**
@@ -29,11 +28,6 @@ public interface Connection {
     /** The role that the same certificate states. Null if it states none. */
     default @Nullable Role provenRole() {
         return null;
-    }
-
-    /** The records that the same certificate lets the peer hold and write. */
-    default RangeSet provenGrant() {
-        return RangeSet.ALL;
     }
 
     /** Names that certificate to {@link Revocations#isRevoked}. Empty on a link without TLS. */

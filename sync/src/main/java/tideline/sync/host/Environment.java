@@ -13,7 +13,6 @@ import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.log.Log;
 import tideline.log.outbox.Outbox;
-import tideline.log.run.RunShelf;
 import tideline.store.api.Store;
 import tideline.store.api.StoreDamagedException;
 import tideline.sync.model.LinkCounters;
@@ -38,8 +37,6 @@ public record Environment(
         FleetTime fleetTime,
         LastContext lastContext,
         StoreHealth storeHealth,
-        Keyring keyring,
-        RunShelf runs,
         Runnable onChange,
         long logOffsetMillis) {
     public Environment(ReplicaSettings settings, Host host, Storage storage, Runnable onChange) {
@@ -55,8 +52,6 @@ public record Environment(
                 new FleetTime(host.loop()),
                 new LastContext(),
                 new StoreHealth(host.loop()),
-                new Keyring(host.signatures(), storage.outbox()),
-                new RunShelf(storage.log(), storage.lineage()),
                 onChange,
                 storage.log().resumeMillis(host.loop().wallMillis())
                         - host.loop().nowMillis());

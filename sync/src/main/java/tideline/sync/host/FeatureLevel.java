@@ -2,7 +2,6 @@ package tideline.sync.host;
 
 import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
-import tideline.log.outbox.Outbox;
 import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.ReplicaEvent;
 
@@ -16,20 +15,6 @@ public final class FeatureLevel {
 
     /** Under TLS, a depot must have a depot's certificate, and a train needs a signature for any write but its own. */
     public static final int SIGNED = 1;
-
-    /** There may be users, and writes that name them. Release 0.3.0 can read neither. */
-    public static final int USERS = 2;
-
-    /** Records may refer to files, which release 0.3.0 would neither keep nor pass on. */
-    public static final int FILES = 3;
-
-    /** Records may have counters and sets, which release 0.3.0 would not add up. */
-    public static final int COUNTERS = FILES;
-
-    /** A write may name its origin, which release 0.3.0 cannot read. */
-    public static final int ORIGINS = FILES;
-
-    public static final int NEWEST = FILES;
 
     private static final String KEY = "feature-level";
 
@@ -49,24 +34,13 @@ public final class FeatureLevel {
         boolean lacksRole = env.isDepot()
                 && env.signatures() instanceof Signatures signatures
                 && signatures.self().role() == null;
-        return lacksRole || env.settings().linkVersion() < ProtocolVersions.NEWEST ? MIXED : NEWEST;
-    }
-
-    /** For an outbox that may have lost the level, of which the replica's metadata has a copy. */
-    public static void recall(Outbox outbox, int level) {
-        if (level > MIXED && outbox.root().get(KEY) == null) {
-            stage(outbox, level);
-        }
-    }
-
-    private static void stage(Outbox outbox, int level) {
-        outbox.root().stage(KEY, new ByteWriter().varLong(level).toBytes());
+        return lacksRole || env.settings().linkVersion() < ProtocolVersions.NEWEST ? MIXED : SIGNED;
     }
 
     /** Does nothing if that level is known to have been reached. */
     public static void raise(Environment env, int level) {
         if (level > reached(env) || !isKnown(env)) {
-            stage(env.outbox(), level);
+            env.outbox().root().stage(KEY, new ByteWriter().varLong(level).toBytes());
             env.report(new ReplicaEvent.FeatureLevelReached(level));
             env.changed();
         }

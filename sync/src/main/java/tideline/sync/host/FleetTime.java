@@ -11,15 +11,15 @@ import tideline.clock.Stamps;
 import tideline.clock.WallTime;
 
 /**
- * The time that writes are stamped with. That is this replica's wall clock, unless it is shown to be behind. Every
- * honest stamp would then seem to be ahead, and its writes would lose to older ones.
+ * The time that writes are stamped with. That is this replica's wall clock, unless it is shown to be far behind. Every
+ * honest stamp would then seem to be from far ahead, and its writes would lose to older ones.
  *
  * <p>Two clocks that differ cannot tell which is wrong. But a depot hears many, and wrong ones seldom agree. So it goes by
  * the largest group that do, and tells its trains. Nobody is ever set back: a clock that is ahead then spoils only what
  * it writes itself, where a wrong vote would spoil everybody's writes. On the loop.
  */
 public final class FleetTime {
-    /** Clocks within this agree. The slower follows the highest stamp, as far as the time that its depot goes by. */
+    /** Clocks within this agree, since following the highest stamp makes up for the slower one. */
     public static final long AGREE_WITHIN_MILLIS = 30_000;
 
     /** A depot's word alone moves a train by no more, so that any harm is over by the next day. */
@@ -40,13 +40,9 @@ public final class FleetTime {
      * A wall time, less the steady clock here, so that it stays true if this wall clock is put right.
      *
      * @param isAgreed whether several clocks say so, and more than say anything else
-     * @param leadMillis over this wall clock, as that was then. One that agreed with it must not undo its being put right in a tunnel.
+     * @param wasAhead of this wall clock. One that agreed with it must not undo its being put right in a tunnel.
      */
-    private record Reading(long offsetMillis, boolean isAgreed, long leadMillis) {
-        boolean wasAhead() {
-            return leadMillis >= AGREE_WITHIN_MILLIS;
-        }
-    }
+    private record Reading(long offsetMillis, boolean isAgreed, boolean wasAhead) {}
 
     public record Word(long wallMillis, boolean isAgreed) {}
 
@@ -124,30 +120,24 @@ public final class FleetTime {
         if (reading == null) {
             return isBehind ? new Word(loop.wallMillis(), false) : null;
         }
-        return isBehind || Math.abs(leadOf(reading)) > WallTime.RESOLUTION_MILLIS
+        return isBehind || Math.abs(leadOf(reading)) >= AGREE_WITHIN_MILLIS
                 ? new Word(loop.nowMillis() + reading.offsetMillis(), reading.isAgreed())
                 : null;
     }
 
     /** @param highestStamp of the writes that have come. One clock's word moves nothing that no stamp bears out. */
     public WallTime stampTime(LongSupplier highestStamp) {
-        if (reading == null || Math.min(reading.leadMillis(), leadOf(reading)) <= WallTime.RESOLUTION_MILLIS) {
+        if (reading == null || !reading.wasAhead() || leadOf(reading) < AGREE_WITHIN_MILLIS) {
             return judged(loop.wallMillis());
         }
-        long lead = reading.wasAhead() ? leadOf(reading) : Math.min(reading.leadMillis(), leadOf(reading));
-        long millis = loop.wallMillis() + lead;
-        long borneOut = reading.isAgreed() && lead >= AGREE_WITHIN_MILLIS
-                ? millis
-                : Math.min(millis, Stamps.millis(highestStamp.getAsLong()));
+        long millis = loop.nowMillis() + reading.offsetMillis();
+        long borneOut = reading.isAgreed() ? millis : Math.min(millis, Stamps.millis(highestStamp.getAsLong()));
         return judged(Math.max(loop.wallMillis(), borneOut));
     }
 
     private WallTime judged(long millis) {
         if (millis < EARLIEST_MILLIS) {
             return new WallTime(millis);
-        }
-        if (reading != null && offsetOf(millis) - reading.offsetMillis() > WallTime.RESOLUTION_MILLIS) {
-            return new WallTime(millis, reading.offsetMillis() - offsetOf(millis));
         }
         boolean isWitnessed =
                 reading != null && Math.abs(offsetOf(millis) - reading.offsetMillis()) < AGREE_WITHIN_MILLIS;
@@ -178,7 +168,7 @@ public final class FleetTime {
     }
 
     private Reading readingOf(long offsetMillis, boolean isAgreed) {
-        return new Reading(offsetMillis, isAgreed, offsetMillis - offsetOf(loop.wallMillis()));
+        return new Reading(offsetMillis, isAgreed, offsetMillis - offsetOf(loop.wallMillis()) >= AGREE_WITHIN_MILLIS);
     }
 
     /**

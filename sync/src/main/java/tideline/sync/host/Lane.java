@@ -13,9 +13,7 @@ public enum Lane {
     /** Large reads and checks for deltas and snapshots. */
     BULK(false),
     /** Reads the records of local writes that are too heavy for a commit to wait for. */
-    DRAFT(true),
-    /** Reads, checks and stores the chunks of files. */
-    FILES(true);
+    DRAFT(true);
 
     private final boolean serial;
 

@@ -35,6 +35,11 @@ public interface Revocations {
         return false;
     }
 
+    /** Its holder may then be a thief, or more likely an honest replica that has a new certificate. */
+    default boolean isOfRemovedAuthority(String certificate) {
+        return false;
+    }
+
     /** Adds those that the fleet's authority has signed, and ignores the rest. Returns whether more is now revoked. Blocks. */
     boolean merge(String peer, List<byte[]> lists);
 }

@@ -3,28 +3,12 @@ package tideline.sync.host;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
-import tideline.record.range.RangeSet;
 import tideline.sync.model.Role;
 
 /** Signs with the key of this replica's certificate, and verifies what any member of the fleet has signed. Thread-safe. */
 public interface Signatures {
-    /**
-     * The holder of a certificate, with the role that it states, if it states one.
-     *
-     * @param grant the records that it may hold and write
-     */
-    record Signer(String name, @Nullable Role role, RangeSet grant) {
-        public Signer(String name, @Nullable Role role) {
-            this(name, role, RangeSet.ALL);
-        }
-    }
-
-    /** @param certificate as {@link Connection#certificate} names it */
-    record Holder(Signer signer, String certificate) {
-        public boolean isDepot() {
-            return signer.role() == Role.DEPOT;
-        }
-    }
+    /** The holder of a certificate, with the role that it states, if it states one. */
+    record Signer(String name, @Nullable Role role) {}
 
     /** It has the signer's certificate, so that anybody who knows the fleet's authority can verify it. */
     record Signature(byte[] certificate, byte[] value) {
@@ -41,10 +25,6 @@ public interface Signatures {
     Signer self();
 
     Signature sign(byte[] statement);
-
-    /** Null unless it is from the fleet's authority. It may have been revoked or have expired. */
-    @Nullable
-    Holder holderOf(byte[] certificate);
 
     /**
      * Null unless the holder of a certificate from the fleet's authority signed these bytes. That certificate may since have

@@ -6,12 +6,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.MalformedException;
 import tideline.clock.ClockMap;
-import tideline.record.range.RangeSet;
 import tideline.sync.host.Connection;
 import tideline.sync.host.Environment;
 import tideline.sync.host.FeatureLevel;
-import tideline.sync.host.Scopes;
-import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.ReplicaSettings;
 import tideline.sync.model.Role;
 import tideline.sync.wire.Codec;
@@ -22,7 +19,6 @@ import tideline.sync.wire.Message.MapAnnouncement;
 import tideline.sync.wire.Message.WaitQuoted;
 import tideline.sync.wire.Message.WaitWanted;
 import tideline.sync.wire.Peer;
-import tideline.sync.wire.ScopeMessage;
 
 /**
  * How a link begins. Both ends say hello; the dialler, if it still wants the link, sends its map; the other answers with
@@ -34,15 +30,6 @@ import tideline.sync.wire.ScopeMessage;
  * </pre>
  */
 public final class Handshake {
-    /** What the replica must say of the first map. */
-    public interface Owner {
-        /** See {@link MapAnnouncement#restoring}. */
-        boolean withholdsWord();
-
-        /** The latest {@linkplain MapAnnouncement#sequence date} that this replica knows a member to have reached. */
-        long sequenceOf(String member);
-    }
-
     /** What the link must do about a message. */
     sealed interface Outcome {}
 
@@ -59,14 +46,8 @@ public final class Handshake {
     /** There is a link to this peer already. */
     record Redundant() implements Outcome {}
 
-    /**
-     * The link is up, and this is what the two ends told each other.
-     *
-     * @param knownSequence that of the peer's listing here, as this end sent its map. The peer has answered since, so what
-     *     it holds is no older than that, even if it has lost its entry and its clock is behind.
-     */
-    public record Maps(MapAnnouncement sent, MapAnnouncement received, long knownSequence, CommonHeads common)
-            implements Outcome {}
+    /** The link is up, and this is what the two ends told each other. */
+    public record Maps(MapAnnouncement sent, MapAnnouncement received, CommonHeads common) implements Outcome {}
 
     private sealed interface Phase {}
 
@@ -83,12 +64,10 @@ public final class Handshake {
     private final Peer peer;
     private final Codec codec;
     private final MembershipExchange membership;
-    private final Owner owner;
+    private final BooleanSupplier withholdsWord;
     private final @Nullable BooleanSupplier makeRoom;
     private Phase phase = new AwaitingHello();
     private @Nullable Hello hello;
-    private long knownSequence;
-    private @Nullable RangeSet scope;
 
     /** @param makeRoom says whether a link that the peer dialled may go on; null if this end dialled */
     Handshake(
@@ -96,13 +75,13 @@ public final class Handshake {
             Peer peer,
             Codec codec,
             MembershipExchange membership,
-            Owner owner,
+            BooleanSupplier withholdsWord,
             @Nullable BooleanSupplier makeRoom) {
         this.env = env;
         this.peer = peer;
         this.codec = codec;
         this.membership = membership;
-        this.owner = owner;
+        this.withholdsWord = withholdsWord;
         this.makeRoom = makeRoom;
     }
 
@@ -115,25 +94,7 @@ public final class Handshake {
         if (!(phase instanceof Greeted)) {
             throw new IllegalStateException("a link cannot proceed from " + phase);
         }
-        if (Scopes.isScoped(env)) {
-            scope = env.store().scope().kept();
-            peer.send(new ScopeMessage.Declared(scope));
-        }
         phase = new AwaitingMap(sendMap(false));
-    }
-
-    /** See {@link Peer#scope}. */
-    RangeSet scope() {
-        return Objects.requireNonNullElse(scope, RangeSet.ALL);
-    }
-
-    boolean isScoped() {
-        return scope != null;
-    }
-
-    /** The map that this replica announces. A scoped one holds no writer's writes whole, so no peer can count it as a copy. */
-    ClockMap heldWhole() {
-        return isScoped() && !env.isDepot() ? ClockMap.EMPTY : env.newest();
     }
 
     /** The peer's. */
@@ -152,11 +113,9 @@ public final class Handshake {
             case AwaitingHello _ ->
                 greet(expect(Hello.class, message), connection.provenName(), connection.provenRole());
             case Greeted _ when message instanceof WaitWanted || message instanceof WaitQuoted -> new Enquiry();
-            case Greeted _ when message instanceof ScopeMessage.Declared(RangeSet declared) -> noteScope(declared);
             case Greeted _ -> accept(expect(MapAnnouncement.class, message), hasCertificate);
             case AwaitingMap(var sent) -> answer(expect(MapAnnouncement.class, message), () -> sent, hasCertificate);
-            case AwaitingCommon(var sent, var received) ->
-                new Maps(sent, received, knownSequence, expect(CommonHeads.class, message));
+            case AwaitingCommon(var sent, var received) -> new Maps(sent, received, expect(CommonHeads.class, message));
         };
     }
 
@@ -178,10 +137,6 @@ public final class Handshake {
             return new Refused("the certificate of %s states no role: run `tideline certs issue --role depot %s`"
                     .formatted(provenName, provenName));
         }
-        if (Scopes.isScoped(env) && codec.version() == ProtocolVersions.OLDEST) {
-            return new Refused("%s has a scope, so %s must be upgraded before it can serve it"
-                    .formatted(env.name(), theirs.name()));
-        }
         if (peer.isNeighbour() && theirs.role() != Role.TRAIN) {
             return new Refused("a neighbour must be a train");
         }
@@ -193,18 +148,7 @@ public final class Handshake {
                 : new Refused(membership.whyRefused(env.name()));
     }
 
-    private Outcome noteScope(RangeSet declared) {
-        MalformedException.unless(env.isDepot() && peer.role() == Role.TRAIN && !isScoped(), "a scope out of place");
-        scope = declared;
-        // A train greets every depot that it lists, so each has runs by the time that the train needs it.
-        env.runs().want();
-        return new Nothing();
-    }
-
     private Outcome accept(MapAnnouncement theirs, boolean hasCertificate) {
-        if (!Scopes.stored(RangeSet.ALL, peer.grant()).contains(scope())) {
-            return new Refused("the scope of %s is wider than the grant in its certificate".formatted(peer.name()));
-        }
         if (makeRoom == null) {
             throw new MalformedException("handshake out of order");
         }
@@ -226,9 +170,7 @@ public final class Handshake {
     }
 
     private MapAnnouncement sendMap(boolean peerNeedsSnapshot) {
-        knownSequence = owner.sequenceOf(peer.name());
-        var map = new MapAnnouncement(
-                heldWhole(), owner.withholdsWord(), true, peerNeedsSnapshot, owner.sequenceOf(env.name()));
+        var map = new MapAnnouncement(env.newest(), withholdsWord.getAsBoolean(), true, peerNeedsSnapshot);
         peer.send(map);
         return map;
     }

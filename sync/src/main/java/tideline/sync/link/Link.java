@@ -8,11 +8,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tideline.base.ReleaseVersion;
 import tideline.base.bytes.MalformedException;
-import tideline.clock.ClockMap;
-import tideline.record.range.RangeSet;
 import tideline.sync.host.Connection;
 import tideline.sync.host.Environment;
-import tideline.sync.host.Scopes;
 import tideline.sync.metadata.FleetMembership;
 import tideline.sync.model.ReplicaEvent;
 import tideline.sync.model.Role;
@@ -31,7 +28,6 @@ import tideline.sync.wire.Message.RunsRelease;
 import tideline.sync.wire.Message.WaitQuoted;
 import tideline.sync.wire.Message.WaitWanted;
 import tideline.sync.wire.Peer;
-import tideline.sync.wire.Sealer;
 
 /**
  * One connection to a peer. Its messages go first to a {@link Handshake}, and once it is up to a {@link Handler}. It may
@@ -50,7 +46,10 @@ public final class Link implements Connection.Listener, Peer {
     private static final int MOST_WAITING = 24;
 
     /** Whoever keeps all of a replica's links. */
-    public interface Owner extends Handshake.Owner {
+    public interface Owner {
+        /** See {@link tideline.sync.wire.Message.MapAnnouncement#restoring}. */
+        boolean withholdsWord();
+
         /** Whether this name has answered at one of the addresses that the operator gave. */
         boolean isNamedPeer(String name);
 
@@ -86,8 +85,6 @@ public final class Link implements Connection.Listener, Peer {
 
         /** See {@link Peer#willSendWrites}. */
         void willSendWrites(long logPosition);
-
-        Sealer sealer();
 
         /** Whether the peer is sending a backlog, and so wants to know how fast its bytes arrive. */
         boolean isTakingBacklog();
@@ -125,7 +122,6 @@ public final class Link implements Connection.Listener, Peer {
 
     private long receivedBytes;
     private boolean answered;
-    private boolean isSilenced;
     private boolean closed;
 
     /**
@@ -149,7 +145,12 @@ public final class Link implements Connection.Listener, Peer {
         arrivals = new ArrivalReports(env, this);
         membership = new MembershipExchange(fleet, this, address);
         handshake = new Handshake(
-                env, this, codec, membership, owner, address == null ? () -> owner.makeRoomFor(this) : null);
+                env,
+                this,
+                codec,
+                membership,
+                owner::withholdsWord,
+                address == null ? () -> owner.makeRoomFor(this) : null);
         openedMillis = env.nowMillis();
         heardMillis = openedMillis;
         connection = connect.apply(this);
@@ -241,26 +242,6 @@ public final class Link implements Connection.Listener, Peer {
         onRefused(reason);
     }
 
-    /** See {@link Handshake#heldWhole}. */
-    ClockMap heldWhole() {
-        return handshake.heldWhole();
-    }
-
-    @Override
-    public RangeSet scope() {
-        return handshake.scope();
-    }
-
-    @Override
-    public boolean isScoped() {
-        return handshake.isScoped();
-    }
-
-    /** The date for a map that is sent now. */
-    long ownSequence() {
-        return owner.sequenceOf(env.name());
-    }
-
     void tellMembership() {
         membership.tellIfChanged();
     }
@@ -278,11 +259,6 @@ public final class Link implements Connection.Listener, Peer {
     @Override
     public Role role() {
         return Objects.requireNonNull(hello()).role();
-    }
-
-    @Override
-    public RangeSet grant() {
-        return connection.provenGrant();
     }
 
     @Override
@@ -309,20 +285,10 @@ public final class Link implements Connection.Listener, Peer {
     public void send(Message message) {
         env.loop().requireCurrent();
         if (handler != null && message instanceof Message.Writes writes) {
-            handler.beforeWrites(writes.sizeBytes());
+            handler.beforeWrites(
+                    writes.blocks().stream().mapToLong(block -> block.length).sum());
         }
-        if (!isSilenced
-                && !grant().isAll()
-                && !GrantGate.allows(message, Scopes.stored(RangeSet.ALL, grant()), scope())) {
-            // Its sender is in the middle of a step, so the link ends just afterwards.
-            isSilenced = true;
-            env.loop()
-                    .schedule(
-                            0,
-                            () -> drop("its grant does not allow a message of the kind "
-                                    + message.getClass().getSimpleName()));
-        }
-        if (!closed && !isSilenced) {
+        if (!closed) {
             byte[][] frame = resumption.encode(message);
             for (byte[] part : frame) {
                 env.counters().bytesSent += part.length;
@@ -334,11 +300,6 @@ public final class Link implements Connection.Listener, Peer {
     @Override
     public void willSendWrites(long logPosition) {
         Objects.requireNonNull(handler).willSendWrites(logPosition);
-    }
-
-    @Override
-    public Sealer sealer() {
-        return Objects.requireNonNull(handler).sealer();
     }
 
     @Override

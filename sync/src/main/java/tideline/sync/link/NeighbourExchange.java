@@ -42,11 +42,6 @@ public final class NeighbourExchange {
         return peerPlace;
     }
 
-    /** Whether the peer has chosen this train for its parent. It may not have asked for a stream yet. */
-    public boolean isChild() {
-        return peerPlace != null && env.name().equals(peerPlace.parent());
-    }
-
     void on(TreePlace place) {
         MalformedException.unless(peer.role() == Role.TRAIN, "a depot speaks as a neighbour");
         peerPlace = place;

@@ -12,6 +12,7 @@ import tideline.sync.wire.Message.Heartbeat;
 import tideline.sync.wire.Message.MapAnnouncement;
 import tideline.sync.wire.Message.MapAtHeartbeat;
 import tideline.sync.wire.Message.PeerStatus;
+import tideline.sync.wire.Peer;
 import tideline.sync.wire.UpstreamLag;
 
 /** The heartbeats and maps that go down one link, and what they last said. {@link PeerAnnouncements} is the other way. */
@@ -26,7 +27,7 @@ public final class OwnAnnouncements {
     private static final long LARGE_BYTES = 256 << 10;
 
     private final Environment env;
-    private final Link peer;
+    private final Peer peer;
     private final PeerAnnouncements heard;
     private final Outbound outbound;
     private final BooleanSupplier withholdsWord;
@@ -52,7 +53,7 @@ public final class OwnAnnouncements {
     /** @param map as it was in the handshake */
     OwnAnnouncements(
             Environment env,
-            Link peer,
+            Peer peer,
             MapAnnouncement map,
             PeerAnnouncements heard,
             Outbound outbound,
@@ -72,23 +73,15 @@ public final class OwnAnnouncements {
 
     /** A depot that was last told that it could have a delta would wait for one for ever, and take no snapshot. */
     public boolean isMapCurrent() {
-        return map.newest().equals(peer.heldWhole()) && map.needsSnapshot() == peerNeedsSnapshot();
+        return map.newest().equals(env.newest()) && map.needsSnapshot() == peerNeedsSnapshot();
     }
 
     public void sendMap(boolean urgent) {
-        map = new MapAnnouncement(
-                peer.heldWhole(), withholdsWord.getAsBoolean(), urgent, peerNeedsSnapshot(), peer.ownSequence());
+        map = new MapAnnouncement(env.newest(), withholdsWord.getAsBoolean(), urgent, peerNeedsSnapshot());
         mapMillis = env.nowMillis();
         positionBeforeMap = position;
         peer.send(map);
         outbound.noteMapSent();
-    }
-
-    /** A new edition of this replica's entry must date all that it announces from then on. */
-    void sendMapIfDateMoved() {
-        if (map.sequence() != peer.ownSequence()) {
-            sendMap(false);
-        }
     }
 
     /** A dialler's first map goes before it has seen the peer's, and a neighbour that believed it would give up its snapshot. */
@@ -107,8 +100,8 @@ public final class OwnAnnouncements {
     void nameLatePosition() {
         if (mapAtHeartbeat != null
                 && env.nowMillis() - heartbeatMillis >= Heartbeat.INTERVAL_MILLIS
-                && !outbound.keepsUpWith(position)) {
-            name(mapAtHeartbeat);
+                && !outbound.isConfirmedThrough(position)) {
+            peer.send(new MapAtHeartbeat(mapAtHeartbeat));
         }
     }
 
@@ -123,7 +116,7 @@ public final class OwnAnnouncements {
             mapAhead = env.newest();
             queuedBytes = 0;
             nextMapAheadMillis = env.nowMillis() + MAP_AHEAD_INTERVAL_MILLIS;
-            name(mapAhead);
+            peer.send(new MapAtHeartbeat(mapAhead));
         }
     }
 
@@ -168,14 +161,8 @@ public final class OwnAnnouncements {
         position = logEnd;
     }
 
-    private void name(ClockMap writes) {
-        sendMapIfDateMoved();
-        peer.send(new MapAtHeartbeat(writes));
-    }
-
     private boolean peerNeedsSnapshot() {
-        return !peer.isScoped()
-                && env.isBelowCutoff(outbound.heldBy(heard.announcement().newest()));
+        return env.isBelowCutoff(outbound.heldBy(heard.announcement().newest()));
     }
 
     /** A lag's witness changes all the time, and is worth no heartbeat of its own. */

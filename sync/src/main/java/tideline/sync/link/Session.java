@@ -2,6 +2,7 @@ package tideline.sync.link;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.MalformedException;
@@ -13,16 +14,13 @@ import tideline.sync.catchup.Inbound;
 import tideline.sync.catchup.Outbound;
 import tideline.sync.commit.Applier;
 import tideline.sync.commit.Confirmations;
-import tideline.sync.delta.BlockChecks.CheckedBlock;
 import tideline.sync.host.Environment;
-import tideline.sync.host.Scopes;
 import tideline.sync.model.ReplicaStatus;
 import tideline.sync.model.Role;
 import tideline.sync.retention.Reclaimer;
 import tideline.sync.state.PeerAnnouncements;
 import tideline.sync.state.ReplicaStateTracker;
 import tideline.sync.state.Surroundings;
-import tideline.sync.wire.ForkMessage;
 import tideline.sync.wire.Message;
 import tideline.sync.wire.Message.Arrived;
 import tideline.sync.wire.Message.CommonHeads;
@@ -58,10 +56,7 @@ import tideline.sync.wire.Message.VerdictReply;
 import tideline.sync.wire.Message.WaitQuoted;
 import tideline.sync.wire.Message.WaitWanted;
 import tideline.sync.wire.Message.WritesCompared;
-import tideline.sync.wire.ParcelMessage.Unsettled;
 import tideline.sync.wire.Peer;
-import tideline.sync.wire.ScopeMessage;
-import tideline.sync.wire.Sealer;
 
 /** A link that is up: a stream each way if either end wants them, and the heartbeats and maps that go beside them. */
 public final class Session implements Link.Handler, Inbound.Listener, Surroundings.LinkedPeer {
@@ -107,7 +102,6 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
     /** Whether this end wants the streams. */
     private boolean wanted;
 
-    private ClockMap loggedSinceMap = ClockMap.EMPTY;
     private boolean superseded;
     private boolean hasUnsoundStore;
 
@@ -146,7 +140,7 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
         told = new OwnAnnouncements(env, link, sent, heard, outbound, () -> state().withholdsWord());
 
         forkCheck = new ForkCheck(env, link, confirmations);
-        witness = new ForkWitness(env, link, confirmations.forks());
+        witness = new ForkWitness(env, link);
         storeCheck = new PeerStoreCheck(env, link);
         if (isOwnDepot() || (env.isDepot() && isDepot())) {
             confirmations.keepOnly(heldByPeer());
@@ -154,7 +148,6 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
             confirmations.keepOnly(link.name(), heldByPeer());
         }
         confirmations.checkFirst(link, heldByPeer());
-        confirmations.checkOnceKnown(link, heard.announcement().newest());
         notePeerHolds(heard.announcement());
     }
 
@@ -280,10 +273,6 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
     @Override
     public void on(Message message) {
         switch (message) {
-            case ToSource _
-            when link.isScoped() && isDepot() -> throw new MalformedException("a scoped replica serves nobody");
-            case ScopeMessage.DictionariesHeld held -> outbound.on(held);
-            case ScopeMessage.Widening widening -> outbound.on(widening);
             case ToSource _ when outdatedPeer != null -> {}
             case ToSource toSource -> outbound.on(toSource);
             case VerdictReply reply -> {
@@ -295,10 +284,6 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
             when queued.mayLookElsewhere() && isDepot() -> {
                 inbound.on(queued);
                 owner.onInvitedElsewhere(this);
-            }
-            case Message.Offer offer -> {
-                noteLoggedByPeer(offer.map());
-                inbound.on(offer);
             }
             case ToRequester toRequester -> inbound.on(toRequester);
             case Message.StoreUnsound unsound -> {
@@ -319,10 +304,6 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
                     told.sendMap(false);
                 }
             }
-            case Message.RangeDiffers differs -> {
-                owner.onComparison(link, differs);
-                feature(ForkFeature.class).compareRecords();
-            }
             case Comparison comparison -> owner.onComparison(link, comparison);
             case MapAnnouncement announcement -> {
                 heard.on(announcement);
@@ -332,13 +313,11 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
             case FleetClock clock -> time.on(clock);
             case Heartbeat heartbeat -> {
                 time.on(heartbeat, isDepot());
-                confirmIfScoped();
                 boolean streams = wanted || heartbeat.status().wantsStream();
 
                 heard.on(heartbeat, streams || isOwnDepot());
                 reconsider();
             }
-            case ForkMessage.Findings findings -> forkCheck.on(findings);
             case Message.Tagged tagged ->
                 MalformedException.unless(
                         features.stream().anyMatch(feature -> feature.on(tagged)), "a message out of place");
@@ -382,23 +361,13 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
     }
 
     @Override
-    public Sealer sealer() {
-        return feature(TrustFeature.class).sealer();
-    }
-
-    @Override
-    public boolean mayLog(CheckedBlock block, CausalContext earlier) {
-        return feature(TrustFeature.class).mayLog(block, earlier);
-    }
-
-    @Override
-    public Unsettled toKeep(List<Block> blocks, Unsettled marked) {
-        return feature(TrustFeature.class).toKeep(blocks, marked);
+    public boolean mayLog(List<Block> blocks, Consumer<List<Block>> logPart) {
+        return features.stream().allMatch(feature -> feature.mayLog(blocks, logPart));
     }
 
     @Override
     public boolean mayClaim(ClockMap claimed) {
-        return feature(TrustFeature.class).mayClaim(claimed);
+        return features.stream().allMatch(feature -> feature.mayClaim(claimed));
     }
 
     @Override
@@ -444,8 +413,7 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
         forkCheck.pump();
         boolean isHeldBack =
                 confirmations.isChecking(link) || confirmations.forks().open() != null;
-        // A scoped train's log has only some of the writes, so it uploads parcels.
-        inbound.pump(isStreaming() && !isHeldBack && !link.hasOnlyCover());
+        inbound.pump(isStreaming() && !isHeldBack);
         outbound.pump();
         if (outdatedPeer != null) {
             outdatedPeer.pump(told);
@@ -457,7 +425,6 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
         link.tellMembership();
         PeerStatus status = state().statusFor(report, wanted, root);
         if (told.isHeartbeatDue(status)) {
-            state().beforeHeartbeat();
             if (env.isDepot() && !isDepot() && isStreaming()) {
                 told.nameLatePosition();
             } else if (env.isDepot() && isStreaming()) {
@@ -510,8 +477,7 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
                 neighbouring.peerPlace() instanceof TreePlace place ? place.parent() : null,
                 link.silentMillis(),
                 heard.skewMillis(),
-                null,
-                link.hasOnlyCover() ? Scopes.withoutSystemCollections(link.scope()) : null);
+                null);
     }
 
     @Override
@@ -521,34 +487,12 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
 
     @Override
     public CausalContext heldByPeer() {
-        return outbound.heldBy(loggedByPeer());
-    }
-
-    /** The peer's last map, and whatever it has logged since that no stream will confirm. */
-    public ClockMap loggedByPeer() {
-        return heard.announcement().newest().union(loggedSinceMap);
-    }
-
-    /** Other replicas learn this from the stream that they serve, and a scoped train serves none. */
-    public void noteLoggedByPeer(ClockMap writes) {
-        if (link.isScoped() && isDepot()) {
-            loggedSinceMap = loggedSinceMap.union(writes);
-        }
-    }
-
-    /** The peer has logged these. The stream the other way leaves them out, so it confirms none that are this replica's own. */
-    public void noteSentAsParcels(ClockMap writes) {
-        outbound.noteAlsoHeld(writes);
-        loggedSinceMap = loggedSinceMap.union(writes);
+        return outbound.heldBy(heard.announcement().newest());
     }
 
     @Override
     public void onSent(TickRanges ranges) {
         outbound.notePeerHolds(ranges);
-        if (link.isScoped()) {
-            noteLoggedByPeer(ClockMap.of(ranges.lastTags()));
-        }
-        feature(ForkFeature.class).noteBrought(ranges);
     }
 
     @Override
@@ -564,9 +508,6 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
     @Override
     public void onCounted(long freshWrites, long duplicates) {
         outbound.noteLoggedFromPeer(freshWrites);
-        if (duplicates > 0) {
-            feature(ForkFeature.class).noteDuplicates();
-        }
         tally.count(freshWrites, duplicates, env.nowMillis());
     }
 
@@ -610,13 +551,6 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
 
     public boolean sharesRevocations() {
         return revocations.areShared();
-    }
-
-    /** No depot asks a scoped train for a stream, and receipts confirm only the writes that this run has sent as parcels. */
-    private void confirmIfScoped() {
-        if (link.isScoped() && isDepot() && !confirmations.written().equals(confirmations.confirmed())) {
-            confirmations.confirm(link, heldByPeer());
-        }
     }
 
     private boolean isOwnDepot() {

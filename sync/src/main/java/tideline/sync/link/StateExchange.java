@@ -1,24 +1,31 @@
 package tideline.sync.link;
 
+import static java.util.stream.Collectors.partitioningBy;
+
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.MalformedException;
+import tideline.clock.ClockMap;
 import tideline.sync.host.Environment;
+import tideline.sync.roster.RollCalls;
 import tideline.sync.roster.Roster;
 import tideline.sync.roster.TrainsNews;
 import tideline.sync.state.Lag;
 import tideline.sync.state.ReplicaStateTracker;
 import tideline.sync.state.ReplicaStateTracker.Report;
 import tideline.sync.state.StateMemory;
+import tideline.sync.wire.Answer;
 import tideline.sync.wire.Listing;
+import tideline.sync.wire.Member;
 import tideline.sync.wire.Message;
 import tideline.sync.wire.Message.PeerStatus;
 import tideline.sync.wire.StateMessage;
 import tideline.sync.wire.StateMessage.Answers;
 import tideline.sync.wire.StateMessage.Listings;
-import tideline.sync.wire.StateMessage.Met;
 import tideline.sync.wire.StateMessage.RosterDigest;
 import tideline.sync.wire.StateMessage.Standing;
 import tideline.sync.wire.StateMessage.Unmet;
@@ -26,24 +33,25 @@ import tideline.sync.wire.Target;
 import tideline.sync.wire.UpstreamLag;
 
 /**
- * Passes targets, the roster and the answers to roll calls over one link. The first targets go before the roster, whose
- * arrival tells the peer that it has heard all. An answer means nothing without its call.
+ * Passes targets, the roster and the answers to roll calls over one link, always in that order. A new edition of a depot's
+ * entry ends its old target, so the new target must be there first. An answer means nothing without its call.
  */
 public final class StateExchange implements StateFeature {
-    /** Between two batches of the roster's changes to a train. */
+    /** Until then a train is told only that its depot is behind. Most targets are met sooner, and each is a whole map. */
+    private static final long LASTING_MILLIS = 1_000;
+
+    /** Between two targets that are not urgent, and between two batches of the roster's changes to a train. */
     private static final long PACE_MILLIS = 500;
+
+    private record ToldTarget(Target target, long round) {}
 
     private final Environment env;
     private final Session session;
     private final ReplicaStateTracker tracker;
     private final StateMemory memory;
     private final Roster roster;
-    private final AnswerExchange answers;
+    private final RollCalls rollCalls;
     private final TrainsNews trainsNews;
-    private final TargetRelay targets;
-
-    /** Names this link in the roster, which must not keep a closed session in memory. */
-    private final Object source = new Object();
 
     // What the peer has said.
     private @Nullable Standing theirs;
@@ -52,14 +60,18 @@ public final class StateExchange implements StateFeature {
 
     // What the peer has been told. The roster's revision is negative until the digests have crossed.
     private @Nullable Standing told;
-    private long datedRoster = -1;
+    private final Map<String, ToldTarget> toldTargets = new HashMap<>();
     private long toldRoster = -1;
+    private long toldAnswers;
+    private long toldCalls;
+    private boolean hasToldOfParked;
+    private long nextTargetMillis = Long.MIN_VALUE;
     private long nextRosterMillis = Long.MIN_VALUE;
+    private int turn;
+    private boolean wasCutOff;
 
     /** Those that had a target here before the peer could be told. */
     private final Set<String> untoldHolders = new HashSet<>();
-
-    private final Set<Target> toldLingering = new HashSet<>();
 
     /** Until the peer has been sent all of the roster. It would otherwise take its name for new, and hold no roll call. */
     private boolean isWordWithheld;
@@ -70,10 +82,17 @@ public final class StateExchange implements StateFeature {
         this.tracker = tracker;
         memory = tracker.memory();
         roster = memory.roster();
-        answers = new AnswerExchange(env, session, memory);
-        trainsNews = new TrainsNews(roster, env.name(), session.name());
-        targets = new TargetRelay(env, session.link(), memory, this::isFirstHand);
+        rollCalls = memory.rollCalls();
+        trainsNews = new TrainsNews(roster, session.name());
         isWordWithheld = session.told().isWordWithheld();
+        // A depot on a new disk takes writes from its start. Those few are no backlog, and must not hold up the fleet.
+        if (env.isDepot()
+                && session.isDepot()
+                && !isLevel()
+                && !memory.backlogs().isAnyHeldBy(session.name())
+                && session.heard().missingFromMap() <= env.tuning().liveWrites()) {
+            session.heard().allowGraceForFirstMap();
+        }
     }
 
     @Override
@@ -81,9 +100,6 @@ public final class StateExchange implements StateFeature {
         if (!(message instanceof StateMessage news)) {
             return false;
         }
-        boolean wasBriefed = hasTheirRoster;
-        boolean wasBehind = !memory.backlogs().isEmpty();
-        long revision = roster.revision();
         switch (news) {
             case Standing standing -> on(standing);
             case RosterDigest digest -> {
@@ -91,73 +107,58 @@ public final class StateExchange implements StateFeature {
                 theirDigest = digest;
                 pump();
             }
-            case Listings listings -> on(listings);
-            case Unmet(var target, long ageMillis)
-            when session.isDepot() -> memory.backlogs().addRelayed(target, ageMillis);
-            case Unmet unmet -> memory.remindOfDate(unmet.target());
-            case Met met -> {
+            case Listings(var listings) -> on(listings);
+            case Unmet(var target) -> {
                 MalformedException.unless(session.isDepot(), "a train has no targets to pass on");
-                memory.met().offer(session.name(), met, session.heard().aliveMillis());
+                memory.backlogs().add(target);
             }
-            case Answers signed -> answers.on(signed);
+            case Answers(var answers, var writes) ->
+                rollCalls.offer(
+                        session.name(), new Answers(believesAll() ? answers : trainsNews.credible(answers), writes));
         }
-        // Every depot relays these to every other, so working out the state for each copy would leave the loop no time.
-        boolean keepsState = (news instanceof Listings && wasBriefed && roster.revision() == revision)
-                || (news instanceof Unmet && session.isDepot() && wasBehind);
-        if (keepsState) {
-            env.changed();
-        } else {
-            session.reconsider();
-        }
+        session.reconsider();
         return true;
     }
 
     @Override
     public void pump() {
         tellStanding();
-        if (env.isDepot() && datedRoster != roster.depotsRevision()) {
-            datedRoster = roster.depotsRevision();
-            session.told().sendMapIfDateMoved();
-        }
-        if (env.isDepot() && session.isDepot()) {
-            tellTargetsToDepot(session.link().isWritable() || toldRoster < 0);
-        }
         if (theirDigest == null) {
+            if (env.isDepot() && session.isDepot()) {
+                memory.backlogs().all().forEach(target -> untoldHolders.add(target.holder()));
+            }
             return;
         }
+        if (env.isDepot() && !(memory.backlogs().isEmpty() && toldTargets.isEmpty())) {
+            tellTargets();
+        }
         if (toldRoster < 0) {
+            if (untoldHolders.stream()
+                    .anyMatch(
+                            holder -> !isFirstHand(holder) && !memory.backlogs().isAnyHeldBy(holder))) {
+                // That backlog is no fresh news, and gets no grace.
+                session.told().sendMap(true);
+            }
             tell(roster.differingFrom(theirDigest));
         } else if (toldRoster < roster.revision()
                 && env.nowMillis() >= nextRosterMillis
-                && session.link().isWritable()) {
-            tell(roster.changedAfter(toldRoster, source));
+                && session.link().isWritable()
+                // A linked holder is about to renew such a target, and its new entry must not overtake that.
+                && !memory.backlogs().hasAnyLapsed()) {
+            tell(roster.changedAfter(toldRoster, this));
         }
-        if (toldRoster == roster.revision()) {
-            answers.pump();
-        }
-    }
-
-    @Override
-    public void beforeHeartbeat() {
-        if (env.isDepot() && session.isDepot()) {
-            tellTargetsToDepot(true);
+        if (toldRoster == roster.revision()
+                && (toldAnswers < rollCalls.revision() || toldCalls < roster.callsRevision())) {
+            tellAnswers();
         }
     }
 
+    /** An answer that waited for a parcel which has since been given up would wait for ever. */
     @Override
     public void tick() {
-        if (!env.isDepot() && session.isDepot()) {
-            memory.lingering().stream()
-                    .filter(target -> reaches(target.holder()) && toldLingering.add(target))
-                    .forEach(target -> session.link().send(new Unmet(target, 0)));
-        }
-        if (env.isDepot() && theirs != null && session.link().isWritable()) {
-            if (!session.isDepot()) {
-                targets.tellNext();
-            }
-            if (session.isDepot() || theirs.awaitsOthers()) {
-                targets.tellMet();
-            }
+        if (hasToldOfParked && memory.heldBeyondTheLog().isEmpty()) {
+            hasToldOfParked = false;
+            toldAnswers = 0;
         }
     }
 
@@ -166,12 +167,17 @@ public final class StateExchange implements StateFeature {
         if (isWordWithheld != tracker.withholdsWord()
                 || isWordWithheld != session.told().isWordWithheld()) {
             if (toldRoster >= 0) {
-                tell(roster.changedAfter(toldRoster, source));
+                tell(roster.changedAfter(toldRoster, this));
             }
             isWordWithheld = tracker.withholdsWord();
             // A train must hold all that its depot has caught up on before it is current. A depot has had the targets.
             session.told().sendMap(!session.isDepot());
         }
+        if (wasCutOff && !report.cutOff() && toldRoster >= 0) {
+            // A train that is calling must first hear what the other depots know of its contacts.
+            tell(roster.changedAfter(toldRoster, this));
+        }
+        wasCutOff = report.cutOff();
         pump();
         List<UpstreamLag> lags = report.lags().stream()
                 .filter(lag -> !session.isDepot() || isNewsToDepot(lag))
@@ -198,10 +204,7 @@ public final class StateExchange implements StateFeature {
 
     @Override
     public boolean hasGivenWord() {
-        return isBriefed()
-                && isLevel()
-                && !session.link().hasOnlyCover()
-                && session.heard().deadlines().hasVouched();
+        return isBriefed() && isLevel() && session.heard().deadlines().hasVouched();
     }
 
     @Override
@@ -210,13 +213,13 @@ public final class StateExchange implements StateFeature {
     }
 
     @Override
-    public boolean reaches(String depot) {
-        return theirs != null && theirs.linkedDepots().contains(depot);
+    public long sequence() {
+        return theirs == null ? roster.listingOf(session.name()).sequence() : theirs.sequence();
     }
 
     @Override
-    public boolean knowsEveryMember() {
-        return theirs != null && theirs.knowsEveryMember();
+    public boolean isDated() {
+        return theirs != null;
     }
 
     @Override
@@ -231,28 +234,19 @@ public final class StateExchange implements StateFeature {
         theirs = standing;
     }
 
-    private void on(Listings news) {
+    private void on(List<Listing> listings) {
         MalformedException.unless(theirDigest != null, "a roster comes before its digest");
-        // A depot that has lost its roster may have only its trains' copies, and a train that lists no depot its
-        // neighbours'.
-        boolean reliesOnTrains = env.isDepot()
-                ? !memory.own().isRestored()
-                : memory.own().entry().listsNoDepot();
-        for (Listing listing : news.listings()) {
-            if (session.isDepot()) {
-                roster.merge(listing, source);
+        boolean believesAll = believesAll();
+        for (Listing listing : listings) {
+            if (believesAll) {
+                roster.merge(listing, this);
             } else {
-                trainsNews.credible(listing, reliesOnTrains).ifPresent(part -> roster.merge(part, source));
+                trainsNews.credible(listing).ifPresent(part -> roster.merge(part, this));
             }
         }
-        // A depot does not believe what a train says of other depots, so it may have learnt of a call only now.
-        if (!env.isDepot()
-                && session.isDepot()
-                && news.listings().stream().map(Listing::name).anyMatch(roster::isCalling)) {
-            answers.tellAgain();
-        }
-        if (!news.endsBatch()) {
-            return;
+        if (session.isDepot() && memory.backlogs().hasAnyLapsed()) {
+            // Whatever the holder still has of those writes is in this depot's map, or in one of its targets.
+            session.heard().makeLatestMapDue();
         }
         // A neighbour's entry comes before it has confirmed any write. One that never sends it could never answer.
         if (!hasTheirRoster && roster.knows(session.name())) {
@@ -262,78 +256,127 @@ public final class StateExchange implements StateFeature {
         memory.own().review();
     }
 
+    /** A depot that has lost its roster may have only its trains' copies, and a train that lists no depot its neighbours'. */
+    private boolean believesAll() {
+        return session.isDepot()
+                || (env.isDepot()
+                        ? !memory.own().isRestored()
+                        : env.settings().peers().isEmpty());
+    }
+
     private void tellStanding() {
         boolean isBetweenDepots = env.isDepot() && session.isDepot();
-        boolean awaitsOthers = !env.isDepot() && session.isDepot() && memory.awaitsOthersThan(session.name());
-        boolean isAsked = env.isDepot() && theirs != null && theirs.awaitsOthers();
-        boolean knowsEveryMember = env.isDepot() && !session.isDepot() && memory.knowsEveryMember();
-        if (told != null
-                && !isBetweenDepots
-                && !isAsked
-                && told.awaitsOthers() == awaitsOthers
-                && told.knowsEveryMember() == knowsEveryMember) {
+        if (told != null && !isBetweenDepots && toldRoster == roster.revision()) {
             return;
         }
         var standing = new Standing(
-                awaitsOthers,
+                roster.listingOf(env.name()).sequence(),
                 isBetweenDepots && tracker.relaysWrites(),
-                isBetweenDepots ? memory.depots().heard() : isAsked ? caughtUpWith() : List.of(),
-                knowsEveryMember && (toldRoster == roster.revision() || (told != null && told.knowsEveryMember())),
+                isBetweenDepots ? memory.depots().heard() : List.of(),
                 env.isDepot() && told == null ? session.certificate() : "");
         if (told == null) {
             session.link().send(standing);
             session.link().send(roster.digest());
-            told = new Standing(awaitsOthers, standing.relaysWrites(), standing.linkedDepots(), false, "");
+            told = new Standing(standing.sequence(), standing.relaysWrites(), standing.linkedDepots(), "");
         } else if (!standing.equals(told)) {
             session.link().send(standing);
             told = standing;
         }
     }
 
-    /** The peer's standing comes before its digest, and says which targets it needs. */
-    private void tellTargetsToDepot(boolean maySend) {
-        if (theirDigest == null || !maySend) {
-            targets.untold().forEach(target -> untoldHolders.add(target.holder()));
-            return;
+    /** A depot is sent a new target at once, unless it hears the holder itself. All others go one at a time, in turn. */
+    private void tellTargets() {
+        toldTargets.keySet().removeIf(holder -> !memory.backlogs().isAnyHeldBy(holder));
+        List<Target> targets = memory.backlogs().all();
+        for (int i = 0; i < targets.size(); i++) {
+            int index = (turn + i) % targets.size();
+            Target target = targets.get(index);
+            long round = memory.backlogs().roundOf(target);
+            ToldTarget before = toldTargets.get(target.holder());
+            if (isFirstHand(target.holder()) || (before != null && target.equals(before.target()))) {
+                continue;
+            }
+            boolean isUrgent = before == null
+                    ? session.isDepot()
+                    : before.target().sequence() != target.sequence() || (session.isDepot() && before.round() != round);
+            boolean isDue = env.nowMillis() >= nextTargetMillis
+                    && memory.backlogs().ageMillis(target) >= LASTING_MILLIS
+                    && session.link().isWritable();
+            if (isUrgent || isDue) {
+                session.link().send(new Unmet(target));
+                toldTargets.put(target.holder(), new ToldTarget(target, round));
+                nextTargetMillis = env.nowMillis() + PACE_MILLIS;
+            }
         }
-        targets.tellAll();
-        if (untoldHolders.removeIf(
-                holder -> !isFirstHand(holder) && !memory.backlogs().isAnyHeldBy(holder))) {
-            // That backlog is no fresh news, and gets no grace.
-            session.told().sendMap(true);
-        }
-        untoldHolders.clear();
+        turn = (turn + 1) % Math.max(1, targets.size());
     }
 
     private void tell(List<Listing> listings) {
+        boolean mayEndTargets =
+                listings.stream().anyMatch(each -> each.disks().stream().anyMatch(Member::isDepot));
+        if (env.isDepot() && mayEndTargets && !session.told().isMapCurrent()) {
+            session.told().sendMap(false);
+        }
         if (toldRoster < 0 || !listings.isEmpty()) {
-            int sent = 0;
-            do {
-                List<Listing> part = listings.subList(sent, Math.min(listings.size(), sent + Listings.MOST_LISTINGS));
-                sent += part.size();
-                session.link().send(new Listings(part, sent == listings.size()));
-            } while (sent < listings.size());
+            session.link().send(new Listings(listings));
             nextRosterMillis = env.nowMillis() + (env.isDepot() && !session.isDepot() ? PACE_MILLIS : 0);
         }
         toldRoster = roster.revision();
+    }
+
+    /** The peer ignores the answers to a call that it takes to be closed, so all go again when the open calls change. */
+    private void tellAnswers() {
+        // While writes flow, the links that carry them reach every depot, and the others can be spared a map each.
+        boolean isSpared = env.isDepot()
+                && session.isDepot()
+                && !session.isStreaming()
+                && !session.heard().announcement().newest().equals(env.newest());
+        if (!roster.calling().isEmpty() && (isSpared || !session.link().isWritable())) {
+            return;
+        }
+        long after = toldCalls < roster.callsRevision() ? 0 : toldAnswers;
+        List<Answer> answers = wantsAnswers() ? rollCalls.takenAfter(after) : List.of();
+        // A parcel that can never be admitted must not hold up the answers that this replica only passes on.
+        Map<Boolean, List<Answer>> byIsOwn = answers.stream()
+                .collect(partitioningBy(
+                        answer -> answer.by() == memory.own().entry().disk()));
+        byIsOwn.forEach((isOwn, some) -> {
+            if (!some.isEmpty()) {
+                ClockMap beyond =
+                        isOwn ? memory.heldBeyondTheLog() : env.outbox().shown().notPlainlyIn(env.newest());
+                hasToldOfParked |= !beyond.isEmpty();
+                session.link().send(new Answers(some, env.newest().union(beyond)));
+            }
+        });
+        toldAnswers = rollCalls.revision();
+        toldCalls = roster.callsRevision();
+    }
+
+    /** Of a depot's trains only a caller needs them, unless some caller can be reached only through its neighbours. */
+    private boolean wantsAnswers() {
+        return !env.isDepot()
+                || session.isDepot()
+                || roster.calling().stream()
+                        .anyMatch(caller -> caller.name().equals(session.name()) || listsNoDepot(caller));
     }
 
     /** A depot has the named lags as targets. No depot is told what it owes itself, or two would wait for each other. */
     private boolean isNewsToDepot(Lag lag) {
         return switch (lag.kind()) {
             case NAMED -> false;
-            case UNNAMED -> !isFirstHand(lag.source());
+            case UNDATED -> theirs != null && !isFirstHand(lag.source());
+            case QUEUED -> !isFirstHand(lag.source());
             case RELAYED -> !lag.source().equals(session.name()) && lag.told().hops() <= UpstreamLag.MAX_HOPS;
         };
     }
 
-    private List<String> caughtUpWith() {
-        return memory.depots().inReach().stream()
-                .filter(depot -> !memory.backlogs().isAnyHeldBy(depot))
-                .toList();
+    private boolean isFirstHand(String depot) {
+        return depot.equals(session.name())
+                || (theirs != null && theirs.linkedDepots().contains(depot));
     }
 
-    private boolean isFirstHand(String depot) {
-        return depot.equals(session.name()) || (session.isDepot() && reaches(depot));
+    private boolean listsNoDepot(Listing caller) {
+        return caller.current().stream()
+                .anyMatch(disk -> !disk.isDepot() && disk.contacts().stream().allMatch(roster::isNoLongerDepot));
     }
 }

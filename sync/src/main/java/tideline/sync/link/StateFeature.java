@@ -10,9 +10,6 @@ public interface StateFeature extends LinkFeature, PeerState {
     /** What a heartbeat would say now. This first sends whatever must go ahead of it. */
     PeerStatus statusFor(Report report, boolean wantsStream, int root);
 
-    /** Sends what must not wait behind a heartbeat, however full the link is. */
-    default void beforeHeartbeat() {}
-
     /** See {@link Message.MapAnnouncement#restoring}. */
     boolean withholdsWord();
 

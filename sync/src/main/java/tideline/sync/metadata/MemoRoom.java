@@ -3,7 +3,6 @@ package tideline.sync.metadata;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +12,6 @@ import tideline.base.disk.ChecksummedFile;
 import tideline.base.disk.Disk;
 import tideline.base.disk.DiskFullException;
 import tideline.sync.host.DiskRoom;
-import tideline.sync.wire.Listing;
 
 /**
  * Saves the memo even on a full disk, where a replica learns of backlogs and can take none of them. The room is a file
@@ -31,7 +29,6 @@ final class MemoRoom {
     private record Kept(int number, byte[] memo) {}
 
     private final Disk disk;
-    private final RosterFile rosterFile;
     private boolean mayBeInUse = true;
 
     /** By this run. */
@@ -39,7 +36,6 @@ final class MemoRoom {
 
     MemoRoom(Disk disk) {
         this.disk = disk;
-        rosterFile = new RosterFile(disk);
     }
 
     /** What was saved after this memo for lack of room, or else the memo itself. */
@@ -47,15 +43,19 @@ final class MemoRoom {
         return newest(disk.readIfAble(NAME), memo).map(Kept::memo).orElse(memo);
     }
 
+    /** Null if the memo is missing or damaged. */
+    static @Nullable ReplicaMetadata load(Disk disk) {
+        byte[] memo = disk.readIfAble(ReplicaMetadata.FILE);
+        return memo == null || MetadataFormats.parse(memo) == null ? null : MetadataFormats.parse(latest(disk, memo));
+    }
+
     /** @param spareBytes how much larger a later one may be */
     void save(ReplicaMetadata metadata, int spareBytes) {
-        List<Listing> roster = metadata.state().roster();
         try {
-            rosterFile.update(roster);
-            save(metadata.toBytes(rosterFile.lackedOf(roster)), spareBytes);
+            save(metadata.toBytes(), spareBytes);
         } catch (UncheckedIOException failure) {
             // The save still counts as failed, since an fsync that follows a failed one proves little.
-            keepsAfterFailure(metadata.toBytes(rosterFile.lackedOf(roster)));
+            keepsAfterFailure(metadata.toBytes());
             throw failure;
         }
     }

@@ -14,7 +14,6 @@ import tideline.sync.model.Role;
 import tideline.sync.wire.Listing;
 import tideline.sync.wire.Member;
 import tideline.sync.wire.Membership;
-import tideline.sync.wire.SignatureBytes;
 import tideline.sync.wire.Target;
 import tideline.sync.wire.UpstreamLag;
 
@@ -83,17 +82,16 @@ final class MetadataOfVersion4 {
             readGaps(in);
         }
         var state = new SavedState(
-                new OwnDisk(entryFor(contacts), List.of(), newFleet, restoreId, 0),
+                new OwnDisk(entryFor(contacts), List.of(), newFleet, restoreId),
                 new Losses(doubt == Doubt.DAMAGED, forgiven, doubtedWallMillis),
                 roster,
                 List.of(),
                 backlogs,
-                Marks.NONE,
                 ownWrites,
                 hasUnnamedDepot || depots.contains(UNNAMED_DEPOT));
         // The rest said which writes had left the replica. Those that are in doubt are now compared instead.
         in.skip(in.remaining());
-        return new ReplicaMetadata(membership, contacts, confirmed, ClockMap.EMPTY, leases, doubted, confirmer, state);
+        return new ReplicaMetadata(membership, contacts, confirmed, leases, doubted, confirmer, state);
     }
 
     /** The replica gives it its role and an id. One that was restoring must join afresh. */
@@ -101,21 +99,7 @@ final class MetadataOfVersion4 {
         List<String> names = contacts.stream().map(Contact::name).toList();
         return doubt == Doubt.UNKNOWN || !ownWrites.isEmpty()
                 ? null
-                : new Member(
-                        Role.TRAIN,
-                        0,
-                        0,
-                        0,
-                        0,
-                        true,
-                        false,
-                        false,
-                        false,
-                        0,
-                        "",
-                        names,
-                        List.of(),
-                        SignatureBytes.NONE);
+                : new Member(Role.TRAIN, 0, 0, 0, 0, true, false, false, 0, "", names);
     }
 
     private static String readDepot(ByteReader in) {
@@ -128,7 +112,7 @@ final class MetadataOfVersion4 {
 
     private void addDepot(String name, String certificate) {
         if (Clock.isWriterName(name) && !name.equals(UNNAMED_DEPOT)) {
-            roster.add(Listing.of(name, Member.standIn(Role.DEPOT, 0, 0, certificate, true)));
+            roster.add(Listing.of(name, Member.standIn(name, Role.DEPOT, 0, 0, certificate)));
         }
     }
 

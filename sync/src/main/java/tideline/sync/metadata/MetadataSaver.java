@@ -1,22 +1,15 @@
 package tideline.sync.metadata;
 
-import java.io.UncheckedIOException;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import tideline.base.disk.DiskFullException;
 import tideline.clock.ClockMap;
-import tideline.sync.host.DiskRoom;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
 
 /** Saves the {@link ReplicaMetadata} when it has changed: at once if it matters or has come to rest, and otherwise now and then. */
 public final class MetadataSaver {
     private static final long LAZY_MILLIS = 5_000;
-
-    /** An image of this disk may write again whatever it does not know to be delivered. */
-    private static final long DELIVERY_MILLIS = 1_000;
-
     private static final long RETRY_MILLIS = 1_000;
 
     private static final int MOST_SAVING = 3;
@@ -30,10 +23,6 @@ public final class MetadataSaver {
     private final Supplier<ReplicaMetadata> current;
     private final LongSupplier revision;
     private final MemoRoom room;
-    private final SpareFiles spareFiles;
-
-    /** Only the lane uses this. */
-    private boolean mayHaveMarks = true;
 
     private @Nullable ReplicaMetadata saved;
     private long savedRevision;
@@ -56,7 +45,6 @@ public final class MetadataSaver {
         this.revision = revision;
         this.env = env;
         this.room = new MemoRoom(env.storage().disk());
-        this.spareFiles = new SpareFiles(env.storage().disk());
 
         this.saved = saved;
         this.current = current;
@@ -111,19 +99,7 @@ public final class MetadataSaver {
 
     private Runnable saving(ReplicaMetadata metadata) {
         int spareBytes = (env.newest().size() + SPARE_HEADS) * SPARE_BYTES_A_HEAD;
-        SavedState before = saved == null ? SavedState.BLANK : saved.state();
-        return () -> {
-            try {
-                room.save(metadata, spareBytes);
-            } catch (DiskFullException | UncheckedIOException failure) {
-                mayHaveMarks = true;
-                spareFiles.add(metadata.state().marksBeyond(before));
-                throw failure;
-            }
-            if (mayHaveMarks) {
-                mayHaveMarks = !DiskRoom.suffices(spareFiles::clear);
-            }
-        };
+        return () -> room.save(metadata, spareBytes);
     }
 
     private boolean isUrgent(ReplicaMetadata metadata, boolean atRest) {
@@ -134,8 +110,6 @@ public final class MetadataSaver {
                 || !saved.membership().equals(metadata.membership())
                 || !saved.contacts().equals(metadata.contacts())
                 || saved.leases().size() != metadata.leases().size()
-                || (env.nowMillis() - triedMillis >= DELIVERY_MILLIS
-                        && !saved.delivered().equals(metadata.delivered()))
                 || (atRest && !saved.confirmed().equals(metadata.confirmed()));
     }
 }

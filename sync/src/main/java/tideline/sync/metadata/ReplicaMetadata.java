@@ -1,14 +1,12 @@
 package tideline.sync.metadata;
 
 import java.util.List;
-import java.util.function.Supplier;
 import tideline.base.bytes.ByteWriter;
 import tideline.base.bytes.FieldReader;
 import tideline.base.bytes.FieldWriter;
 import tideline.base.disk.ChecksummedFile;
 import tideline.base.disk.Disk;
 import tideline.clock.ClockMap;
-import tideline.sync.wire.Listing;
 import tideline.sync.wire.Membership;
 
 /**
@@ -17,7 +15,6 @@ import tideline.sync.wire.Membership;
  *
  * @param contacts the depots of its fleet that have answered at its peers' addresses
  * @param confirmed this replica's own writes that some peer has
- * @param delivered those that a depot has ever confirmed, even if it has lost them since
  * @param doubted this replica's own writes that were confirmed, and that a depot was then found to lack
  * @param confirmer on a depot, a peer that has confirmed all of those, or else empty
  */
@@ -25,7 +22,6 @@ public record ReplicaMetadata(
         Membership membership,
         List<Contact> contacts,
         ClockMap confirmed,
-        ClockMap delivered,
         List<Lease> leases,
         ClockMap doubted,
         String confirmer,
@@ -43,17 +39,15 @@ public record ReplicaMetadata(
         return state.isRestoring();
     }
 
-    static ReplicaMetadata readFrom(FieldReader in, Supplier<List<Listing>> rosterFile) {
-        List<Listing> filed = in.flag(20) ? rosterFile.get() : List.of();
+    static ReplicaMetadata readFrom(FieldReader in) {
         return new ReplicaMetadata(
                 in.value(1, Membership::readFrom),
                 in.values(2, Integer.MAX_VALUE, from -> new Contact(from.string(), from.string())),
                 in.value(3, ClockMap::readFrom),
-                in.optional(8, ClockMap::readFrom).orElse(ClockMap.EMPTY),
                 in.values(4, Integer.MAX_VALUE, from -> new Lease(from.string(), from.varLong())),
                 in.value(5, ClockMap::readFrom),
                 in.string(6),
-                in.value(7, from -> SavedState.readFrom(new FieldReader(from), filed)));
+                in.value(7, from -> SavedState.readFrom(new FieldReader(from))));
     }
 
     /** For a log that starts again with other positions, and may lack what this one had. */
@@ -70,13 +64,7 @@ public record ReplicaMetadata(
         disk.replace(FILE, toBytes());
     }
 
-    /** With the whole roster. */
-    public byte[] toBytes() {
-        return toBytes(state.roster());
-    }
-
-    /** @param unfiled the listings that are not in the {@link RosterFile} */
-    byte[] toBytes(List<Listing> unfiled) {
+    byte[] toBytes() {
         ByteWriter bytes = new ByteWriter().varLong(VERSION);
         new FieldWriter(bytes)
                 .value(1, membership::writeTo)
@@ -88,19 +76,11 @@ public record ReplicaMetadata(
                 .values(4, leases, (lease, to) -> to.string(lease.holder()).varLong(lease.position()))
                 .value(5, doubted::writeTo)
                 .string(6, confirmer)
-                .value(7, to -> state.writeTo(new FieldWriter(to), unfiled))
-                .value(8, delivered::writeTo)
-                .flag(20, unfiled.size() < state.roster().size());
+                .value(7, to -> state.writeTo(new FieldWriter(to)));
         return ChecksummedFile.toBytes(bytes);
     }
 
-    ReplicaMetadata with(Marks marks) {
-        var marked = new ReplicaMetadata(
-                membership, contacts, confirmed, delivered, leases, doubted, confirmer, state.with(marks.ofBacklogs()));
-        return marks.containsAll(Marks.OLD_DISK) ? marked.forNewLog() : marked;
-    }
-
     private ReplicaMetadata doubting(SavedState doubtful) {
-        return new ReplicaMetadata(membership, contacts, confirmed, delivered, List.of(), doubted, confirmer, doubtful);
+        return new ReplicaMetadata(membership, contacts, confirmed, List.of(), doubted, confirmer, doubtful);
     }
 }

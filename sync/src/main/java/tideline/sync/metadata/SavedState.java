@@ -1,11 +1,6 @@
 package tideline.sync.metadata;
 
-import static java.util.stream.Collectors.toMap;
-
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.FieldReader;
@@ -20,7 +15,6 @@ import tideline.sync.wire.Target;
  * All that a replica's state depends on, apart from its links.
  *
  * @param backlogs the targets that depots have announced
- * @param marks those of backlogs that an earlier run could not save
  * @param ownWrites writes of this replica's name that peers hold, and that its disk lacks
  * @param hasUnnamedDepot whether release 0.1.0 had met other depots, whose names it did not save
  */
@@ -30,23 +24,20 @@ public record SavedState(
         List<Listing> roster,
         List<Answer> answers,
         List<Target> backlogs,
-        Marks marks,
         List<Target> ownWrites,
         boolean hasUnnamedDepot) {
     /** For a folder that has no metadata. */
     public static final SavedState BLANK =
-            new SavedState(OwnDisk.UNKNOWN, Losses.NONE, List.of(), List.of(), List.of(), Marks.NONE, List.of(), false);
+            new SavedState(OwnDisk.UNKNOWN, Losses.NONE, List.of(), List.of(), List.of(), List.of(), false);
 
     /**
      * @param entry this replica's in the roster; null if the disk is empty, restored or copied, and so needs a new id
      * @param accusers the certificates of the peers that have shown the disk to be old
      * @param newFleet whether it was given {@code --new-fleet}, and has yet to found one
      * @param restoreId a random name for the present period of restoring, or 0 if that has yet to get one
-     * @param featureLevel a copy of the outbox's, in case that is lost
      */
-    public record OwnDisk(
-            @Nullable Member entry, List<String> accusers, boolean newFleet, long restoreId, int featureLevel) {
-        public static final OwnDisk UNKNOWN = new OwnDisk(null, List.of(), false, 0, 0);
+    public record OwnDisk(@Nullable Member entry, List<String> accusers, boolean newFleet, long restoreId) {
+        public static final OwnDisk UNKNOWN = new OwnDisk(null, List.of(), false, 0);
     }
 
     /**
@@ -70,41 +61,22 @@ public record SavedState(
 
     /** For a disk that was restored or copied. It may be far older than its fleet, so it may no longer found one. */
     SavedState ofUnknownAge() {
-        return new SavedState(OwnDisk.UNKNOWN, losses, roster, List.of(), backlogs, marks, ownWrites, hasUnnamedDepot);
+        return new SavedState(OwnDisk.UNKNOWN, losses, roster, List.of(), backlogs, ownWrites, hasUnnamedDepot);
     }
 
     /** The answers stood for writes that may now be gone. */
     SavedState afterDamage() {
         return new SavedState(
-                new OwnDisk(disk.entry(), disk.accusers(), disk.newFleet(), 0, disk.featureLevel()),
+                new OwnDisk(disk.entry(), disk.accusers(), disk.newFleet(), 0),
                 new Losses(true, losses.forgiven(), losses.doubtedWallMillis()),
                 roster,
                 List.of(),
                 backlogs,
-                marks,
                 ownWrites,
                 hasUnnamedDepot);
     }
 
-    /** For what this state has and the saved one lacks. */
-    Marks marksBeyond(SavedState saved) {
-        return backlogs.stream()
-                .filter(target -> !target.writes().isEmpty() && !saved.backlogs.contains(target))
-                .map(target -> Marks.ofBacklog(target.holder(), saved.listsDepot(target.holder())))
-                .reduce(mayBeOld() && !saved.mayBeOld() ? Marks.OLD_DISK : Marks.NONE, Marks::and);
-    }
-
-    private boolean listsDepot(String name) {
-        return roster.stream()
-                .anyMatch(each ->
-                        each.name().equals(name) && each.disks().stream().anyMatch(Member::isDepot));
-    }
-
-    SavedState with(Marks more) {
-        return new SavedState(disk, losses, roster, answers, backlogs, marks.and(more), ownWrites, hasUnnamedDepot);
-    }
-
-    void writeTo(FieldWriter out, List<Listing> unfiled) {
+    void writeTo(FieldWriter out) {
         out.groups(1, disk.entry() == null ? List.<Member>of() : List.of(disk.entry()), Member::writeTo)
                 .values(2, disk.accusers(), (certificate, to) -> to.string(certificate))
                 .flag(3, disk.newFleet())
@@ -112,31 +84,25 @@ public record SavedState(
                 .flag(5, losses.isDamaged())
                 .value(7, losses.forgiven()::writeTo)
                 .number(8, losses.doubtedWallMillis())
-                .groups(9, unfiled, Listing::writeTo)
+                .groups(9, roster, Listing::writeTo)
                 .values(10, answers, Answer::writeTo)
                 .groups(11, backlogs, (target, to) -> target.writeTo(to, ClockMap.EMPTY))
                 .groups(12, ownWrites, (target, to) -> target.writeTo(to, ClockMap.EMPTY))
-                .flag(13, hasUnnamedDepot)
-                .number(14, marks.bits())
-                .number(15, disk.featureLevel());
+                .flag(13, hasUnnamedDepot);
     }
 
-    static SavedState readFrom(FieldReader in, List<Listing> filed) {
+    static SavedState readFrom(FieldReader in) {
         int any = Integer.MAX_VALUE;
-        Map<String, Listing> roster = Stream.concat(filed.stream(), in.groups(9, any, Listing::readFrom).stream())
-                .collect(toMap(Listing::name, listing -> listing, Listing::merge, TreeMap::new));
         return new SavedState(
                 new OwnDisk(
                         in.groups(1, 1, Member::readFrom).stream().findFirst().orElse(null),
                         in.values(2, any, ByteReader::string),
                         in.flag(3),
-                        in.number(4),
-                        (int) in.numberUpTo(15, Integer.MAX_VALUE)),
+                        in.number(4)),
                 new Losses(in.flag(5), in.value(7, ClockMap::readFrom), in.number(8)),
-                List.copyOf(roster.values()),
+                in.groups(9, any, Listing::readFrom),
                 in.values(10, any, Answer::readFrom),
                 in.groups(11, any, from -> Target.readFrom(from, ClockMap.EMPTY)),
-                new Marks(in.number(14)),
                 in.groups(12, any, from -> Target.readFrom(from, ClockMap.EMPTY)),
                 in.flag(13));
     }

@@ -14,13 +14,22 @@ import tideline.clock.Tag;
 import tideline.record.Key;
 import tideline.record.Op;
 import tideline.record.origin.BlindEdit;
+import tideline.record.origin.BlindRemovals;
+import tideline.record.origin.FormerWrites;
 import tideline.record.origin.OwedRemovals;
+import tideline.sync.commit.Applier;
+import tideline.sync.commit.Confirmations;
+import tideline.sync.commit.GroupCommitter;
 import tideline.sync.commit.OutboxRebuild;
+import tideline.sync.commit.RemoteBatch;
 import tideline.sync.host.Environment;
+import tideline.sync.host.Lane;
+import tideline.sync.wire.ParcelMessage.Unsettled;
 
 /**
  * Release 0.3.0 logged a write that it made after damage at once, and kept an outline of it in a file, so that it could
- * remove the record's old values once they were back. This reads what an upgraded folder is still owed. Blocks.
+ * remove the record's old values once they were back. This makes the removals that an upgraded folder is still owed, and
+ * then deletes those files. On the loop.
  *
  * <pre>
  * blind-ID-0, blind-ID-1   two copies: a frame with the map of the former writes, and then some for each commit
@@ -28,29 +37,37 @@ import tideline.sync.host.Environment;
  */
 public final class OldOutlines {
     private static final String PREFIX = "blind-";
+    private static final int STEP_RECORDS = 1_000;
 
     /** What one record is owed for the outlines that follow one map. */
     public record Owed(ClockMap former, Key key, OwedRemovals removals) {}
 
+    private final Environment env;
+    private final GroupCommitter committer;
+    private final Applier applier;
+    private final Confirmations confirmations;
     private final List<Disk> disks = new ArrayList<>();
+    private final List<Owed> owed;
+    private long removedThrough;
+    private boolean isOver;
+    private boolean isWorking;
 
-    /** Read at the start, since the files in {@code salvage/} go with their logs. */
-    private volatile List<Owed> owed;
-
-    public OldOutlines(Environment env) {
+    /** Blocks on the disk. */
+    public OldOutlines(Environment env, GroupCommitter committer, Applier applier, Confirmations confirmations) {
+        this.applier = applier;
+        this.env = env;
+        this.committer = committer;
+        this.confirmations = confirmations;
         disks.add(env.storage().disk());
         env.storage().salvage().forEach(log -> disks.add(log.disk()));
-        owed = read(
-                disks, env.causalContext(OutboxRebuild.shownIn(env.storage()).union(env.newest())));
-    }
-
-    public List<Owed> owed() {
-        return owed;
-    }
-
-    public void delete() {
-        disks.forEach(disk -> filesOn(disk).forEach(disk::delete));
-        owed = List.of();
+        isOver = disks.stream().allMatch(disk -> filesOn(disk).isEmpty());
+        owed = new ArrayList<>(
+                isOver
+                        ? List.of()
+                        : read(
+                                disks,
+                                env.causalContext(
+                                        OutboxRebuild.shownIn(env.storage()).union(env.newest()))));
     }
 
     /** @param saved the writes that were ever logged. An outline was written before its write, which may have failed. */
@@ -60,11 +77,14 @@ public final class OldOutlines {
             // Adding an edit twice changes nothing, so each copy is simply read as far as it goes.
             for (String file : filesOn(disk)) {
                 if (disk.readIfAble(file) instanceof byte[] bytes
-                        && FramedFile.framesIn(bytes) instanceof List<byte[]> frames
-                        && !frames.isEmpty()) {
+                        && FramedFile.frameAt(bytes, 0) instanceof byte[] head) {
                     var records = byFormer.computeIfAbsent(
-                            ClockMap.readFrom(new ByteReader(frames.getFirst())), _ -> new LinkedHashMap<>());
-                    frames.stream().skip(1).forEach(frame -> readFrame(new ByteReader(frame), saved, records));
+                            ClockMap.readFrom(new ByteReader(head)), _ -> new LinkedHashMap<>());
+                    for (long at = FramedFile.offsetAfter(0, head);
+                            FramedFile.frameAt(bytes, (int) at) instanceof byte[] frame;
+                            at = FramedFile.offsetAfter(at, frame)) {
+                        readFrame(new ByteReader(frame), saved, records);
+                    }
                 }
             }
         }
@@ -72,6 +92,43 @@ public final class OldOutlines {
         byFormer.forEach(
                 (former, records) -> records.forEach((key, removals) -> all.add(new Owed(former, key, removals))));
         return all;
+    }
+
+    /** Whether nothing is owed any more, and readers see that. */
+    public boolean isOver() {
+        return isOver;
+    }
+
+    /** @param areFormerBack whether the former writes are readable, or have been given up */
+    public void advance(boolean areFormerBack) {
+        if (isOver || isWorking || !areFormerBack || !applier.hasApplied(removedThrough)) {
+            return;
+        }
+        isWorking = true;
+        List<Owed> step = List.copyOf(owed.subList(0, Math.min(STEP_RECORDS, owed.size())));
+        if (step.isEmpty()) {
+            Runnable delete = () -> disks.forEach(disk -> filesOn(disk).forEach(disk::delete));
+            env.runRetryable(Lane.UPKEEP, "deleting old outlines", delete, _ -> {
+                isOver = true;
+                env.changed();
+            });
+            return;
+        }
+        var batch = new RemoteBatch(() -> false, List.of(), Unsettled.NONE, false, outcome -> {
+            isWorking = false;
+            if (outcome instanceof RemoteBatch.Logged logged) {
+                confirmations.tookBack(confirmations.ownPartOf(logged.fresh()));
+                owed.subList(0, step.size()).clear();
+                removedThrough = logged.logEnd();
+            }
+        });
+        committer.deliverBlind(batch, (removals, _) -> step.forEach(each -> add(each, removals)));
+    }
+
+    private void add(Owed each, BlindRemovals removals) {
+        boolean choosesShown = env.causalContext(env.store().applied()).covers(each.former)
+                && env.causalContext(each.former).covers(env.store().reclaimed());
+        removals.add(each.key, each.removals, new FormerWrites(env.lineage(), env.name(), each.former), choosesShown);
     }
 
     private static List<String> filesOn(Disk disk) {
@@ -92,7 +149,7 @@ public final class OldOutlines {
         }
     }
 
-    public static BlindEdit readEdit(ByteReader in) {
+    private static BlindEdit readEdit(ByteReader in) {
         return new BlindEdit(
                 List.of(Op.PUT, Op.PATCH, Op.DELETE).get((int) in.upTo(2)),
                 new Key(in.string(), in.string()),

@@ -2,6 +2,7 @@ package tideline.sync.model;
 
 import java.util.List;
 import tideline.record.block.Block;
+import tideline.record.block.Blocks;
 
 /** Totals since the process started. */
 public final class LinkCounters {
@@ -17,12 +18,11 @@ public final class LinkCounters {
     public long leasesBroken;
     public long writesSent;
     public long bytesSent;
-    public long snapshotBytesSent;
     public long highestStampReceived;
 
     /** For remote blocks that have been logged. */
     public void countReceived(List<Block> fresh, long duplicateWrites) {
-        writesReceived += fresh.stream().mapToLong(Block::rowCount).sum();
+        writesReceived += Blocks.writeCount(fresh);
         duplicates += duplicateWrites;
         highestStampReceived = fresh.stream().mapToLong(Block::highestStamp).reduce(highestStampReceived, Math::max);
     }

@@ -2,7 +2,6 @@ package tideline.sync.model;
 
 import org.jspecify.annotations.Nullable;
 import tideline.clock.Verdict;
-import tideline.record.range.RangeSet;
 
 /** Something that an operator would want a line in the log for. */
 public sealed interface ReplicaEvent {
@@ -13,14 +12,10 @@ public sealed interface ReplicaEvent {
     /** The two replicas met, and one would not have the other. */
     record Refused(String peer, String reason) implements ReplicaEvent {}
 
-    record ScopeChanged(RangeSet held) implements ReplicaEvent {}
-
     record FeatureLevelReached(int level) implements ReplicaEvent {}
 
     /** A train has for some time been offering writes of others for which nobody has signed. */
     record WritesUnsigned(String peer) implements ReplicaEvent {}
-
-    record SuspectRemovalsParked(String writer) implements ReplicaEvent {}
 
     /** So many bytes of a message had crossed before a cut, and were not sent again. */
     record PayloadResumed(String peer, int keptBytes) implements ReplicaEvent {}
@@ -66,8 +61,6 @@ public sealed interface ReplicaEvent {
     /** A peer holds other writes under tags that this replica has used. */
     record ForkFound() implements ReplicaEvent {}
 
-    record RecordsRepaired(String peer, int records) implements ReplicaEvent {}
-
     record StateChanged(ReplicaState state) implements ReplicaEvent {}
 
     /** This replica's disk has lost some of its own writes, which a peer still has. */
@@ -96,8 +89,6 @@ public sealed interface ReplicaEvent {
     /** One copy of a file lacked something that the other had. A crash in the middle of a commit does that too. */
     record OutboxMended(String file) implements ReplicaEvent {}
 
-    record FileDamaged(String file) implements ReplicaEvent {}
-
     /** @param rewritten false if there was no room to */
     record LineageDamaged(boolean rewritten) implements ReplicaEvent {}
 
@@ -124,15 +115,10 @@ public sealed interface ReplicaEvent {
                 "link to %s %s is up, at version %d".formatted(role, peer, version);
             case LinkDown(var peer, var reason) -> "link to %s is down: %s".formatted(peer, reason);
             case Refused(var peer, var reason) -> "no link with %s: %s".formatted(peer, reason);
-            case ScopeChanged(var held) ->
-                held.isAll() ? "it now holds every record" : "it now holds [%s]".formatted(held);
             case FeatureLevelReached(var level) -> "the fleet is at feature level " + level;
             case WritesUnsigned(var peer) ->
-                "%s offers writes that nobody has signed for, which are not taken. If it is stolen, revoke it. If it has the only copies, run `tideline accept-loss --trust %s` here"
-                        .formatted(peer, peer);
-            case SuspectRemovalsParked(var writer) ->
-                "writes of %s stay parked, because they remove values that were unknown when they arrived, and it is revoked or those were given up. If it was not stolen, run `tideline accept-loss --trust %s` here"
-                        .formatted(writer, writer);
+                peer
+                        + " offers writes that nobody has signed for, which are not taken. If it is stolen, revoke it. If it has the only copies, run `tideline accept-loss` here";
             case PayloadResumed(var peer, var bytes) ->
                 "resumed a message from %s after %d bytes".formatted(peer, bytes);
             case VerdictGiven(var peer, var verdict) -> "verdict for %s: %s".formatted(peer, explain(verdict));
@@ -157,11 +143,8 @@ public sealed interface ReplicaEvent {
             case Following(var neighbour, var reason) ->
                 "%s: %s".formatted(neighbour == null ? "following no neighbour" : "following " + neighbour, reason);
             case ForkFound() ->
-                "a peer holds other writes under tags that this replica holds, as after a revert of their writer's machine."
-                        + " Both sets of writes are written again under new tags";
-            case RecordsRepaired(var peer, int records) ->
-                "%d records differed from those of %s. What either lacked has been written again"
-                        .formatted(records, peer);
+                "a peer holds other writes under this replica's tags, as after a revert of this machine."
+                        + " It goes on under a new clock, and those writes are written again";
             case StateChanged(var state) -> "state is " + state;
             case OldDisk(var peer) -> "this disk is old: " + peer + " holds writes of this replica's that it lacks";
             case Waiting(var awaited) -> "waiting: " + awaited.message();
@@ -179,8 +162,6 @@ public sealed interface ReplicaEvent {
             case ParcelsRescued(var freed, var reissued, var left) ->
                 "of the parked writes, %d go on without what they followed, %d have lost their tags, and %d of other writers still wait"
                         .formatted(freed, reissued, left);
-            case FileDamaged(var file) ->
-                "the file %s is damaged, and will be mended from a peer; check the disk".formatted(file);
             case OutboxMended(var file) ->
                 "outbox/%s is mended from its other copy; unless the replica has just crashed, check the disk"
                         .formatted(file);

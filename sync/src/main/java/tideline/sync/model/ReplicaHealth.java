@@ -1,6 +1,5 @@
 package tideline.sync.model;
 
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,15 +8,13 @@ import org.jspecify.annotations.Nullable;
  * @param certificateExpirySeconds since 1970, of whichever of its certificates ends first; null if it has none
  * @param diskFull whether it refuses writes for lack of room
  * @param damaged whether its store is damaged, or something damaged is set aside
- * @param scope the ranges that it holds
  */
 public record ReplicaHealth(
         @Nullable Long certificateExpirySeconds,
         long diskUsableBytes,
         long diskTotalBytes,
         boolean diskFull,
-        boolean damaged,
-        List<String> scope) {
+        boolean damaged) {
 
     public boolean isDiskLow() {
         return diskUsableBytes < diskTotalBytes / 10;
@@ -26,18 +23,13 @@ public record ReplicaHealth(
     /** Adds what the replication code knows to what the host does. */
     public ReplicaHealth withFaults(boolean isFull, boolean isDamaged) {
         return new ReplicaHealth(
-                certificateExpirySeconds,
-                diskUsableBytes,
-                diskTotalBytes,
-                diskFull || isFull,
-                damaged || isDamaged,
-                scope);
+                certificateExpirySeconds, diskUsableBytes, diskTotalBytes, diskFull || isFull, damaged || isDamaged);
     }
 
     /** The free space changes with every write, and every depot hears of each change. So it must move by a tenth. */
     public boolean differsNotablyFrom(ReplicaHealth before) {
         var butForRoom = new ReplicaHealth(
-                certificateExpirySeconds, before.diskUsableBytes, before.diskTotalBytes, diskFull, damaged, scope);
+                certificateExpirySeconds, before.diskUsableBytes, before.diskTotalBytes, diskFull, damaged);
         return !butForRoom.equals(before)
                 || isDiskLow() != before.isDiskLow()
                 || Math.abs(diskUsableBytes - before.diskUsableBytes) > before.diskUsableBytes / 10;

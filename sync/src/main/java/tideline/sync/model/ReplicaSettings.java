@@ -1,9 +1,7 @@
 package tideline.sync.model;
 
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import tideline.record.range.RangeSet;
 
 /**
  * Who a replica is.
@@ -16,7 +14,6 @@ import tideline.record.range.RangeSet;
  * @param linkVersion the newest version of the protocol that it offers. The simulator lowers it, to play an old release.
  * @param minPeerVersion a peer that speaks only older versions is sent no writes, though its own are taken
  * @param newFleet whether an operator has said that this depot, if its folder belongs to no fleet yet, may found one
- * @param scope the records that its flags ask it to hold
  */
 public record ReplicaSettings(
         String name,
@@ -30,8 +27,7 @@ public record ReplicaSettings(
         SyncTuning tuning,
         int linkVersion,
         int minPeerVersion,
-        boolean newFleet,
-        RangeSet scope) {
+        boolean newFleet) {
     public static final long NEVER = 0;
 
     /** Among the neighbours, stands for whichever trains are found on the local network. */
@@ -51,8 +47,7 @@ public record ReplicaSettings(
                 SyncTuning.DEFAULT,
                 ProtocolVersions.NEWEST,
                 ProtocolVersions.OLDEST,
-                false,
-                RangeSet.ALL);
+                false);
     }
 
     public boolean hasNeighbours() {
@@ -60,64 +55,114 @@ public record ReplicaSettings(
     }
 
     public ReplicaSettings withNeighbours(List<String> others) {
-        return with(copy -> copy.neighbours = others);
-    }
-
-    public ReplicaSettings withCatchUp(CatchUpMode mode) {
-        return with(copy -> copy.catchUp = mode);
-    }
-
-    public ReplicaSettings withReclaimAfter(long millis) {
-        return with(copy -> copy.reclaimAfterMillis = millis);
-    }
-
-    public ReplicaSettings withTuning(SyncTuning other) {
-        return with(copy -> copy.tuning = other);
-    }
-
-    public ReplicaSettings withLinkVersion(int version) {
-        return with(copy -> copy.linkVersion = version);
-    }
-
-    public ReplicaSettings withMinPeerVersion(int version) {
-        return with(copy -> copy.minPeerVersion = version);
-    }
-
-    public ReplicaSettings withNewFleet(boolean mayFound) {
-        return with(copy -> copy.newFleet = mayFound);
-    }
-
-    public ReplicaSettings withScope(RangeSet ranges) {
-        return with(copy -> copy.scope = ranges);
-    }
-
-    private ReplicaSettings with(Consumer<Copy> change) {
-        var copy = new Copy();
-        change.accept(copy);
         return new ReplicaSettings(
                 name,
                 role,
                 address,
                 peers,
-                copy.neighbours,
+                others,
                 fleet,
-                copy.catchUp,
-                copy.reclaimAfterMillis,
-                copy.tuning,
-                copy.linkVersion,
-                copy.minPeerVersion,
-                copy.newFleet,
-                copy.scope);
+                catchUp,
+                reclaimAfterMillis,
+                tuning,
+                linkVersion,
+                minPeerVersion,
+                newFleet);
     }
 
-    private final class Copy {
-        List<String> neighbours = neighbours();
-        CatchUpMode catchUp = catchUp();
-        long reclaimAfterMillis = reclaimAfterMillis();
-        SyncTuning tuning = tuning();
-        int linkVersion = linkVersion();
-        int minPeerVersion = minPeerVersion();
-        boolean newFleet = newFleet();
-        RangeSet scope = scope();
+    public ReplicaSettings withCatchUp(CatchUpMode mode) {
+        return new ReplicaSettings(
+                name,
+                role,
+                address,
+                peers,
+                neighbours,
+                fleet,
+                mode,
+                reclaimAfterMillis,
+                tuning,
+                linkVersion,
+                minPeerVersion,
+                newFleet);
+    }
+
+    public ReplicaSettings withReclaimAfter(long millis) {
+        return new ReplicaSettings(
+                name,
+                role,
+                address,
+                peers,
+                neighbours,
+                fleet,
+                catchUp,
+                millis,
+                tuning,
+                linkVersion,
+                minPeerVersion,
+                newFleet);
+    }
+
+    public ReplicaSettings withTuning(SyncTuning other) {
+        return new ReplicaSettings(
+                name,
+                role,
+                address,
+                peers,
+                neighbours,
+                fleet,
+                catchUp,
+                reclaimAfterMillis,
+                other,
+                linkVersion,
+                minPeerVersion,
+                newFleet);
+    }
+
+    public ReplicaSettings withLinkVersion(int version) {
+        return new ReplicaSettings(
+                name,
+                role,
+                address,
+                peers,
+                neighbours,
+                fleet,
+                catchUp,
+                reclaimAfterMillis,
+                tuning,
+                version,
+                minPeerVersion,
+                newFleet);
+    }
+
+    public ReplicaSettings withMinPeerVersion(int version) {
+        return new ReplicaSettings(
+                name,
+                role,
+                address,
+                peers,
+                neighbours,
+                fleet,
+                catchUp,
+                reclaimAfterMillis,
+                tuning,
+                linkVersion,
+                version,
+                newFleet);
+    }
+
+    public ReplicaSettings withNewFleet(boolean mayFound) {
+        return new ReplicaSettings(
+                name,
+                role,
+                address,
+                peers,
+                neighbours,
+                fleet,
+                catchUp,
+                reclaimAfterMillis,
+                tuning,
+                linkVersion,
+                minPeerVersion,
+                mayFound);
     }
 }

@@ -8,7 +8,6 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.Verdict;
 import tideline.record.Key;
-import tideline.record.range.RangeSet;
 
 /**
  * A replica's account of itself, for operators.
@@ -20,7 +19,7 @@ import tideline.record.range.RangeSet;
  * @param unsentWrites this replica's writes of which no peer has custody, not counting a train's neighbours
  * @param handedOverAgoMillis all that it held this long ago, whoever made it, is on another depot's disk; or for a fleet's
  *     only depot, on a train's. Null if no such moment is known.
- * @param salvageWaiting whether what was set aside after damage, or after a grant was narrowed, has intact writes that are not back
+ * @param salvageWaiting whether what was set aside after damage has intact writes that are not back
  * @param stampsAheadMillis how far the highest stamp received is ahead of this wall clock: somebody's clock is wrong
  * @param linkVersion the newest version of the protocol that it speaks
  * @param minPeerVersion the oldest that it serves
@@ -51,7 +50,6 @@ public record ReplicaStatus(
         Received received,
         Sent sent,
         LogSize log,
-        Runs runs,
         Reclaiming reclaiming,
         Scrub scrub,
         @Nullable Uplink uplink,
@@ -65,9 +63,6 @@ public record ReplicaStatus(
      * @param compacted those that were taken although a log covered the gap
      */
     public record Received(long deltas, long snapshots, long compacted, long writes, long duplicates, long bytes) {}
-
-    /** The sorted copies of its log, which a depot makes once it has served a scoped train. */
-    public record Runs(long unsealedWrites, long bytes) {}
 
     /** Totals for this process. */
     public record Sent(
@@ -146,7 +141,6 @@ public record ReplicaStatus(
      * @param peerFollows the neighbour that the peer gets its writes from, if it is such a train
      * @param clockSkewMillis how far the peer's wall clock is ahead of this one
      * @param downReason why the last link or attempt ended, if there is no link now
-     * @param scope the records that the peer holds, if it is a scoped train
      */
     public record Link(
             String peer,
@@ -161,12 +155,10 @@ public record ReplicaStatus(
             @Nullable String peerFollows,
             long silentMillis,
             long clockSkewMillis,
-            @Nullable String downReason,
-            @Nullable RangeSet scope) {
+            @Nullable String downReason) {
 
         public static Link down(String peer, @Nullable String reason) {
-            return new Link(
-                    peer, null, false, null, false, null, Incoming.NONE, Outgoing.NONE, 0, null, 0, 0, reason, null);
+            return new Link(peer, null, false, null, false, null, Incoming.NONE, Outgoing.NONE, 0, null, 0, 0, reason);
         }
     }
 

@@ -3,7 +3,6 @@ package tideline.sync.model;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import tideline.clock.CausalContext;
-import tideline.clock.Tag;
 
 /**
  * The clock under which this replica writes. It is <em>spent</em>, and the next commit opens another, once its later
@@ -34,11 +33,6 @@ public final class RunningClock {
 
     public synchronized long id() {
         return id;
-    }
-
-    /** Its tick is 0 before the first write. */
-    public synchronized Tag last() {
-        return new Tag(id, usedTick);
     }
 
     /** Before the writes are logged, since a peer may have them before the commit is over. */

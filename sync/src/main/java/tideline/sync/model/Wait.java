@@ -19,8 +19,7 @@ public record Wait(Reason reason, @Nullable String peer, String message) {
         BACKLOG,
         OWN_WRITES,
         LOST_WRITES,
-        ROLL_CALL,
-        STRANDED;
+        ROLL_CALL;
 
         @Override
         public String toString() {
@@ -50,27 +49,6 @@ public record Wait(Reason reason, @Nullable String peer, String message) {
         return new Wait(Reason.LOST_WRITES, null, "it is applying the writes that it took while it was being refilled");
     }
 
-    public static Wait forWiderScope() {
-        return new Wait(
-                Reason.BACKLOG,
-                null,
-                "it is fetching the ranges that were added to its scope, from a depot that holds all that it has written or shown");
-    }
-
-    public static Wait forStrandedCover() {
-        return new Wait(
-                Reason.STRANDED,
-                null,
-                "it has seen writes that its depot lacks, and a scoped replica cannot give them back, so its own among them stay"
-                        + " unsent. If no depot or full train"
-                        + " that is away or uploading has them, stop this train's clients, export what you need, wait until its status names no uploads, start it on an"
-                        + " empty folder, and run " + ACCEPT_LOSS + " on the depot");
-    }
-
-    public static Wait forStrandedUploads() {
-        return new Wait(Reason.STRANDED, null, "it is still uploading writes, which emptying its folder would destroy");
-    }
-
     public static Wait forAnyDepot() {
         return new Wait(Reason.DEPOT, null, "no depot is answering");
     }
@@ -80,17 +58,13 @@ public record Wait(Reason reason, @Nullable String peer, String message) {
         return new Wait(Reason.BACKLOG, holder, "it is catching up with " + holder);
     }
 
-    /** @param awaitsMembers whether known members have yet to answer, who may bring everything back */
-    public static Wait forLevelReplica(boolean awaitsMembers) {
+    public static Wait forLevelReplica() {
         return new Wait(
                 Reason.SOUND_REPLICA,
                 null,
                 "its disk may lack writes, so it must catch up from a replica that is not restoring. If this is a new"
-                        + " fleet, start one of its depots with --new-fleet. "
-                        + (awaitsMembers
-                                ? "Otherwise bring back the members that it waits for"
-                                : "Only if no sound depot or train is left, linked or away, run " + ACCEPT_LOSS
-                                        + " here"));
+                        + " fleet, start one of its depots with --new-fleet. If no sound replica is left, run "
+                        + ACCEPT_LOSS + " here");
     }
 
     public static Wait forFounding() {
@@ -144,14 +118,19 @@ public record Wait(Reason reason, @Nullable String peer, String message) {
                         .formatted(contact, waysOut(contact)));
     }
 
-    /** @param address of a peer or a neighbour in the settings */
-    public static Wait forAnswerAt(String address) {
+    public static Wait forConnectedDepot() {
         return new Wait(
                 Reason.ROLL_CALL,
-                address,
-                ("an earlier disk of this name may have given writes to a replica at %s, where no member has answered."
-                                + " If that address is wrong or is no longer in use, take it out of the settings and restart, or run %s here")
-                        .formatted(address, ACCEPT_LOSS));
+                null,
+                "an earlier disk of this name may have used a depot that is out of reach, so it needs a depot that is not cut off. To do without, run "
+                        + ACCEPT_LOSS + " here");
+    }
+
+    public static Wait forUploads() {
+        return new Wait(
+                Reason.ROLL_CALL,
+                null,
+                "trains of the previous release are uploading writes that an earlier disk of this name may have held");
     }
 
     public static Wait behindRestoring(String depot) {

@@ -1,23 +1,18 @@
 package tideline.sync.parcel;
 
 import java.util.List;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.clock.TickSet;
 import tideline.log.outbox.Parcel;
 import tideline.record.block.Block;
-import tideline.record.block.Blocks;
 import tideline.sync.commit.Confirmations;
 import tideline.sync.commit.GroupCommitter;
-import tideline.sync.commit.LoggedHistories;
-import tideline.sync.commit.ParcelRemovals;
 import tideline.sync.commit.RemoteBatch;
 import tideline.sync.commit.Removals;
 import tideline.sync.custody.ParkedParcels;
 import tideline.sync.custody.ParkedParcels.Parked;
-import tideline.sync.custody.UnsettledWrites;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
 import tideline.sync.model.ReplicaEvent;
@@ -41,12 +36,7 @@ public final class Admission {
     /** A parcel that the log refuses is never dropped, since a reverted machine refuses its own until it changes clocks. */
     private static final long RETRY_REFUSED_MILLIS = 10_000;
 
-    /** A depot that is short of cores can take seconds to log what one pass has found. */
-    private static final long LONGEST_LOGGING_MILLIS = 10_000;
-
     private static final int READS_IN_A_PASS = 4;
-
-    private record Found(AdmissionPass.Result result, Removals removals) {}
 
     private sealed interface Phase {}
 
@@ -75,28 +65,16 @@ public final class Admission {
     private final GroupCommitter committer;
     private final Confirmations confirmations;
     private final ParkedParcels parked;
-    private final SuspectRemovals suspects;
-    private final OvertakenParcels overtaken;
-    private final LoggedHistories histories;
     private Phase phase = new Waiting(null, Long.MIN_VALUE);
     private long judgedRevision;
     private ClockMap judgedReadable = ClockMap.EMPTY;
     private TickSet blocked = new TickSet();
-
-    /** As {@link #blocked}, but by a pass in which none waited only for the store to show what had just been admitted. */
-    private TickSet stuck = new TickSet();
-
-    private ClockMap lastAdmitted = ClockMap.EMPTY;
-    private long busyUntilMillis = Long.MIN_VALUE;
 
     public Admission(Environment env, GroupCommitter committer, Confirmations confirmations) {
         this.env = env;
         this.committer = committer;
         this.confirmations = confirmations;
         parked = confirmations.parked();
-        suspects = new SuspectRemovals(env);
-        overtaken = new OvertakenParcels(env);
-        histories = new LoggedHistories(env);
     }
 
     /** The parked writes that the last whole pass could not admit, however many others it did. */
@@ -104,21 +82,7 @@ public final class Admission {
         return blocked;
     }
 
-    /** The parked writes that only wait their turn. Every depot that was sent them would do the same work again. */
-    TickSet queued() {
-        boolean isBusy = phase instanceof Reading || env.nowMillis() < busyUntilMillis;
-        return isBusy ? parked.writes().minus(stuck) : new TickSet();
-    }
-
-    /** See {@link SuspectRemovals#release}. */
-    public boolean releaseSuspectRemovals(String train) {
-        return suspects.release(train);
-    }
-
     public void advance() {
-        if (parked.isEmpty() && phase instanceof Waiting) {
-            histories.forget();
-        }
         if (parked.isEmpty() || confirmations.forks().open() != null) {
             return;
         }
@@ -143,40 +107,26 @@ public final class Admission {
         List<Parked> candidates = parked.dueAt(env.nowMillis());
         var pass = new AdmissionPass(
                 env.outbox(),
-                suspects,
-                overtaken,
                 held,
                 readable,
                 (long) READS_IN_A_PASS * env.tuning().readBytes());
-        Supplier<Found> find = () -> {
-            AdmissionPass.Result result = pass.run(candidates);
-            return new Found(
-                    result,
-                    new ParcelRemovals(
-                            env, result.blind().stream().map(Admissible::parcel).toList(), histories));
-        };
-        env.loop().offload(Lane.BULK, find, found -> {
-            AdmissionPass.Result result = found.result;
-            suspects.report();
-            overtaken.copyRivals(confirmations.forks());
+        env.loop().offload(Lane.BULK, () -> pass.run(candidates), result -> {
             if (result.isWhole()) {
                 blocked = writes.minus(held).minus(readable);
             }
             if (result.admissible().isEmpty() && result.blind().isEmpty()) {
-                stuck = readable.covers(lastAdmitted) ? writes : stuck;
                 phase = new Waiting(judged, env.nowMillis() + REST_MILLIS);
                 env.loop().schedule(REST_MILLIS, env::changed);
             } else {
-                log(result.admissible(), result.blind(), found.removals, !result.isWhole());
+                log(result.admissible(), result.blind(), !result.isWhole());
             }
         });
     }
 
-    private void log(List<Admissible> admissible, List<Admissible> blind, Removals removals, boolean hasMore) {
+    private void log(List<Admissible> admissible, List<Admissible> blind, boolean hasMore) {
         var logging = new Logging();
         logging.deliveries = admissible.size() + (blind.isEmpty() ? 0 : 1);
         phase = logging;
-        busyUntilMillis = env.nowMillis() + LONGEST_LOGGING_MILLIS;
         for (Admissible next : admissible) {
             committer.deliver(new RemoteBatch(
                     logging,
@@ -196,7 +146,7 @@ public final class Admission {
                             Unsettled.NONE,
                             false,
                             outcome -> conclude(logging, blind.getFirst(), outcome)),
-                    removals);
+                    Removals.of(parcels, env));
         }
     }
 
@@ -206,14 +156,10 @@ public final class Admission {
         }
         switch (outcome) {
             case RemoteBatch.Logged(List<Block> fresh, long duplicates, long _) -> {
-                lastAdmitted = Blocks.lastTags(fresh);
-                busyUntilMillis = env.nowMillis()
-                        + (logging.deliveries > 0 ? LONGEST_LOGGING_MILLIS : UnsettledWrites.OVERDUE_MILLIS);
                 env.counters().countReceived(fresh, duplicates);
                 confirmations.admitted(confirmations.ownPartOf(fresh));
             }
             case RemoteBatch.Rejected(String reason) -> {
-                busyUntilMillis = Long.MIN_VALUE;
                 if (!logging.hasRefusal) {
                     logging.hasRefusal = true;
                     admitted.parked().putOffUntil(env.nowMillis() + RETRY_REFUSED_MILLIS);

@@ -28,16 +28,13 @@ final class AdmissionPass {
 
     /**
      * @param admissible in the order in which they must be logged
-     * @param blind likewise, with the ordinary parcels that follow them. None of the others needs them, and they need none of the others.
+     * @param blind likewise. None of the others needs them, and they need none of the others.
      * @param isWhole false if the pass stopped before it had looked at them all
      */
     record Result(List<Admissible> admissible, List<Admissible> blind, boolean isWhole) {}
 
     private final Outbox outbox;
-    private final SuspectRemovals suspects;
-    private final OvertakenParcels overtaken;
     private final CausalContext held;
-
     private final List<Admissible> admissible = new ArrayList<>();
 
     /** What the store shows, and the blind parcels so far. Their removals must be able to read all their needs. */
@@ -49,24 +46,14 @@ final class AdmissionPass {
     private long bytesLeft;
 
     /** @param held is added to, as is the next */
-    AdmissionPass(
-            Outbox outbox,
-            SuspectRemovals suspects,
-            OvertakenParcels overtaken,
-            CausalContext held,
-            CausalContext readable,
-            long mostBytes) {
-
+    AdmissionPass(Outbox outbox, CausalContext held, CausalContext readable, long mostBytes) {
         this.readable = readable;
         this.outbox = outbox;
-        this.suspects = suspects;
-        this.overtaken = overtaken;
         this.held = held;
         bytesLeft = mostBytes;
     }
 
     Result run(List<Parked> parked) {
-        overtaken.review(parked, held, this::read);
         List<Parked> left = parked;
         for (int found = -1; found < admissible.size(); ) {
             found = admissible.size();
@@ -91,20 +78,10 @@ final class AdmissionPass {
         if (!(read(parked.position()) instanceof Parcel parcel)) {
             return false;
         }
-        Optional<Tag> lacking = firstLacking(parcel, parcel.isBlind() ? readable : held);
-        boolean followsBlind = !parcel.isBlind() && lacking.isPresent() && mayFollowBlind(parcel);
-        lacking = followsBlind ? Optional.empty() : lacking;
-        boolean goesWithBlind = parcel.isBlind() || followsBlind;
-        CausalContext grown = goesWithBlind ? readable : held;
-        // Also for one that must wait anyway, so that an operator need trust its train only once.
-        if (suspects.holdBack(parcel) && lacking.isEmpty()) {
-            return false;
-        }
-        if (lacking.isEmpty() && overtaken.holdBack(parked, parcel)) {
-            return false;
-        }
+        CausalContext grown = parcel.isBlind() ? readable : held;
+        Optional<Tag> lacking = firstLacking(parcel, grown);
         lacking.ifPresentOrElse(parked::await, () -> {
-            (goesWithBlind ? blind : admissible).add(new Admissible(parked, parcel));
+            (parcel.isBlind() ? blind : admissible).add(new Admissible(parked, parcel));
             blindWrites += parcel.isBlind() ? parcel.writeCount() : 0;
             parcel.blocks().forEach(block -> {
                 grown.add(block.ranges());
@@ -112,11 +89,6 @@ final class AdmissionPass {
             });
         });
         return lacking.isEmpty();
-    }
-
-    /** A scoped train's parcels are blind and ordinary by turns, and each turn would otherwise wait for the store. */
-    private boolean mayFollowBlind(Parcel parcel) {
-        return !blind.isEmpty() && firstLacking(parcel, readable).isEmpty();
     }
 
     private static Optional<Tag> firstLacking(Parcel parcel, CausalContext held) {

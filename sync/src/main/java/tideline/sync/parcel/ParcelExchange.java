@@ -28,7 +28,7 @@ public final class ParcelExchange implements LinkFeature {
         var parking = new Parking(env, confirmations.parked());
         return session -> new ParcelExchange(
                 session,
-                new ParcelSender(env, session, confirmations, admission),
+                new ParcelSender(env, session, confirmations),
                 new ParcelReceiver(env, session, confirmations, parking, admission, unlogged));
     }
 

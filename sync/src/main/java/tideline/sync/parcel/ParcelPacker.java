@@ -24,7 +24,7 @@ import tideline.sync.wire.ParcelMessage;
  *
  * <p>A lone write takes over ten times the bytes of a packed one, so consecutive parcels are joined. That is done only if
  * the later parcel needs nothing but the earlier one and its needs. Otherwise two neighbours, each of which had seen the
- * other's writes, would send parcels that wait for each other. A blind parcel, or one with claimants, goes as it is.
+ * other's writes, would send parcels that wait for each other. A signed or blind parcel always goes as it is.
  */
 final class ParcelPacker {
     /** A few bytes of changes stand for a whole map, so an offer's needs could otherwise fill the receiver's heap. */
@@ -104,7 +104,7 @@ final class ParcelPacker {
         if (parcel.blocks().stream().noneMatch(this::isWanted)) {
             return true;
         }
-        if (parcel.isBlind() || !parcel.claimants().isEmpty()) {
+        if (parcel.isBlind() || parcel.signature().length > 0) {
             return addWhole(parcel);
         }
         ClockMap needs = parcel.needs();
@@ -133,7 +133,7 @@ final class ParcelPacker {
         var held = CausalContext.ofTicks(skipped);
         long missing = block.writeCount() - held.overlap(block.ranges());
         long fitting = Math.max(1, block.writeCount() * bytesLeft / block.bytes().length);
-        boolean isCut = packed.isEmpty() && missing > 2 * fitting && !block.isSealed();
+        boolean isCut = packed.isEmpty() && missing > 2 * fitting;
         ClockMap before = needs.union(skipped);
         for (Block part : Blocks.firstMissing(block, held, isCut ? fitting : missing)) {
             if (!add(part, before)) {

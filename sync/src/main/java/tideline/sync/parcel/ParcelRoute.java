@@ -1,6 +1,5 @@
 package tideline.sync.parcel;
 
-import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.clock.TickSet;
 import tideline.sync.commit.Confirmations;
@@ -12,25 +11,22 @@ import tideline.sync.wire.ParcelMessage.Receipt;
 
 /**
  * Which unsettled writes are offered on one link, and which the peer wants. Parcels follow the streams, so that each
- * crosses a link about once. A healthy depot offers nothing.
+ * crosses a link about once. A depot offers only what is overdue or parked, so a healthy depot offers nothing.
  *
  * <table>
  *   <caption>What is offered</caption>
  *   <tr><th>from<th>to<th>what
  *   <tr><td>a train<td>a peer that it streams with<td>all
  *   <tr><td>a train<td>its depot on standby, or a neighbour that is too far apart for a delta<td>the overdue
- *   <tr><td>a depot<td>a depot that it streams with<td>the overdue, but no parked ones that it is about to admit or that a linked depot gave it, and its own that are parked
- *   <tr><td>a depot<td>a train that is scoped, or that it offers a snapshot<td>the overdue that it has logged
+ *   <tr><td>a depot<td>a depot that it streams with<td>the overdue, and the parked
+ *   <tr><td>a depot<td>a train that it offers a snapshot<td>the overdue that it has logged
  * </table>
  */
-record ParcelRoute(Environment env, Session session, Confirmations confirmations, Admission admission) {
+record ParcelRoute(Environment env, Session session, Confirmations confirmations) {
     /** False if there is certainly nothing to offer. It is asked very often. */
     boolean isOpen() {
         boolean hasRoute = env.isDepot()
-                ? session.isDepot()
-                        ? session.isStreaming()
-                        : (session.outbound().offersSnapshot() || session.link().isScoped())
-                                && session.link().grant().isAll()
+                ? session.isDepot() ? session.isStreaming() : session.outbound().offersSnapshot()
                 : session.isStreaming() || session.isDepot() || !session.allowsDeltas();
         return hasRoute && !confirmations.unsettled().isEmpty();
     }
@@ -42,25 +38,15 @@ record ParcelRoute(Environment env, Session session, Confirmations confirmations
         } else if (!env.isDepot()) {
             return session.isStreaming() ? unsettled.all() : unsettled.overdue();
         } else if (!session.isDepot()) {
-            return unsettled.overdueInLog();
+            return unsettled.overdue().within(env.logged());
         }
-        TickSet parked = confirmations.parked().writes().within(unsettled.all());
-        TickSet writes = unsettled.overdueInLog();
-        // Two depots keep a parcel safe. If each passed it on, every depot would have to admit the whole fleet's, and
-        // none could.
-        writes.add(confirmations
-                .parked()
-                .withoutGivenByDepots(unsettled.overdue().within(parked).minus(admission.queued())));
-        writes.add(parked.within(CausalContext.ofTicks(
-                parked.lastTags().where(last -> env.runningClock().isOfThisRun(last.clock())))));
+        TickSet writes = unsettled.overdue();
+        writes.add(confirmations.parked().writes().within(unsettled.all()));
         return writes;
     }
 
     /** Whether this end wants the logged writes of an offer as parcels too, since no stream will bring them soon. */
     boolean wantsAll(TickSet offered) {
-        if (session.link().isScoped()) {
-            return true;
-        }
         if (!session.isStreaming()) {
             return session.link().isNeighbour();
         }
@@ -76,7 +62,6 @@ record ParcelRoute(Environment env, Session session, Confirmations confirmations
 
     /** A depot takes only another depot's word. */
     void noteSettled(Receipt receipt) {
-        session.noteLoggedByPeer(receipt.settled());
         if (session.isDepot() || (!env.isDepot() && env.settings().peers().isEmpty())) {
             confirmations.settle(env.causalContext(receipt.settled()));
         } else if (!env.isDepot()) {

@@ -1,13 +1,10 @@
 package tideline.sync.parcel;
 
-import java.util.ArrayList;
 import java.util.List;
 import tideline.base.bytes.MalformedException;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.clock.TickSet;
-import tideline.log.outbox.Parcel;
-import tideline.record.block.Block;
 import tideline.sync.commit.Confirmations;
 import tideline.sync.custody.PeerCustody;
 import tideline.sync.custody.UnsettledWrites;
@@ -40,9 +37,6 @@ final class ParcelSender {
 
     /** Offers grow while their receipts come sooner than this, so that no heartbeat waits long behind one. */
     private static final long PROMPT_MILLIS = 500;
-
-    /** In an offer and its receipt. The parcels get at least as much, or those lists would take nearly all of a slow link. */
-    private static final long BYTES_FOR_A_SPAN = 24;
 
     private static final int LEAST_SHARE_OF_A_READ = 64;
 
@@ -88,14 +82,14 @@ final class ParcelSender {
     private long restUntilMillis = Long.MIN_VALUE;
     private long reviewMillis = Long.MIN_VALUE;
 
-    ParcelSender(Environment env, Session session, Confirmations confirmations, Admission admission) {
+    ParcelSender(Environment env, Session session, Confirmations confirmations) {
         this.env = env;
         this.session = session;
         this.confirmations = confirmations;
         peer = session.link();
         unsettled = confirmations.unsettled();
         custody = session.outbound().peerCustody();
-        route = new ParcelRoute(env, session, confirmations, admission);
+        route = new ParcelRoute(env, session, confirmations);
         leastBytes = Math.ceilDiv(env.tuning().readBytes(), LEAST_SHARE_OF_A_READ);
         offerBytes = leastBytes;
     }
@@ -106,9 +100,7 @@ final class ParcelSender {
             reviewMillis = env.nowMillis() + INTERVAL_MILLIS;
             confirmations.noteLoggedByPeerDepot(session.heldByPeer());
         }
-        if (!(phase instanceof Ready)
-                || (offered.isEmpty() && !route.isOpen())
-                || confirmations.holdsBackParcelsFrom(peer)) {
+        if (!(phase instanceof Ready) || (offered.isEmpty() && !route.isOpen()) || confirmations.isChecking(peer)) {
             return;
         }
         boolean isDue = env.nowMillis() >= offerMillis;
@@ -120,7 +112,7 @@ final class ParcelSender {
         seenRevision = revision;
         TickSet writes = route.writesToOffer();
         TickSet wanted = custody.lackingAmong(sendsAll() ? writes : writes.minus(env.logged()));
-        if (!wanted.isEmpty() && hasReceipt && env.nowMillis() >= restUntilMillis && !givesWayToDepots()) {
+        if (!wanted.isEmpty() && hasReceipt && env.nowMillis() >= restUntilMillis) {
             pack(wanted);
         } else if (isDue || !wanted.minus(offered).isEmpty()) {
             offer(writes, List.of(), base);
@@ -151,8 +143,6 @@ final class ParcelSender {
         if (last.hasParcels()) {
             offerBytes = env.nowMillis() - last.atMillis() < PROMPT_MILLIS ? 2 * offerBytes : offerBytes / 2;
         }
-        offerBytes =
-                Math.max(offerBytes, BYTES_FOR_A_SPAN * last.writes().spans().size());
         offerBytes = Math.clamp(offerBytes, leastBytes, Math.max(leastBytes, receipt.creditBytes()));
         TickSet kept = receipt.kept().within(last.writes());
         custody.noteKept(kept);
@@ -162,9 +152,7 @@ final class ParcelSender {
             isAnyPassedOver = false;
             restUntilMillis = env.nowMillis() + INTERVAL_MILLIS;
         }
-        // A scoped train may have been sent only a slice of what it takes to be settled.
-        ClockMap onlyCovered = peer.hasOnlyCover() ? receipt.settled() : ClockMap.EMPTY;
-        confirmations.noteKept(peer, custody.kept().minus(CausalContext.ofTicks(onlyCovered)));
+        confirmations.noteKept(peer, custody.kept());
         route.noteSettled(receipt);
         env.changed();
     }
@@ -174,39 +162,26 @@ final class ParcelSender {
         confirmations.forgetKept(peer);
     }
 
-    /** Once another depot has the writes they are settled, and no train needs their parcels. */
-    private boolean givesWayToDepots() {
-        return !session.isDepot() && session.outbound().isUplinkNeededForDepots();
-    }
-
     private boolean sendsAll() {
-        return wantsAll
-                || unsettled.freed().areHeldBackFrom(peer.name())
-                || session.outbound().offersSnapshot();
+        return wantsAll || session.outbound().offersSnapshot();
     }
 
     private void pack(TickSet wanted) {
         phase = new Packing();
         CausalContext logged = env.logged().copy();
-        long first = Math.max(
-                env.outbox().firstPositionOf(wanted),
-                sendsAll() ? 0 : confirmations.parked().firstPosition());
+        long first = sendsAll() ? 0 : confirmations.parked().firstPosition();
         long from = position >= env.outbox().end() ? first : Math.max(position, first);
-        List<Block> blocks = new ArrayList<>();
-        boolean isForTrain = !session.isDepot();
-        var packer = new ParcelPacker(wanted, base, offerBytes, parcel -> {
-            Parcel signed = isForTrain ? ParcelSeal.sign(parcel, logged, env) : ParcelSeal.carry(parcel, env);
-            blocks.addAll(signed.blocks());
-            return signed;
-        });
+        boolean isSigned = peer.isNeighbour();
+        var packer =
+                new ParcelPacker(wanted, base, offerBytes, parcel -> isSigned ? ParcelSeal.sign(parcel, env) : parcel);
         env.loop()
                 .offload(
                         Lane.LIVE,
                         () -> packer.pack(env.outbox(), from, env.tuning().readBytes()),
-                        packed -> onPacked(packed, blocks, logged, from == first));
+                        packed -> onPacked(packed, logged, from == first));
     }
 
-    private void onPacked(Packed packed, List<Block> blocks, CausalContext logged, boolean readFromFront) {
+    private void onPacked(Packed packed, CausalContext logged, boolean readFromFront) {
         if (phase instanceof Closed) {
             return;
         }
@@ -215,14 +190,13 @@ final class ParcelSender {
         if (!packed.parcels().isEmpty()) {
             // A parked parcel of an earlier run may follow writes of which the peer holds only the tags.
             ClockMap own = confirmations.ownPartOf(packed.writes().lastTags());
-            confirmations.forks().evidence().noteSent(own);
             confirmations.noteSent(
+                    peer,
                     own.where(last -> logged.covers(last) || env.runningClock().isOfThisRun(last.clock())));
             env.counters().writesSent += packed.writes().writeCount();
             TickSet writes = route.writesToOffer();
             writes.add(packed.writes());
             peer.willSendWrites(env.log().extent().end());
-            peer.sealer().introduceSignersOf(blocks);
             offer(writes, packed.parcels(), packed.base());
             lastSent = packed.writes();
             return;

@@ -26,7 +26,6 @@ import tideline.sync.wire.Message.Overdue;
 import tideline.sync.wire.Message.PeerStatus;
 import tideline.sync.wire.Message.UploadsAwaited;
 import tideline.sync.wire.Message.UploadsDelivered;
-import tideline.sync.wire.Target;
 import tideline.sync.wire.UpstreamLag;
 
 /**
@@ -48,8 +47,6 @@ final class PreviousStates implements StateFeature {
     private final StateMemory memory;
     private final PreviousMembers members;
     private final long upMillis;
-
-    /** That of the edition which a depot has made for this run of the peer. */
     private final long sequence;
 
     /** The runs that the peer is waiting for, and since when another run has been seen in each one's place. */
@@ -75,8 +72,9 @@ final class PreviousStates implements StateFeature {
         memory = tracker.memory();
         upMillis = env.nowMillis();
         members.add(session);
-        sequence = memory.roster().listingOf(session.name()).sequence();
-        session.heard().assumeDate(session.link().instance());
+        sequence = Math.max(
+                env.loop().wallMillis(),
+                memory.roster().listingOf(session.name()).sequence());
         reviewUploads();
     }
 
@@ -95,7 +93,6 @@ final class PreviousStates implements StateFeature {
             case LetOff(var run) -> {
                 if (session.isDepot() && toldAwaited.contains(run)) {
                     memory.backlogs().removeIf(target -> target.holder().equals(run.name()));
-                    memory.marked().end(run.name());
                 }
             }
             case Fellows(var names) -> {
@@ -124,12 +121,6 @@ final class PreviousStates implements StateFeature {
 
     @Override
     public void tick() {
-        if (env.isDepot() && session.isDepot() && session.heard().hasDeliveredAny()) {
-            memory.met()
-                    .add(
-                            Target.met(session.name(), sequence, session.link().instance()),
-                            session.heard().aliveMillis());
-        }
         reviewUploads();
         List<Long> answered = awaitsUploads || tracker.withholdsWord() ? List.of() : askings;
         if (!answered.equals(toldAskings)) {
@@ -204,6 +195,17 @@ final class PreviousStates implements StateFeature {
         return isLevel();
     }
 
+    /** Such a peer has no entry of its own, so its targets are dated by this replica's clock. */
+    @Override
+    public long sequence() {
+        return sequence;
+    }
+
+    @Override
+    public boolean isDated() {
+        return false;
+    }
+
     @Override
     public boolean isUploadAwaitedSince(long millis) {
         return PreviousMembers.isUploadingSince(session, env.nowMillis() - millis);
@@ -245,13 +247,11 @@ final class PreviousStates implements StateFeature {
         }
     }
 
-    /** Only the peer may know that a holder has been retired. But it also lets off any holder that it can reach, even through here. */
+    /** Only the peer may know that a holder has been retired. */
     private void tellAwaited() {
-        List<Run> awaited = Stream.concat(
-                        memory.backlogs().all().stream().map(Target::holder), memory.marked().holders().stream())
-                .distinct()
-                .filter(holder -> session.isDepot() && !members.isLinked(holder) && !members.isRelayed(holder))
-                .map(holder -> new Run(holder, Run.ANY))
+        List<Run> awaited = memory.backlogs().all().stream()
+                .filter(target -> session.isDepot() && !members.isLinked(target.holder()))
+                .map(target -> new Run(target.holder(), Run.ANY))
                 .limit(Awaiting.MOST_RUNS)
                 .toList();
         if (!awaited.equals(toldAwaited)) {

@@ -1,7 +1,6 @@
 package tideline.sync.previous;
 
 import tideline.sync.commit.Confirmations;
-import tideline.sync.commit.Forks;
 import tideline.sync.host.Environment;
 import tideline.sync.host.FeatureLevel;
 import tideline.sync.link.LinkFeature;
@@ -9,11 +8,9 @@ import tideline.sync.link.LinkFeatureFactory;
 import tideline.sync.link.StateExchange;
 import tideline.sync.model.ProtocolVersions;
 import tideline.sync.state.ReplicaStateTracker;
-import tideline.sync.trust.LinkSealer;
 import tideline.sync.trust.SignatureExchange;
 import tideline.sync.trust.Trust;
 import tideline.sync.wire.Peer;
-import tideline.sync.wire.Sealer;
 
 /**
  * Lets replicas be upgraded in any order, by speaking link version 6 with those of release 0.3.0.
@@ -48,18 +45,11 @@ public final class PreviousVersion {
 
     /** Such a peer can show no signature. Once the fleet demands them, only a train's own writes are taken from it. */
     public static LinkFeatureFactory signatures(Trust trust) {
-        return either(
-                session -> new SignatureExchange(
-                        trust, session, session.link()::send, new LinkSealer(trust.env(), session)),
-                session -> {
-                    var silent = new SignatureExchange(trust, session, _ -> {}, Sealer.NONE);
-                    silent.onLevel(FeatureLevel.MIXED);
-                    return silent;
-                });
-    }
-
-    public static LinkFeatureFactory forks(LinkFeatureFactory current, Forks forks) {
-        return either(current, session -> new PreviousForks(session.link(), forks));
+        return either(session -> new SignatureExchange(trust, session, session.link()::send), session -> {
+            var silent = new SignatureExchange(trust, session, _ -> {});
+            silent.onLevel(FeatureLevel.MIXED);
+            return silent;
+        });
     }
 
     static boolean isSpokenBy(Peer peer) {

@@ -8,6 +8,7 @@ import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.log.MissingWrites;
 import tideline.log.SalvagedLog;
+import tideline.record.Write;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
 import tideline.sync.host.Storage;
@@ -84,7 +85,10 @@ final class LogRefill {
             if (overlap == block.writeCount()) {
                 blocks.add(block);
             } else if (overlap > 0) {
-                blocks.addAll(Blocks.within(block, stored, storage.lineage()));
+                List<Write> writes = block.writes().stream()
+                        .filter(write -> stored.covers(write.tag()))
+                        .toList();
+                blocks.addAll(Blocks.encode(writes, storage.lineage()));
             }
         }
         return blocks;

@@ -3,9 +3,7 @@ package tideline.sync.refill;
 import tideline.base.disk.Disk;
 import tideline.log.outbox.Outbox;
 import tideline.sync.commit.OutboxRebuild;
-import tideline.sync.commit.OutboxWriter;
 import tideline.sync.host.DiskRoom;
-import tideline.sync.host.FeatureLevel;
 import tideline.sync.host.Storage;
 import tideline.sync.metadata.Memo;
 import tideline.sync.metadata.ReplicaMetadata;
@@ -25,14 +23,12 @@ public final class OutboxLoss {
             return;
         }
         Disk disk = storage.disk();
-        if (Memo.load(disk) instanceof ReplicaMetadata saved) {
-            FeatureLevel.recall(outbox, saved.state().disk().featureLevel());
-            if (!logsNameEveryWrite(storage)
-                    && !DiskRoom.suffices(() -> saved.forNewLog().save(disk))) {
-                // A replica that has no metadata is taken for old too.
-                disk.delete(ReplicaMetadata.FILE);
-                disk.syncFolder();
-            }
+        if (!storage.salvage().stream().allMatch(log -> log.isAbandoned() || log.isAccountedFor())
+                && Memo.load(disk) instanceof ReplicaMetadata saved
+                && !DiskRoom.suffices(() -> saved.forNewLog().save(disk))) {
+            // A replica that has no metadata is taken for old too.
+            disk.delete(ReplicaMetadata.FILE);
+            disk.syncFolder();
         }
         if (!outbox.losses().isEmpty()) {
             outbox.root()
@@ -40,15 +36,5 @@ public final class OutboxLoss {
                             OutboxRebuild.KEY,
                             OutboxRebuild.of(storage, settings.name()).toBytes());
         }
-    }
-
-    private static boolean logsNameEveryWrite(Storage storage) {
-        return !hasParked(storage.disk())
-                && storage.salvage().stream()
-                        .allMatch(log -> log.isAbandoned() || (log.isAccountedFor() && !hasParked(log.disk())));
-    }
-
-    private static boolean hasParked(Disk log) {
-        return log.list().contains(OutboxWriter.PARKING_MARK);
     }
 }

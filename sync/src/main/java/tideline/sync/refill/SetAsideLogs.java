@@ -29,12 +29,10 @@ public final class SetAsideLogs {
 
     /**
      * @param hasWaiting whether intact writes there are not back
-     * @param mayGive likewise, of the logs that have not been given up
      * @param hasUnprinted likewise, of those that neither the outbox nor an operator has
      * @param nextToGiveWay for each log that could make room, the writes that a peer must have first
      */
-    private record Survey(
-            boolean hasWaiting, boolean mayGive, boolean hasUnprinted, boolean isSpent, List<ClockMap> nextToGiveWay) {}
+    private record Survey(boolean hasWaiting, boolean hasUnprinted, boolean isSpent, List<ClockMap> nextToGiveWay) {}
 
     private record Round(List<Block> blocks, Survey survey) {}
 
@@ -66,10 +64,6 @@ public final class SetAsideLogs {
 
     public boolean holdWaitingWrites() {
         return survey.hasWaiting;
-    }
-
-    public boolean mayYetGiveWrites() {
-        return survey.mayGive;
     }
 
     public boolean holdUnprintedWrites() {
@@ -144,7 +138,6 @@ public final class SetAsideLogs {
     private Survey survey(CausalContext held, TickSet parked) {
         return new Survey(
                 logs.stream().anyMatch(log -> log.hasUnplaced(held)),
-                logs.stream().anyMatch(log -> !log.isAbandoned() && log.hasUnplaced(held)),
                 logs.stream().anyMatch(log -> !log.isAbandoned() && !log.wasPrinted() && log.hasUnplaced(held, parked)),
                 logs.stream().allMatch(SalvagedLog::isSpent),
                 logs.stream().flatMap(log -> log.nextToGiveWay().stream()).toList());

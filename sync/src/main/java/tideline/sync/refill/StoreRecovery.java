@@ -88,7 +88,9 @@ public final class StoreRecovery {
 
     private static ClockMap unlogged(Storage storage) {
         CausalContext logged = logged(storage);
-        return storage.store().applied().where(head -> !logged.covers(head));
+        return ClockMap.of(storage.store().applied().heads().stream()
+                .filter(head -> !logged.covers(head))
+                .toList());
     }
 
     private static void raise(Storage storage, ClockMap map) {
@@ -118,7 +120,7 @@ public final class StoreRecovery {
                 batch.addAll(held.overlap(block.ranges()) == 0 ? List.of(block) : Blocks.without(List.of(block), held));
                 batchBytes += block.rawBytes();
                 held.add(block.ranges());
-                if (batchBytes >= store.batchLimitBytes() && !block.isContinued()) {
+                if (batchBytes >= store.batchLimitBytes()) {
                     store.replay(List.copyOf(batch));
                     batch.clear();
                     batchBytes = 0;

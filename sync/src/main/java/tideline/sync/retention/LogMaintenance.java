@@ -1,7 +1,6 @@
 package tideline.sync.retention;
 
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import tideline.clock.ClockMap;
 import tideline.log.Log;
 import tideline.log.LogRead;
@@ -11,10 +10,9 @@ import tideline.sync.commit.Confirmations;
 import tideline.sync.host.DiskRoom;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
-import tideline.sync.host.Scopes;
 import tideline.sync.model.ReplicaEvent;
 
-/** Keeps the log in bounds: truncates it, flushes the store for that, repacks and mends it, and seals its runs. */
+/** Keeps the log in bounds: truncates it, flushes the store so that it may be truncated, repacks and mends it. */
 public final class LogMaintenance {
     private static final long READ_AGAIN_MILLIS = 60_000;
 
@@ -30,8 +28,7 @@ public final class LogMaintenance {
     private final Environment env;
     private final LogLeases leases;
     private final Confirmations confirmations;
-    private final Predicate<ClockMap> canProve;
-    private boolean hasPeerDepots;
+    private boolean hasFellowDepots;
 
     /** The log is to be cut through this position, however young it is, or -1. */
     private long cutThrough = -1;
@@ -40,18 +37,14 @@ public final class LogMaintenance {
     private boolean flushWanted;
     private boolean maintaining;
     private boolean working;
-    private boolean sealing;
     private long readAgainMillis;
     private long fullSinceMillis;
     private long fullUntilMillis = Long.MIN_VALUE;
 
-    /** @param canProve whether a depot would take some writes back once they have left the log */
-    public LogMaintenance(
-            Environment env, LogLeases leases, Confirmations confirmations, Predicate<ClockMap> canProve) {
+    public LogMaintenance(Environment env, LogLeases leases, Confirmations confirmations) {
         this.env = env;
         this.leases = leases;
         this.confirmations = confirmations;
-        this.canProve = canProve;
         this.readAgainMillis = env.nowMillis() + READ_AGAIN_MILLIS;
     }
 
@@ -59,8 +52,8 @@ public final class LogMaintenance {
      * What no other depot has is kept for twice the retention, if there is room. When it is gone, one depot's outage
      * ends in a snapshot for every other depot, and then for all their trains.
      */
-    public void expectPeerDepots(boolean expected) {
-        hasPeerDepots = expected;
+    public void expectFellowDepots(boolean expected) {
+        hasFellowDepots = expected;
     }
 
     /** Treats all that was logged before the first call as past its retention. Returns whether that has left the log. */
@@ -72,9 +65,9 @@ public final class LogMaintenance {
         return env.log().extent().start() >= cutThrough;
     }
 
-    /** Whether it has runs or segments that it will give up, or is giving up, if the disk stays full. */
+    /** Whether it has segments that it will give up, or is giving up, if the disk stays full. */
     public boolean canGiveWay() {
-        return env.runs().sizeBytes() > 0 || env.log().hasSpareSegments(this::mayEverDrop);
+        return env.log().hasSpareSegments(this::mayEverDrop);
     }
 
     /** @param holdsSnapshots whether those that are kept for peers have yet to be deleted */
@@ -87,7 +80,7 @@ public final class LogMaintenance {
         long retentionMillis = log.limits().retentionMillis();
         long cutMillis = wallMillis + (log.extent().start() < cutThrough ? retentionMillis : 0);
         log.truncate(cutMillis, new Retention(this::mayEverDrop, this::mayDropByAge, leasedFrom, diskIsFull));
-        if (hasPeerDepots) {
+        if (hasFellowDepots) {
             long retentionAgoMillis = wallMillis - retentionMillis;
             log.truncate(retentionAgoMillis, new Retention(this::mayEverDrop, _ -> true, leasedFrom, false));
         }
@@ -103,7 +96,6 @@ public final class LogMaintenance {
             env.loop().offload(Lane.UPKEEP, log::readRefusedAgain);
         }
         work();
-        sealRuns(needsRoom);
     }
 
     /**
@@ -156,9 +148,9 @@ public final class LogMaintenance {
     }
 
     private boolean mayDropByAge(ClockMap segmentEnd) {
-        return hasPeerDepots
+        return hasFellowDepots
                 ? env.causalContext(confirmations.heldByDepots()).covers(segmentEnd)
-                : confirmations.isBeyondDoubt(segmentEnd) && canProve.test(segmentEnd);
+                : confirmations.isBeyondDoubt(segmentEnd);
     }
 
     private void work() {
@@ -175,22 +167,7 @@ public final class LogMaintenance {
         }
     }
 
-    /** One file for each tick is several times what a depot needs. */
-    private void sealRuns(boolean needsRoom) {
-        if (!sealing && env.isDepot() && env.runs().needsMaintenance()) {
-            sealing = true;
-            env.offloadOptional(Lane.BULK, "sealing runs", () -> env.runs().maintain(needsRoom), _ -> sealing = false);
-        }
-    }
-
     private void repack() {
-        // A lost outbox could not be made again from unsent writes that had been joined with sparse blocks.
-        if (Scopes.isScoped(env)
-                && !confirmations.isSafe(
-                        env.log().checkpointBefore(env.log().extent().end()).held())) {
-            working = false;
-            return;
-        }
         int blockWrites = env.isDepot() ? DEPOT_BLOCK_WRITES : TRAIN_BLOCK_WRITES;
         env.loop().offload(Lane.UPKEEP, () -> env.log().repack(blockWrites), more -> {
             working = false;

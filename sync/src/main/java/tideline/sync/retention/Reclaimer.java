@@ -98,12 +98,12 @@ public final class Reclaimer {
     }
 
     /**
-     * Gives a peer depot the holds that are news to it, since the transfer may go on there.
+     * Gives a fellow the holds that are news to it, since the transfer may go on there.
      *
      * @param told what the last call for that link returned, or 0
      */
-    public long passHoldsOn(long told, Consumer<HoldReclaiming> peerDepot) {
-        checkpoints.holds().since(told, runningMillis(), afterMillis).forEach(peerDepot);
+    public long passHoldsOn(long told, Consumer<HoldReclaiming> fellow) {
+        checkpoints.holds().since(told, runningMillis(), afterMillis).forEach(fellow);
         return checkpoints.holds().revision();
     }
 

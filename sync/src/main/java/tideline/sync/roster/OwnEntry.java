@@ -9,10 +9,8 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import tideline.base.Invariant;
 import tideline.sync.host.Environment;
-import tideline.sync.wire.DialledAddress;
 import tideline.sync.wire.Listing;
 import tideline.sync.wire.Member;
-import tideline.sync.wire.SignatureBytes;
 
 /**
  * This replica's own entry in the roster, and the stage that its disk has reached.
@@ -24,7 +22,6 @@ import tideline.sync.wire.SignatureBytes;
  * CALLING          LEVEL_CALLING    it becomes level
  * LEVEL_CALLING    RESTORED         it holds every answer, or the name's earlier disks are retired
  * JOINING          CALLING          the name turns out to have had another disk; this takes a new disk id
- * JOINING          LEVEL_CALLING    it becomes level, and a peer has met an earlier disk that the roster lacks; likewise
  * RESTORED         CALLING          the disk proves to be old; this takes a new disk id
  * any              RESTORED         an operator accepts the loss, or all who called the disk old are revoked
  * </pre>
@@ -43,22 +40,14 @@ public final class OwnEntry {
     private final Roster roster;
     private final long run;
     private final NavigableSet<String> contacts = new TreeSet<>();
-    private final OwnAddresses addresses;
 
-    /** The certificates of the peers that have shown this disk to be old. Empty if the call has another cause. */
+    /** The certificates of the peers that have shown a restored disk to be old. Empty if the call has another cause. */
     private final NavigableSet<String> accusers = new TreeSet<>();
 
     // Two live copies of one replica would outbid each other for ever, so each rival is outbid only once in a run.
     private final Set<Long> outbidDisks = new HashSet<>();
     private final Set<Long> outbidRuns = new HashSet<>();
     private boolean hasCalled;
-    private boolean hasOutbidOwnDisk;
-
-    /** The id that this very disk had before it learnt that its name is known. That is no lost disk to ask about. */
-    private final Set<Long> joinedAs = new HashSet<>();
-
-    /** The peers that this disk has linked with while joining. Null if it has run before, and may have met others. */
-    private final @Nullable Set<String> metWhileJoining;
 
     private boolean hasHeardFromPeers;
 
@@ -77,8 +66,6 @@ public final class OwnEntry {
         this.env = env;
         this.roster = roster;
         this.run = env.isDepot() ? run : 0;
-        addresses = new OwnAddresses(env.settings());
-        metWhileJoining = saved == null ? new HashSet<>() : null;
         disk = saved == null || saved.isStandIn() ? env.host().random().nextLong() : saved.disk();
         if (saved != null) {
             stage = saved.isCalling()
@@ -89,18 +76,10 @@ public final class OwnEntry {
             certificate = saved.certificate();
             featureLevel = saved.featureLevel();
             contacts.addAll(env.isDepot() ? List.of() : saved.contacts());
-            addresses.recall(saved);
             accusers.addAll(savedAccusers);
         }
         entry = describe(saved == null ? 0 : saved.sequence());
         review();
-        // The replica may have got its first certificate, or one from a new authority.
-        publish(roster.listingOf(env.name()).disk(disk).stream()
-                .anyMatch(listed -> !roster.signatures().isGenuine(env.name(), listed)));
-    }
-
-    public OwnAddresses addresses() {
-        return addresses;
     }
 
     /** As it was last published. */
@@ -132,14 +111,12 @@ public final class OwnEntry {
     /** Reacts to what the roster now says of this name. */
     public void review() {
         boolean hasRival = rivals().stream().anyMatch(rival -> !isRestored() || rival.generation() >= generation);
-        if (sharesDiskId() || (hasRival && (stage == Stage.JOINING || (isRestored() && !hasCalled)))) {
+        if (hasRival && (stage == Stage.JOINING || (isRestored() && !hasCalled))) {
             openCall();
         } else if (stage == Stage.LEVEL_CALLING && !hasRival) {
             stage = Stage.RESTORED;
         }
-        if (isCalling()
-                && !accusers.isEmpty()
-                && accusers.stream().allMatch(env.host().revocations()::isRevoked)) {
+        if (!accusers.isEmpty() && accusers.stream().allMatch(env.host().revocations()::isRevoked)) {
             stage = Stage.RESTORED;
         }
         publish(false);
@@ -148,10 +125,6 @@ public final class OwnEntry {
     public void becomeLevel() {
         Invariant.require(!isLevel(), "a disk that is %s becomes level", stage);
         stage = isCalling() ? Stage.LEVEL_CALLING : Stage.RESTORED;
-        if (isRestored() && !followsRetirement() && (!accusers.isEmpty() || isContactOfStranger())) {
-            openCall();
-            stage = Stage.LEVEL_CALLING;
-        }
         review();
     }
 
@@ -160,13 +133,10 @@ public final class OwnEntry {
         publish(false);
     }
 
-    /**
-     * A peer with this certificate has shown that the name has made writes which this disk lacks. A disk that is joining acts
-     * on that once it is level, since the roster may yet say that its name was retired.
-     */
+    /** A peer with this certificate has shown that the name has made writes which this disk lacks. */
     public void proveOld(String accuser) {
-        boolean restsOnAccusers = !isCalling() || !accusers.isEmpty();
-        if (isRestored()) {
+        boolean restsOnAccusers = isRestored() || !accusers.isEmpty();
+        if (!isCalling()) {
             openCall();
         }
         if (restsOnAccusers && accusers.size() < MOST_ACCUSERS) {
@@ -209,42 +179,16 @@ public final class OwnEntry {
         publish(isNews);
     }
 
-    /** Trains that find each other on the local network ask each other anyway. Listing them would change the roster all day. */
     public void addContact(String name) {
-        if (metWhileJoining != null && stage == Stage.JOINING) {
-            metWhileJoining.add(name);
-        }
-        boolean isImplied = roster.reachOf(env.name()).usesLocalNetwork()
-                && roster.reachOf(name).usesLocalNetwork();
-        if (!env.isDepot() && !isImplied && contacts.size() < Member.MOST_CONTACTS && contacts.add(name)) {
+        if (!env.isDepot() && contacts.size() < Member.MOST_CONTACTS && contacts.add(name)) {
             publish(true);
         }
     }
 
-    /** Ignores any address that is not in the settings. */
-    public void noteAnswers(Collection<DialledAddress> answered) {
-        boolean isNews = false;
-        for (DialledAddress each : answered) {
-            isNews |= addresses.noteAnswer(each);
-        }
-        if (isNews) {
+    public void dropContacts(Collection<String> names) {
+        if (contacts.removeAll(names)) {
             publish(true);
         }
-    }
-
-    public void drop(Collection<String> names, Collection<DialledAddress> unlisted) {
-        boolean hadContact = contacts.removeAll(names);
-        publish(addresses.drop(unlisted) || hadContact);
-    }
-
-    /** Whether some train has linked with a depot of this name, but not with this disk. */
-    private boolean isContactOfStranger() {
-        return env.isDepot()
-                && metWhileJoining instanceof Set<String> met
-                && roster.members().stream()
-                        .filter(member -> !met.contains(member.name()))
-                        .flatMap(member -> member.current().stream())
-                        .anyMatch(each -> !each.isStandIn() && each.contacts().contains(env.name()));
     }
 
     /** The name's other disks, unless they are retired. */
@@ -252,29 +196,11 @@ public final class OwnEntry {
         Listing listing = roster.listingOf(env.name());
         return listing.disks().stream()
                 .filter(other -> other.disk() != disk && !listing.isRetired(other))
-                .filter(other -> other.isLevel() || !joinedAs.contains(other.disk()))
                 .toList();
-    }
-
-    /** A later edition of this disk at another stage may be from before a crash. A second one comes from a live copy. */
-    private boolean sharesDiskId() {
-        boolean isOutbid = !isRestored()
-                && roster.listingOf(env.name()).disk(disk).orElse(null) instanceof Member listed
-                && listed.sequence() > entry.sequence()
-                && (listed.isLevel() != isLevel() || listed.isCalling() != isCalling());
-        boolean isRepeated = isOutbid && hasOutbidOwnDisk;
-        hasOutbidOwnDisk ^= isOutbid;
-        return isRepeated;
     }
 
     /** Answers that were given before now say nothing of what this disk lacks, so the call needs a new id. */
     private void openCall() {
-        if (stage == Stage.JOINING && !rivals().isEmpty()) {
-            joinedAs.add(disk);
-        }
-        if (stage == Stage.JOINING) {
-            accusers.clear();
-        }
         disk = env.host().random().nextLong();
         stage = Stage.CALLING;
         hasCalled = true;
@@ -298,16 +224,11 @@ public final class OwnEntry {
             listed.contacts().stream()
                     .limit(Member.MOST_CONTACTS - contacts.size())
                     .forEach(contacts::add);
-            addresses.recall(listed);
         }
-        boolean hasLearnt = false;
-        for (Member each : listing.disks()) {
-            hasLearnt |= addresses.learnNamesFrom(each);
-        }
-        if (isChanged || hasLearnt || listed == null || listing.isRetired(listed) || !says(listed)) {
+        if (isChanged || listed == null || listing.isRetired(listed) || !says(listed)) {
             long earlier = Math.max(entry.sequence(), listing.sequence());
             entry = describe(0).after(Math.max(earlier, env.loop().wallMillis()));
-            roster.publish(env.name(), entry);
+            roster.merge(Listing.of(env.name(), entry));
             env.changed();
         } else {
             entry = describe(listed.sequence());
@@ -320,12 +241,7 @@ public final class OwnEntry {
                 && listed.generation() >= generation
                 && listed.isLevel() == isLevel()
                 && listed.isCalling() == isCalling()
-                && listed.contacts().containsAll(contacts)
-                && (env.isDepot() || (addresses.areAllIn(listed) && (listed.listsNoDepot() || !listsNoDepot())));
-    }
-
-    private boolean listsNoDepot() {
-        return !env.isDepot() && env.settings().peers().isEmpty();
+                && listed.contacts().containsAll(contacts);
     }
 
     private Member describe(long sequence) {
@@ -338,11 +254,8 @@ public final class OwnEntry {
                 isLevel(),
                 isCalling(),
                 env.isDepot() && !isLevel() && !hasHeardFromPeers,
-                listsNoDepot(),
                 featureLevel,
                 certificate,
-                List.copyOf(contacts),
-                addresses.all(),
-                SignatureBytes.NONE);
+                List.copyOf(contacts));
     }
 }

@@ -15,7 +15,7 @@ public final class PeerDepots {
     private boolean hasUnnamed;
     private List<String> names = List.of();
     private long revisionSeen;
-    private Set<String> linked = Set.of();
+    private List<String> linked = List.of();
     private List<String> heard = List.of();
     private Set<String> reported = Set.of();
 
@@ -47,13 +47,11 @@ public final class PeerDepots {
         return heard;
     }
 
-    /** Those to which a chain of links leads. */
-    public List<String> inReach() {
-        return names().stream().filter(this::isInReach).toList();
-    }
-
+    /** Those to which no chain of links leads. */
     public List<String> outOfReach() {
-        return names().stream().filter(name -> !isInReach(name)).toList();
+        return names().stream()
+                .filter(name -> !linked.contains(name) && !(isAnyLinked() && reported.contains(name)))
+                .toList();
     }
 
     public boolean areAllInReach() {
@@ -61,7 +59,7 @@ public final class PeerDepots {
     }
 
     public void noteLinks(List<String> nowLinked, List<String> nowHeard) {
-        linked = Set.copyOf(nowLinked);
+        linked = nowLinked;
         heard = nowHeard.equals(heard) ? heard : nowHeard;
     }
 
@@ -88,10 +86,6 @@ public final class PeerDepots {
     public void forgetUnnamed() {
         hasUnnamed = false;
         refresh();
-    }
-
-    private boolean isInReach(String name) {
-        return linked.contains(name) || (isAnyLinked() && reported.contains(name));
     }
 
     private void refresh() {

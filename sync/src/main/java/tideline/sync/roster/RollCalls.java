@@ -1,10 +1,8 @@
 package tideline.sync.roster;
 
-import static java.util.stream.Collectors.toSet;
-
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -27,27 +25,23 @@ import tideline.sync.wire.StateMessage.Answers;
 /**
  * The answers that this replica has to the fleet's open roll calls, its own and others'.
  *
- * <p>A member that has lost its disk may have given writes to any member in its {@link Reach}, so it asks them all. If one of
- * those is calling too, it may have lost the writes in turn, so those that it asks must have answered it.
+ * <p>A member that has lost its disk may have given writes to any of its contacts, so it asks them all. A depot's contacts
+ * are the other depots and the trains that list it. A train's are those that its entries list. If a contact is calling
+ * too, it may have lost those writes in turn, so its own contacts must have answered it.
  */
 public final class RollCalls {
     /** Each waiting offer has a map of the whole fleet. This comes to some 30 MB. */
     private static final long MOST_OFFERED_HEADS = 2_000_000;
 
-    private static final int MOST_OFFERS_A_RUN = 4;
-    private static final int MOST_OFFERS_A_PEER = 2 * MOST_OFFERS_A_RUN;
+    private static final int MOST_OFFERS_A_PEER = 4;
 
     /** Answers that are taken once these writes are readable. An offer outlives its link, as the writes may. */
     private static final class Offer {
-        final long run;
         final Set<Answer> answers;
-
         final ClockMap writes;
         int firstUnreadable;
 
-        Offer(long run, List<Answer> answers, ClockMap writes) {
-            this.run = run;
-
+        Offer(List<Answer> answers, ClockMap writes) {
             this.answers = new LinkedHashSet<>(answers);
             this.writes = writes;
         }
@@ -64,14 +58,7 @@ public final class RollCalls {
     /** By peer. The peer that first made one comes first. */
     private final Map<String, Deque<Offer>> offers = new LinkedHashMap<>();
 
-    private final CarriedAnswers carried = new CarriedAnswers();
     private long revision;
-
-    // What follows from one revision of the roster, which each link would otherwise work out again for each answer.
-    private long rosterSeen = -1;
-    private Set<Long> openCalls = Set.of();
-    private Set<Long> callsWithoutDepot = Set.of();
-    private final Map<String, List<String>> askedByCaller = new HashMap<>();
 
     public RollCalls(Roster roster, TrackedMap readable, List<Answer> saved) {
         this.roster = roster;
@@ -95,40 +82,17 @@ public final class RollCalls {
         }
     }
 
-    public CarriedAnswers carried() {
-        return carried;
-    }
-
-    public boolean isForTrainWithoutDepot(Answer answer) {
-        refresh();
-        return callsWithoutDepot.contains(answer.call());
-    }
-
-    /**
-     * @param run the peer's process, since clones share a name
-     * @param isVouchedFor whether the peer may speak for all who answer. Otherwise the signature decides.
-     * @param carries whether this is a train that others may need to pass the answers on
-     */
-    public void offer(String peer, long run, Answers offered, boolean isVouchedFor, boolean carries) {
+    public void offer(String peer, Answers offered) {
         Set<Long> open = openCalls();
-        List<Answer> genuine = (isVouchedFor
-                        ? offered.answers()
-                        : roster.signatures().genuineAmong(offered))
-                .stream().filter(answer -> open.contains(answer.call())).toList();
-        if (carries && genuine.stream().anyMatch(this::needsCarrier)) {
-            carried.add(offered);
-        }
-        List<Answer> fresh =
-                genuine.stream().filter(answer -> !taken.contains(answer)).toList();
-        var offer = new Offer(run, fresh, offered.writes());
+        List<Answer> fresh = offered.answers().stream()
+                .filter(answer -> open.contains(answer.call()) && !taken.contains(answer))
+                .toList();
+        var offer = new Offer(fresh, offered.writes());
         if (!fresh.isEmpty() && !takeIfHeld(offer)) {
             Deque<Offer> waiting = offers.computeIfAbsent(peer, _ -> new ArrayDeque<>());
-            List<Offer> ofRun = waiting.stream().filter(each -> each.run == run).toList();
-            if (ofRun.size() == MOST_OFFERS_A_RUN || waiting.size() == MOST_OFFERS_A_PEER) {
-                // A run's later map covers its earlier ones.
-                Offer covered = ofRun.isEmpty() ? waiting.getLast() : ofRun.getLast();
-                waiting.remove(covered);
-                covered.answers.stream()
+            if (waiting.size() == MOST_OFFERS_A_PEER) {
+                // A peer's later map covers its earlier ones.
+                waiting.removeLast().answers.stream()
                         .limit(Answers.MOST_ANSWERS - fresh.size())
                         .forEach(offer.answers::add);
             }
@@ -136,14 +100,15 @@ public final class RollCalls {
         }
     }
 
-    /** This member's answer to each open call that asks it. A disk that is joining has none, since it may yet learn of an earlier one. */
-    public List<Answer> answersOf(String name, Member self) {
-        Reach own = roster.reachOf(name);
-        return roster.calling().stream()
-                .filter(caller -> (self.isLevel() || self.isCalling()) && own.mayHaveMet(roster.reachOf(caller.name())))
-                .flatMap(RollCalls::callsOf)
-                .map(call -> new Answer(call, name, self.disk(), !self.isCalling()))
-                .toList();
+    /** Answers each open call that asks this member. A disk that is joining does not, since it may yet learn of an earlier one. */
+    public void answerAs(String name, Member self) {
+        for (Listing caller : roster.calling()) {
+            if ((self.isLevel() || self.isCalling())
+                    && !caller.name().equals(name)
+                    && isAsked(caller, roster.listingOf(name))) {
+                callsOf(caller).forEach(call -> take(new Answer(call, self.disk(), !self.isCalling())));
+            }
+        }
     }
 
     /** Takes the offers whose writes have come, and forgets the calls that have closed. */
@@ -151,7 +116,6 @@ public final class RollCalls {
         Set<Long> open = openCalls();
         numbered.values().removeIf(answer -> !open.contains(answer.call()));
         taken.removeIf(answer -> !open.contains(answer.call()));
-        carried.retainFor(open);
         long heads = 0;
         for (Deque<Offer> waiting : offers.values()) {
             waiting.forEach(
@@ -173,56 +137,48 @@ public final class RollCalls {
     /** The members whose answers a call still lacks, sorted. */
     public SortedSet<String> unanswered(String name, long call) {
         SortedSet<String> missing = new TreeSet<>();
-        collectUnanswered(name, name, call, new HashSet<>(), missing);
+        collectUnanswered(name, name, call, new HashSet<>(Set.of(call)), missing);
         return missing;
     }
 
-    /**
-     * The members that a name's call asks. A contact that has no entry yet is asked too, since only its news is missing. A depot
-     * asks any member's contact of that kind, which may be a depot that joined beyond a partition.
-     */
-    public List<String> askedBy(String name) {
-        refresh();
-        return askedByCaller.computeIfAbsent(name, _ -> {
-            Reach caller = roster.reachOf(name);
-            Stream<String> unlisted = (caller.isDepot() ? roster.reaches() : Stream.of(caller))
-                    .filter(each -> each.name().equals(name)
-                            || !roster.disksOf(each.name()).isEmpty())
-                    .flatMap(each -> each.contacts().stream())
-                    .filter(contact -> !roster.knows(contact))
-                    .distinct();
-            return Stream.concat(roster.reaches().filter(caller::mayHaveMet).map(Reach::name), unlisted)
-                    .toList();
-        });
+    /** The members that a name's call asks. One that has no entry yet is asked too, since only its news is missing. */
+    public List<String> askedBy(Listing caller) {
+        List<String> asked = new ArrayList<>(contactsIn(caller).toList());
+        if (isDepotIn(caller)) {
+            roster.all().stream().filter(each -> isAsked(caller, each)).forEach(each -> asked.add(each.name()));
+        }
+        return asked.stream()
+                .filter(name -> !name.equals(caller.name()))
+                .distinct()
+                .toList();
     }
 
     /** The ids of a name's open calls. */
     public static Stream<Long> callsOf(Listing caller) {
-        return callingDisksOf(caller).map(Member::disk);
+        return caller.current().stream().filter(Member::isCalling).map(Member::disk);
     }
 
-    /** Of any generation, since a train may know of a dead disk that its successor has never heard of. */
-    private static Stream<Member> callingDisksOf(Listing caller) {
-        return caller.disks().stream().filter(disk -> disk.isCalling() && !caller.isRetired(disk));
-    }
-
-    private void collectUnanswered(String self, String caller, long call, Set<String> followed, Set<String> missing) {
-        for (String name : askedBy(caller)) {
-            if (name.equals(self) || isAnsweredFor(name, call)) {
+    private void collectUnanswered(String self, String caller, long call, Set<Long> followed, Set<String> missing) {
+        for (String name : askedBy(roster.listingOf(caller))) {
+            if (name.equals(self)) {
                 continue;
             }
             if (!roster.knows(name)) {
                 missing.add(name);
             }
-            if (!(roster.latestDiskOf(name).orElse(null) instanceof Member contact)
-                    || taken.contains(new Answer(call, name, contact.disk(), true))
-                    || hasSuccessorAnswered(name, contact, call)) {
-                continue;
-            }
-            if (!contact.isCalling() || !taken.contains(new Answer(call, name, contact.disk(), false))) {
-                missing.add(name);
-            } else if (followed.add(name)) {
-                collectUnanswered(self, name, contact.disk(), followed, missing);
+            for (Member contact : roster.latestDiskOf(name).stream().toList()) {
+                // A train of a release without a roster cannot answer. It is waited for only while it is linked.
+                if (taken.contains(new Answer(call, contact.disk(), true))
+                        || hasSuccessorAnswered(name, contact, call)
+                        || isAnsweredFor(name, call)
+                        || (contact.isStandIn() && !contact.isDepot())) {
+                    continue;
+                }
+                if (!contact.isCalling() || !taken.contains(new Answer(call, contact.disk(), false))) {
+                    missing.add(name);
+                } else if (followed.add(contact.disk())) {
+                    collectUnanswered(self, name, contact.disk(), followed, missing);
+                }
             }
         }
     }
@@ -232,12 +188,12 @@ public final class RollCalls {
         return !latest.isLevel()
                 && roster.disksOf(name).stream()
                         .anyMatch(disk -> disk.generation() >= latest.generation()
-                                && taken.contains(new Answer(call, name, disk.disk(), true)));
+                                && taken.contains(new Answer(call, disk.disk(), true)));
     }
 
-    /** Others answer for a member of the previous release, and for those beyond a depot of that release. */
+    /** A depot answers for those beyond a depot without a roster, and may know them by name only. */
     private boolean isAnsweredFor(String name, long call) {
-        return taken.contains(Answer.onBehalfOf(name, call));
+        return taken.contains(new Answer(call, Member.standInDisk(name), true));
     }
 
     private boolean takeIfHeld(Offer offer) {
@@ -249,28 +205,25 @@ public final class RollCalls {
         return true;
     }
 
-    private boolean needsCarrier(Answer answer) {
-        return isForTrainWithoutDepot(answer)
-                || roster.disksOf(answer.name()).stream().anyMatch(Member::listsNoDepot);
-    }
-
     private Set<Long> openCalls() {
-        refresh();
-        return openCalls;
+        return new HashSet<>(
+                roster.calling().stream().flatMap(RollCalls::callsOf).toList());
     }
 
-    private void refresh() {
-        if (rosterSeen != roster.revision()) {
-            rosterSeen = roster.revision();
-            askedByCaller.clear();
-            List<Member> callers =
-                    roster.calling().stream().flatMap(RollCalls::callingDisksOf).toList();
-            openCalls = callers.stream().map(Member::disk).collect(toSet());
-            callsWithoutDepot = callers.stream()
-                    .filter(Member::listsNoDepot)
-                    .map(Member::disk)
-                    .collect(toSet());
-        }
+    private static boolean isAsked(Listing caller, Listing member) {
+        return contactsIn(caller).anyMatch(member.name()::equals)
+                || (isDepotIn(caller)
+                        && (isDepotIn(member) || contactsIn(member).anyMatch(caller.name()::equals)));
+    }
+
+    private static boolean isDepotIn(Listing listing) {
+        return listing.disks().stream().anyMatch(disk -> disk.isDepot() && !listing.isRetired(disk));
+    }
+
+    private static Stream<String> contactsIn(Listing listing) {
+        return listing.disks().stream()
+                .filter(disk -> !listing.isRetired(disk))
+                .flatMap(disk -> disk.contacts().stream());
     }
 
     private static long headsIn(Deque<Offer> offers) {

@@ -11,11 +11,11 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tideline.sync.host.Revocations;
 import tideline.sync.wire.Listing;
 import tideline.sync.wire.Member;
+import tideline.sync.wire.StateMessage;
 import tideline.sync.wire.StateMessage.RosterDigest;
 import tideline.sync.wire.Target;
 
@@ -26,19 +26,14 @@ import tideline.sync.wire.Target;
  * sends only what has changed, for which it numbers its changes.
  */
 public final class Roster {
-    private static final int MOST_NAMES = 20_000;
-
     /** @param source the link that brought just this listing, and so need not be sent it */
     private record Change(
             Listing listing,
-            List<Member> current,
-            Reach reach,
             long hash,
             long revision,
             @Nullable Object source) {}
 
     private final Revocations revocations;
-    private final RosterSignatures signatures;
     private final SortedMap<String, Change> byName = new TreeMap<>();
 
     /** The same changes, so each name is here once, under its latest. */
@@ -56,14 +51,9 @@ public final class Roster {
     private long callsRevision;
     private @Nullable List<Listing> all;
 
-    public Roster(Revocations revocations, RosterSignatures signatures, List<Listing> saved) {
+    public Roster(Revocations revocations, List<Listing> saved) {
         this.revocations = revocations;
-        this.signatures = signatures;
         saved.forEach(this::merge);
-    }
-
-    public RosterSignatures signatures() {
-        return signatures;
     }
 
     /** Grows with each change. */
@@ -98,31 +88,11 @@ public final class Roster {
         return byName.containsKey(name);
     }
 
-    /** A train may have met a member whose own entry never arrived. */
+    /** A train may have greeted a member whose own entry never arrived. */
     public boolean isAnybodysContact(String name) {
-        return reaches().anyMatch(each -> each.contacts().contains(name));
-    }
-
-    public boolean hasNeighbours(String name) {
-        return reachOf(name).hasNeighbours();
-    }
-
-    /** Whether some member has met a depot there. */
-    public boolean knowsDepotAt(String address) {
         return all().stream()
                 .flatMap(listing -> listing.disks().stream())
-                .flatMap(disk -> disk.addresses().stream())
-                .anyMatch(each -> !each.isNeighbour()
-                        && !each.isUnanswered()
-                        && each.address().equals(address));
-    }
-
-    Reach reachOf(String name) {
-        return byName.get(name) instanceof Change change ? change.reach() : Reach.of(Listing.of(name));
-    }
-
-    Stream<Reach> reaches() {
-        return byName.values().stream().map(Change::reach);
+                .anyMatch(disk -> disk.contacts().contains(name));
     }
 
     public boolean isRetired(String name) {
@@ -131,7 +101,9 @@ public final class Roster {
 
     /** The name's latest disks, unless they are retired or revoked. There are several only for clones. */
     public List<Member> disksOf(String name) {
-        return byName.get(name) instanceof Change change ? disksIn(change) : List.of();
+        return listingOf(name).current().stream()
+                .filter(disk -> !revocations.isRevoked(disk.certificate()))
+                .toList();
     }
 
     /**
@@ -147,10 +119,7 @@ public final class Roster {
 
     /** The listings of all members that are neither retired nor revoked. */
     public List<Listing> members() {
-        return byName.values().stream()
-                .filter(each -> !disksIn(each).isEmpty())
-                .map(Change::listing)
-                .toList();
+        return all().stream().filter(each -> !disksOf(each.name()).isEmpty()).toList();
     }
 
     /** Those of them that are depots, sorted. */
@@ -171,30 +140,17 @@ public final class Roster {
         return calling.stream().map(this::listingOf).toList();
     }
 
-    public boolean hasOpenCalls() {
-        return !calling.isEmpty();
-    }
-
-    public boolean isCalling(String name) {
-        return calling.contains(name);
-    }
-
-    /** Signs an entry: this replica's own, or on a depot any. */
-    void publish(String name, Member entry) {
-        merge(Listing.of(name, signatures.sign(name, entry)));
-    }
-
     /** Nobody waits for the name from now on, until its member makes a new edition of its entry. */
     public void retire(String name, long wallMillis) {
         long sequence = Math.max(listingOf(name).sequence() + 1, wallMillis);
-        merge(signatures.signRetirement(name, Math.min(Member.MOST, sequence)));
+        merge(new Listing(name, List.of(), Math.min(Member.MOST, sequence)));
     }
 
-    /** Makes a new edition of the holder's entry, so that its next maps are dated after this target. */
+    /** Makes a new edition of the holder's entry, which ends this target on every replica. */
     public void supersede(Target target) {
         Listing listing = listingOf(target.holder());
         long earlier = Math.max(listing.sequence(), target.sequence());
-        listing.disks().stream().limit(1).forEach(disk -> publish(listing.name(), disk.after(earlier)));
+        listing.disks().stream().limit(1).forEach(disk -> merge(Listing.of(listing.name(), disk.after(earlier))));
     }
 
     public void merge(Listing news) {
@@ -205,20 +161,16 @@ public final class Roster {
     public void merge(Listing news, @Nullable Object source) {
         String name = news.name();
         Change before = byName.get(name);
-        if (before == null ? byName.size() >= MOST_NAMES : before.listing().equals(news)) {
+        if (before == null
+                ? byName.size() >= StateMessage.MOST_NAMES
+                : before.listing().equals(news)) {
             return;
         }
         Listing merged = listingOf(name).merge(news);
         if (merged.equals(listingOf(name))) {
             return;
         }
-        var change = new Change(
-                merged,
-                merged.current(),
-                Reach.of(merged),
-                merged.hash(),
-                ++revision,
-                merged.equals(news) ? source : null);
+        var change = new Change(merged, merged.hash(), ++revision, merged.equals(news) ? source : null);
         if (before != null) {
             byRevision.remove(before.revision());
             buckets[bucketOf(name)] ^= before.hash();
@@ -257,19 +209,6 @@ public final class Roster {
                 .filter(change -> !link.equals(change.source()))
                 .map(Change::listing)
                 .toList();
-    }
-
-    /** This is asked of every member each second, and nearly always makes no new list. */
-    private List<Member> disksIn(Change change) {
-        List<Member> disks = change.current();
-        for (Member disk : change.current()) {
-            if (revocations.isRevoked(disk.certificate())) {
-                disks = disks.stream()
-                        .filter(other -> other.disk() != disk.disk())
-                        .toList();
-            }
-        }
-        return disks;
     }
 
     /** Returns whether the name is in the index, or was until now. */

@@ -5,8 +5,6 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.MalformedException;
 import tideline.record.Key;
-import tideline.record.range.RangeSet;
-import tideline.store.api.RangeView;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
 import tideline.sync.model.KeyInterval;
@@ -53,25 +51,17 @@ final class ComparisonClient {
             return;
         }
         List<Peer> depots = linkedDepots.get();
-        if (depots.isEmpty() || env.store().scope().isWidening()) {
+        if (depots.isEmpty()) {
             throttle.restFor(0);
             return;
         }
-        Peer chosen = depots.get(env.host().random().nextInt(depots.size()));
-        phase = new Reading(chosen);
-        RangeSet scope = chosen.scope();
+        phase = new Reading(depots.get(env.host().random().nextInt(depots.size())));
         KeyInterval rest = new KeyInterval(after, null);
         int maxBytes = env.tuning().readBytes();
-        throttle.step(
-                Lane.BULK,
-                () -> store.read(
-                        view -> HashedRange.read(RangeView.unlessAll(view, scope), rest, maxBytes, _ -> false)),
-                read -> {
-                    phase = phase instanceof Reading(Peer peer) && read.isPresent()
-                            ? ask(peer, read.get())
-                            : new Idle();
-                    return read.map(HashedRange::sizeBytes).orElse(0L);
-                });
+        throttle.step(Lane.BULK, () -> store.read(view -> HashedRange.read(view, rest, maxBytes, _ -> false)), read -> {
+            phase = phase instanceof Reading(Peer peer) && read.isPresent() ? ask(peer, read.get()) : new Idle();
+            return read.map(HashedRange::sizeBytes).orElse(0L);
+        });
     }
 
     void on(Peer from, RangeDigest digest) {

@@ -6,8 +6,6 @@ import java.util.Optional;
 import tideline.base.bytes.MalformedException;
 import tideline.clock.CachedCausalContext;
 import tideline.clock.CausalContext;
-import tideline.record.range.RangeSet;
-import tideline.store.api.RangeView;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
 import tideline.sync.model.KeyInterval;
@@ -63,7 +61,7 @@ final class ComparisonServer {
 
     private void answer(Peer peer, CompareRange request) {
         reading = true;
-        env.offloadOptional(Lane.BULK, "comparing", () -> digest(request, peer.scope()), attempt -> {
+        env.offloadOptional(Lane.BULK, "comparing", () -> digest(request), attempt -> {
             Optional<RangeDigest> read = attempt.flatMap(digest -> digest);
             reading = false;
             if (waiting.remove(peer) == null) {
@@ -82,12 +80,11 @@ final class ComparisonServer {
         });
     }
 
-    private Optional<RangeDigest> digest(CompareRange request, RangeSet scope) {
+    private Optional<RangeDigest> digest(CompareRange request) {
         CachedCausalContext common = new CachedCausalContext(env.causalContext(request.map()));
         // Enough that the same range, which has grown a little here, still fits.
         long maxBytes = 2L * env.tuning().readBytes();
-        return store.read(view -> HashedRange.read(
-                        RangeView.unlessAll(view, scope), request.keys(), maxBytes, stored -> !stored.isWithin(common))
+        return store.read(view -> HashedRange.read(view, request.keys(), maxBytes, stored -> !stored.isWithin(common))
                 .digest());
     }
 }

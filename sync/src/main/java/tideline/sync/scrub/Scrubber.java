@@ -8,7 +8,6 @@ import tideline.sync.host.Lane;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.ReplicaStatus;
 import tideline.sync.retention.LogMaintenance;
-import tideline.sync.snapshot.SpareFilling;
 import tideline.sync.wire.Message.CheckStore;
 import tideline.sync.wire.Message.CompareRange;
 import tideline.sync.wire.Message.Comparison;
@@ -50,10 +49,10 @@ public final class Scrubber {
     private final StoreReplacement replacement;
     private final StoreCheck check;
 
-    public Scrubber(Environment env, LogMaintenance logMaintenance, SpareFilling spare) {
+    public Scrubber(Environment env, LogMaintenance logMaintenance) {
         this.env = env;
         var store = new StoreReader(env);
-        replacement = new StoreReplacement(env, spare);
+        replacement = new StoreReplacement(env);
         check = new StoreCheck(env, store);
         divergences = new Divergences(env);
         ScrubProgress saved = ScrubProgress.load(env.storage().disk());

@@ -17,14 +17,12 @@ import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
 import tideline.sync.model.ReplicaEvent;
 import tideline.sync.model.Role;
-import tideline.sync.snapshot.SpareFilling;
 import tideline.sync.wire.Message.StoreUnsound;
 import tideline.sync.wire.Peer;
 
 /**
- * Decides when a damaged store is given up, which is done whole. Until the log, with a spare store that peers have filled,
- * can supply all of it, the replica is better off with what it has: a train that enters a tunnel would otherwise trade one
- * bad block for an empty database. Only if no spare store can be filled does it go on the word of the linked peers.
+ * Decides when a damaged store is given up, which is done whole. Until the log or a linked peer can supply all of it, the
+ * replica is better off with what it has: a train in a tunnel would otherwise trade one bad block for an empty database.
  */
 final class StoreReplacement {
     private static final long READ_AGAIN_MILLIS = 2_000;
@@ -38,7 +36,6 @@ final class StoreReplacement {
     }
 
     private final Environment env;
-    private final SpareFilling spare;
     private final Map<Peer, Long> toldMillis = new LinkedHashMap<>();
     private final Set<Peer> unsound = new LinkedHashSet<>();
 
@@ -48,8 +45,7 @@ final class StoreReplacement {
     private Phase phase = Phase.WAITING;
     private long readAgainMillis = Long.MIN_VALUE;
 
-    StoreReplacement(Environment env, SpareFilling spare) {
-        this.spare = spare;
+    StoreReplacement(Environment env) {
         this.env = env;
     }
 
@@ -58,7 +54,6 @@ final class StoreReplacement {
         if (!(env.storeHealth().damage() instanceof StoreDamagedException damage)) {
             reported.clear();
             retractFromOne();
-            spare.drop();
             return;
         }
         String problem = String.valueOf(damage.getMessage());
@@ -70,7 +65,7 @@ final class StoreReplacement {
         }
         tellOfDamage(linked);
         if (env.storeHealth().isLasting()) {
-            boolean canBeRefilled = env.log().servable().oldest().isEmpty() || fillSpareOrTrustPeers(holdCutoff);
+            boolean canBeRefilled = env.log().servable().oldest().isEmpty() || holdCutoff.test(this::seemsSound);
             phase = switch (phase) {
                 case WAITING -> canBeRefilled ? checkLog() : phase;
                 case LOG_CHECKED -> canBeRefilled ? giveUp(problem) : Phase.WAITING;
@@ -93,14 +88,6 @@ final class StoreReplacement {
     void forget(Peer gone) {
         toldMillis.remove(gone);
         unsound.remove(gone);
-    }
-
-    private boolean fillSpareOrTrustPeers(Predicate<Predicate<Peer>> holdCutoff) {
-        Predicate<Peer> isSource = peer -> seemsSound(peer) && spare.canFetchFrom(peer);
-        Predicate<Peer> isDepot = isSource.and(peer -> peer.role() == Role.DEPOT);
-        boolean canFill = holdCutoff.test(isSource);
-        spare.advance(!canFill ? _ -> false : holdCutoff.test(isDepot) ? isDepot : isSource);
-        return spare.isReady() || (!canFill && holdCutoff.test(this::seemsSound));
     }
 
     /** That word holds for as long as its link, so the links end, though not all at once. */

@@ -1,15 +1,10 @@
 package tideline.sync.snapshot;
 
-import java.io.UncheckedIOException;
-import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import tideline.store.api.SnapshotChunk;
-import tideline.sync.host.Environment;
-import tideline.sync.host.Lane;
 
 /** Where the chunks of a {@link ServedSnapshot} are kept, to be read by number. On the loop. */
-abstract class ChunkSource {
+interface ChunkSource {
     enum Phase {
         MAKING,
         COMPLETE,
@@ -19,57 +14,21 @@ abstract class ChunkSource {
         ABANDONED
     }
 
-    final Environment env;
-    Phase phase;
-    int jobs;
-
-    ChunkSource(Environment env, Phase phase) {
-        this.env = env;
-        this.phase = phase;
-    }
+    Phase phase();
 
     /** How many can be read so far. */
-    abstract int count();
+    int count();
 
     /** Of those, roughly. */
-    abstract long sizeBytes();
-
-    /** The work that reads a chunk, for a lane to run. It gives nothing if the chunk is damaged. */
-    abstract Supplier<Optional<SnapshotChunk>> readerOf(int number);
-
-    /** Frees its room on the disk. Blocks. */
-    abstract void free();
+    long sizeBytes();
 
     /** If the chunk turns out to be lost, the source is abandoned and {@code then} does not run. */
-    final void read(int number, Consumer<SnapshotChunk> then) {
-        var reader = readerOf(number);
-        jobs++;
-        env.loop().offload(Lane.BULK, () -> tryRead(reader), chunk -> {
-            jobs--;
-            chunk.ifPresentOrElse(then, this::abandon);
-        });
-    }
+    void read(int number, Consumer<SnapshotChunk> then);
 
-    final void abandon() {
-        phase = Phase.ABANDONED;
-        env.changed();
-    }
+    void abandon();
 
     /** Whether a lane is at work on it, so that it may not yet be deleted. */
-    final boolean isBusy() {
-        return jobs > 0;
-    }
+    boolean isBusy();
 
-    final void delete(Runnable then) {
-        env.runRetryable(Lane.UPKEEP, "deleting a snapshot", this::free, _ -> then.run());
-    }
-
-    private static Optional<SnapshotChunk> tryRead(Supplier<Optional<SnapshotChunk>> reader) {
-        try {
-            return reader.get();
-        } catch (UncheckedIOException _) {
-            // It is only a cache. The receiver asks again, and goes on from the key that it has reached.
-            return Optional.empty();
-        }
-    }
+    void delete(Runnable then);
 }

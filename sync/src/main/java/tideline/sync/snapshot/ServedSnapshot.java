@@ -2,33 +2,29 @@ package tideline.sync.snapshot;
 
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
-import tideline.store.api.SnapshotRanges;
 import tideline.sync.host.Environment;
 import tideline.sync.stream.StreamSender;
 
 /** One snapshot at its source, and who is using it. It is kept for a while after its last sender, to be resumed. */
 final class ServedSnapshot {
     /** @param fromKey empty if it has every key */
-    record Contents(ClockMap base, ClockMap map, byte[] fromKey, SnapshotRanges ranges) {}
+    record Scope(ClockMap base, ClockMap map, byte[] fromKey) {}
 
     private final Environment env;
     private final long id;
-    private final Contents contents;
+    private final Scope scope;
     private final long writes;
-
-    /** Whether its receiver must delete the records that it lacks, since their tombstones have been reclaimed. */
     private final boolean isWhole;
-
     private final ChunkSource chunks;
     private int senders;
     private long usedMillis;
 
-    ServedSnapshot(Environment env, long id, Contents contents, ChunkSource chunks) {
+    ServedSnapshot(Environment env, long id, Scope scope, ChunkSource chunks) {
         this.env = env;
         this.id = id;
-        this.contents = contents;
-        this.writes = env.causalContext(contents.base()).countMissing(contents.map());
-        this.isWhole = needsWhole(env.causalContext(contents.base()));
+        this.scope = scope;
+        this.writes = env.causalContext(scope.base()).countMissing(scope.map());
+        this.isWhole = needsWhole(env.causalContext(scope.base()));
         this.chunks = chunks;
         usedMillis = env.nowMillis();
     }
@@ -37,32 +33,33 @@ final class ServedSnapshot {
         return id;
     }
 
-    Contents contents() {
-        return contents;
+    Scope scope() {
+        return scope;
     }
 
     ChunkSource chunks() {
         return chunks;
     }
 
-    boolean hasEveryRecord() {
-        return contents.ranges().all().isAll();
+    /** Whether its receiver must delete the records that it lacks, since their tombstones have been reclaimed. */
+    boolean isWhole() {
+        return isWhole;
     }
 
     boolean isBeingMade() {
-        return chunks.phase == ChunkSource.Phase.MAKING;
+        return chunks.phase() == ChunkSource.Phase.MAKING;
     }
 
     boolean isComplete() {
-        return chunks.phase == ChunkSource.Phase.COMPLETE;
+        return chunks.phase() == ChunkSource.Phase.COMPLETE;
     }
 
     boolean isCutShort() {
-        return chunks.phase == ChunkSource.Phase.CUT_SHORT;
+        return chunks.phase() == ChunkSource.Phase.CUT_SHORT;
     }
 
     boolean isAbandoned() {
-        return chunks.phase == ChunkSource.Phase.ABANDONED;
+        return chunks.phase() == ChunkSource.Phase.ABANDONED;
     }
 
     /** A prepared one costs nothing to open again, and so each peer gets one that is cut to its own measure. */
@@ -75,20 +72,20 @@ final class ServedSnapshot {
      * this one stands for are the only measure of its size before it is made.
      */
     boolean isWorthSharing(CausalContext held) {
-        if (isPrepared() || contents.fromKey().length > 0 || contents.ranges().hasWholeRanges()) {
+        if (isPrepared() || scope.fromKey().length > 0) {
             return false;
         }
-        long missingWrites = held.countMissing(contents.map());
+        long missingWrites = held.countMissing(scope.map());
         return needsWhole(held) ? missingWrites > 0 : !isWhole && writes <= 2 * missingWrites;
     }
 
     /** Whether it will end, and the log still reaches back to it. If not, a receiver would only need another. */
     boolean isUseful() {
-        return !isAbandoned() && !isCutShort() && !env.isBelowCutoff(env.causalContext(contents.map()));
+        return !isAbandoned() && !isCutShort() && !env.isBelowCutoff(env.causalContext(scope.map()));
     }
 
-    boolean suits(CausalContext held, SnapshotRanges ranges) {
-        return contents.ranges().equals(ranges) && held.covers(contents.base()) && isUseful();
+    boolean suits(CausalContext held) {
+        return held.covers(scope.base()) && isUseful();
     }
 
     void retain() {

@@ -14,7 +14,6 @@ import tideline.sync.model.ReplicaEvent;
 import tideline.sync.model.ReplicaStatus;
 import tideline.sync.snapshot.staging.SpoolEntry;
 import tideline.sync.snapshot.staging.StagedTransfer;
-import tideline.sync.snapshot.staging.StagingTarget;
 
 /**
  * Installs the staged transfer once it is complete, while local reads and writes go on:
@@ -28,7 +27,7 @@ import tideline.sync.snapshot.staging.StagingTarget;
  *   <li>Only then let it count as {@link VisibleMap}.
  * </ol>
  */
-public final class SnapshotInstallation implements SnapshotReceiver.Destination {
+public final class SnapshotInstallation {
     /** After so many snapshots that reached no new key, the delta is better, which keeps all that arrives. */
     private static final int MOST_FRUITLESS_STARTS = 2;
 
@@ -95,7 +94,7 @@ public final class SnapshotInstallation implements SnapshotReceiver.Destination 
         this.applier = applier;
         this.confirmations = confirmations;
         this.visible = visible;
-        staged = new StagedTransfer(env, StagingTarget.of(env));
+        staged = new StagedTransfer(env);
         this.listener = listener;
         uploadFirst = toUpload();
     }
@@ -103,11 +102,6 @@ public final class SnapshotInstallation implements SnapshotReceiver.Destination 
     /** While this is so, the newest map is about to leap, and a request would be wasted. */
     public boolean isUnderWay() {
         return phase != Phase.IDLE;
-    }
-
-    /** The writes of the snapshot that is being installed, if one is. */
-    public ClockMap installing() {
-        return isUnderWay() ? staged.map() : ClockMap.EMPTY;
     }
 
     public boolean isMerging() {
@@ -172,7 +166,6 @@ public final class SnapshotInstallation implements SnapshotReceiver.Destination 
         return staged.wantsRoom();
     }
 
-    @Override
     public StagedTransfer staged() {
         return staged;
     }
@@ -188,8 +181,8 @@ public final class SnapshotInstallation implements SnapshotReceiver.Destination 
         return !committer.isDiskFull() && !staged.lacksRoom();
     }
 
-    @Override
-    public void stage(SpoolEntry.Start start, boolean continues) {
+    /** @param continues whether it goes on from what is staged, or else takes its place */
+    void stage(SpoolEntry.Start start, boolean continues) {
         if (!continues && !staged.isEmpty()) {
             staged.discard();
         }
@@ -256,7 +249,7 @@ public final class SnapshotInstallation implements SnapshotReceiver.Destination 
         env.report(new ReplicaEvent.InstallBegun(staged.isCompacted()));
         barrier.beforeInstall();
         visible.withhold();
-        committer.exposedValues().saveBefore(staged.map(), () -> staged.install(() -> enter(Phase.MERGED)));
+        staged.install(() -> enter(Phase.MERGED));
         return Phase.MERGING;
     }
 
@@ -268,6 +261,7 @@ public final class SnapshotInstallation implements SnapshotReceiver.Destination 
     private Phase finish(Barrier barrier, boolean installed) {
         if (installed) {
             count(staged.isCompacted());
+            confirmations.tookBack(confirmations.ownPartOf(staged.map()));
             listener.onCaughtUp();
             staged.discard();
         }

@@ -3,25 +3,19 @@ package tideline.sync.snapshot;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.SequencedMap;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import tideline.base.disk.Disk;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.clock.Tag;
-import tideline.record.range.RangeSet;
 import tideline.store.api.PreparedSnapshot;
-import tideline.store.api.SnapshotRanges;
 import tideline.store.api.SnapshotReader;
-import tideline.store.api.SnapshotRequest;
 import tideline.sync.commit.Confirmations;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
@@ -34,9 +28,6 @@ import tideline.sync.wire.Peer;
  * Finds each waiting peer a snapshot: the one that it had begun, or else a prepared one, or else one made on demand. Of
  * those it makes as few as it can, and one at a time. A new one is trimmed by what all its takers hold, and a peer
  * shares one unless that would more than double what it is sent. So all that need a whole one share it.
- *
- * <p>A snapshot of some ranges is shared only by peers with the same scope. One of those is made beside one of all records,
- * which may take twenty times as long.
  */
 public final class SnapshotPool {
     static final String MAKING = "making a snapshot";
@@ -70,8 +61,6 @@ public final class SnapshotPool {
 
         CausalContext held();
 
-        SnapshotRanges ranges();
-
         long missingWrites();
 
         /** Empty unless it goes on with a transfer that was interrupted. */
@@ -93,23 +82,21 @@ public final class SnapshotPool {
     private record Restarts(byte[] key, int count) {}
 
     private final Environment env;
-    private final SharedWithPeerDepots shared;
-
+    private final SharedWithFellows shared;
+    private final SnapshotChooser chooser;
     private final List<ServedSnapshot> snapshots = new ArrayList<>();
     private final List<Taker> choosing = new ArrayList<>();
     private final List<Taker> waiting = new ArrayList<>();
     private final Queue<Runnable> estimates = new ArrayDeque<>();
     private int deleting;
     private final SequencedMap<String, Restarts> restarts = new LinkedHashMap<>();
-    /** For each scan that is about to begin, whether it is of every record. */
-    private final Set<Boolean> starting = new HashSet<>();
-
+    private boolean starting;
     private boolean diskIsFull;
 
     public SnapshotPool(Environment env, PeerDepots depots, Confirmations confirmations) {
-        shared = new SharedWithPeerDepots(env, depots, confirmations);
+        shared = new SharedWithFellows(env, depots, confirmations);
         this.env = env;
-
+        this.chooser = new SnapshotChooser(env);
         Disk disk = env.storage().disk();
         disk.list().stream()
                 .filter(name -> name.startsWith(SpooledChunks.FILE_PREFIX))
@@ -160,12 +147,11 @@ public final class SnapshotPool {
     }
 
     /** What a snapshot would cost for a peer that holds this. One at a time, since each takes a thread from the senders. */
-    public void estimate(CausalContext held, RangeSet ranges, Consumer<SnapshotChooser.Choice> then) {
+    public void estimate(CausalContext held, Consumer<SnapshotChooser.Choice> then) {
         estimates.add(() -> {
             ClockMap base = env.store().applied().meet(held);
             boolean mayCompact = mayCompact();
-            Supplier<SnapshotChooser.Choice> choose =
-                    () -> mayCompact ? new SnapshotChooser(env, ranges).estimate(base) : SnapshotChooser.NEVER;
+            Supplier<SnapshotChooser.Choice> choose = () -> mayCompact ? chooser.estimate(base) : SnapshotChooser.NEVER;
             env.offloadRetryable(Lane.BULK, MAKING, choose, choice -> {
                 estimates.remove();
                 if (!estimates.isEmpty()) {
@@ -179,36 +165,22 @@ public final class SnapshotPool {
         }
     }
 
-    /** Quicker than an {@link #estimate}. It gives nothing unless a prepared snapshot may be sent. */
-    public void compareWithDelta(CausalContext held, RangeSet ranges, Consumer<Optional<SnapshotChooser.Sizes>> then) {
-        ClockMap base = env.store().applied().meet(held);
-        env.offloadRetryable(
-                Lane.BULK,
-                MAKING,
-                () -> new SnapshotChooser(env, ranges).compareWithDelta(base),
-                sizes -> then.accept(sizes.flatMap(found -> found).filter(_ -> mayCompact())));
-    }
-
     /** Scans go one at a time, so this is true only if the peer can share one, or if no other is wanted. */
-    public boolean delaysNobody(CausalContext held, RangeSet ranges) {
-        return snapshots.stream()
-                        .anyMatch(snapshot ->
-                                snapshot.suits(held, SnapshotRanges.of(ranges)) && snapshot.isWorthSharing(held))
-                || (waitingFor(ranges.isAll()).isEmpty()
-                        && scansOf(ranges.isAll()).allMatch(snapshot -> snapshot.isUnusedFor(0)));
+    public boolean delaysNobody(CausalContext held) {
+        return snapshots.stream().anyMatch(snapshot -> snapshot.suits(held) && snapshot.isWorthSharing(held))
+                || (waiting.isEmpty()
+                        && snapshots.stream()
+                                .noneMatch(snapshot -> snapshot.isBeingMade() && !snapshot.isUnusedFor(0)));
     }
 
     void await(Taker taker) {
-        if (begunBy(taker).isEmpty()
-                && !isStuckInShard(taker)
-                && !taker.ranges().hasWholeRanges()) {
+        if (begunBy(taker).isEmpty() && !isStuckInShard(taker)) {
             choosing.add(taker);
             ClockMap base = env.store().applied().meet(taker.held());
             env.offloadRetryable(
                     Lane.BULK,
                     MAKING,
-                    () -> Optional.ofNullable(
-                            new SnapshotChooser(env, taker.ranges().all()).openPrepared(base, taker.fromKey())),
+                    () -> Optional.ofNullable(chooser.openPrepared(base, taker.fromKey())),
                     prepared -> onChosen(taker, base, prepared.flatMap(found -> found)));
         } else {
             waiting.add(taker);
@@ -242,8 +214,8 @@ public final class SnapshotPool {
             waiting.add(taker);
         }
         prepared.ifPresent(found -> {
-            var contents = new ServedSnapshot.Contents(base, found.map(), taker.fromKey(), taker.ranges());
-            add(env.host().random().nextLong(), contents, new PreparedChunks(env, found), List.of(taker));
+            var scope = new ServedSnapshot.Scope(base, found.map(), taker.fromKey());
+            add(env.host().random().nextLong(), scope, new PreparedChunks(env, found), List.of(taker));
         });
         match();
     }
@@ -252,45 +224,31 @@ public final class SnapshotPool {
         for (Taker taker : List.copyOf(waiting)) {
             begunBy(taker).or(() -> sharedWith(taker)).ifPresent(snapshot -> give(snapshot, taker));
         }
-        scanIfWanted(true);
-        scanIfWanted(false);
-    }
-
-    private List<Taker> waitingFor(boolean everyRecord) {
-        return waiting.stream()
-                .filter(taker -> taker.ranges().all().isAll() == everyRecord)
-                .toList();
-    }
-
-    private Stream<ServedSnapshot> scansOf(boolean everyRecord) {
-        return snapshots.stream()
-                .filter(snapshot -> snapshot.isBeingMade() && snapshot.hasEveryRecord() == everyRecord);
-    }
-
-    private void scanIfWanted(boolean ofEveryRecord) {
-        boolean isWanted = !waitingFor(ofEveryRecord).isEmpty();
-        scansOf(ofEveryRecord)
-                .filter(snapshot -> snapshot.isUnusedFor(isWanted ? 0 : KEEP_COSTLY_MILLIS))
-                .forEach(snapshot -> snapshot.chunks().abandon());
+        for (ServedSnapshot snapshot : snapshots) {
+            if (snapshot.isBeingMade() && snapshot.isUnusedFor(waiting.isEmpty() ? KEEP_COSTLY_MILLIS : 0)) {
+                snapshot.chunks().abandon();
+            }
+        }
         boolean isFreeingRoom =
                 snapshots.stream().anyMatch(snapshot -> snapshot.isCutShort() && snapshot.isUnusedFor(0));
-        if (isWanted && !isFreeingRoom && scansOf(ofEveryRecord).findAny().isEmpty() && starting.add(ofEveryRecord)) {
-            env.loop()
-                    .schedule(
-                            env.storeHealth().damage() == null ? GATHER_MILLIS : AFTER_DAMAGE_MILLIS,
-                            () -> start(ofEveryRecord));
+        if (!waiting.isEmpty()
+                && !starting
+                && !isFreeingRoom
+                && snapshots.stream().noneMatch(ServedSnapshot::isBeingMade)) {
+            starting = true;
+            env.loop().schedule(env.storeHealth().damage() == null ? GATHER_MILLIS : AFTER_DAMAGE_MILLIS, this::start);
         }
     }
 
     private Optional<ServedSnapshot> begunBy(Taker taker) {
         return snapshots.stream()
-                .filter(snapshot -> taker.hasBegun(snapshot) && snapshot.suits(taker.held(), taker.ranges()))
+                .filter(snapshot -> taker.hasBegun(snapshot) && snapshot.suits(taker.held()))
                 .findFirst();
     }
 
     private Optional<ServedSnapshot> sharedWith(Taker taker) {
         return snapshots.reversed().stream()
-                .filter(snapshot -> taker.fromKey().length == 0 && snapshot.suits(taker.held(), taker.ranges()))
+                .filter(snapshot -> taker.fromKey().length == 0 && snapshot.suits(taker.held()))
                 .filter(snapshot -> snapshot.isWorthSharing(taker.held()))
                 .findFirst();
     }
@@ -301,12 +259,12 @@ public final class SnapshotPool {
         }
     }
 
-    private void start(boolean ofEveryRecord) {
-        if (waitingFor(ofEveryRecord).isEmpty()) {
-            starting.remove(ofEveryRecord);
+    private void start() {
+        if (waiting.isEmpty()) {
+            starting = false;
             return;
         }
-        List<Taker> takers = thoseLikeTheFirst(waitingFor(ofEveryRecord).getFirst());
+        List<Taker> takers = thoseLikeTheFirst();
         ClockMap base = sharedBase(takers);
         byte[] fromKey = takers.getFirst().fromKey();
         // One that starts in the middle is shared with nobody.
@@ -314,31 +272,27 @@ public final class SnapshotPool {
                 fromKey.length == 0 ? ClockMap.EMPTY : takers.getFirst().hints().knownClocks();
         long id = env.host().random().nextLong();
         String fileName = SpooledChunks.FILE_PREFIX + Long.toHexString(id);
-        var request = new SnapshotRequest(
-                base, fromKey, knownClocks, takers.getFirst().ranges());
-        env.offloadRetryable(Lane.BULK, MAKING, () -> open(fileName, request), opened -> {
-            starting.remove(ofEveryRecord);
+        env.offloadRetryable(Lane.BULK, MAKING, () -> open(fileName, base, fromKey, knownClocks), opened -> {
+            starting = false;
             if (opened.orElse(null) instanceof Opened(var reader, var file, long freeBytes)) {
                 long keepFreeBytes = Math.min(freeBytes / 2, MOST_KEPT_FREE_BYTES);
                 env.report(new ReplicaEvent.ScanBegun(takers.getFirst().peer().name()));
-                var contents = new ServedSnapshot.Contents(reader.base(), reader.map(), fromKey, request.ranges());
-                add(id, contents, new SpooledChunks(env, reader, fileName, file, keepFreeBytes), takers);
+                var scope = new ServedSnapshot.Scope(reader.base(), reader.map(), fromKey);
+                add(id, scope, new SpooledChunks(env, reader, fileName, file, keepFreeBytes), takers);
                 match();
             }
         });
     }
 
-    private void add(long id, ServedSnapshot.Contents contents, ChunkSource chunks, List<Taker> takers) {
-        ServedSnapshot made = new ServedSnapshot(env, id, contents, chunks);
+    private void add(long id, ServedSnapshot.Scope scope, ChunkSource chunks, List<Taker> takers) {
+        ServedSnapshot made = new ServedSnapshot(env, id, scope, chunks);
         snapshots.add(made);
         // However large it has turned out, or they could wait for ever while one after another is made.
-        takers.stream()
-                .filter(taker -> made.suits(taker.held(), taker.ranges()))
-                .forEach(taker -> give(made, taker));
+        takers.stream().filter(taker -> made.suits(taker.held())).forEach(taker -> give(made, taker));
     }
 
-    private Opened open(String fileName, SnapshotRequest request) {
-        SnapshotReader reader = env.store().readSnapshot(request);
+    private Opened open(String fileName, ClockMap base, byte[] fromKey, ClockMap knownClocks) {
+        SnapshotReader reader = env.store().readSnapshot(base, fromKey, knownClocks);
         try {
             return new Opened(
                     reader,
@@ -351,7 +305,8 @@ public final class SnapshotPool {
     }
 
     /** One that goes on from the middle of the keys is like no other, and those that need it whole go by themselves. */
-    private List<Taker> thoseLikeTheFirst(Taker first) {
+    private List<Taker> thoseLikeTheFirst() {
+        Taker first = waiting.getFirst();
         long writes = first.missingWrites();
         ClockMap reclaimed = env.store().reclaimed();
         boolean isTrimmed = first.held().covers(reclaimed);
@@ -360,7 +315,6 @@ public final class SnapshotPool {
                 : waiting.stream()
                         .filter(taker ->
                                 taker.fromKey().length == 0 && taker.held().covers(reclaimed) == isTrimmed)
-                        .filter(taker -> taker.ranges().equals(first.ranges()))
                         .filter(taker -> taker.missingWrites() * 4 <= writes * 5)
                         .filter(taker -> writes * 4 <= taker.missingWrites() * 5)
                         .toList();

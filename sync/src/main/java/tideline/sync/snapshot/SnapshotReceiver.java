@@ -17,15 +17,6 @@ import tideline.sync.wire.Peer;
 
 /** Adds one snapshot to the staged transfer, from its offer to its last chunk. */
 public final class SnapshotReceiver implements StreamReceiver {
-    public interface Destination {
-        StagedTransfer staged();
-
-        /** @param continues whether it goes on from what is staged, or else takes its place */
-        default void stage(SpoolEntry.Start start, boolean continues) {
-            staged().add(start);
-        }
-    }
-
     private enum Phase {
         AWAITING_OFFER,
         RECEIVING,
@@ -34,7 +25,7 @@ public final class SnapshotReceiver implements StreamReceiver {
     }
 
     private final Environment env;
-    private final Destination destination;
+    private final SnapshotInstallation installation;
     private final StagedTransfer staged;
     private final VerdictReply reply;
     private final boolean continues;
@@ -46,10 +37,10 @@ public final class SnapshotReceiver implements StreamReceiver {
 
     /** @param continues whether the source goes on from what is staged; if not, its snapshot takes the place of that */
     public SnapshotReceiver(
-            Environment env, Destination destination, Peer peer, VerdictReply reply, boolean continues) {
+            Environment env, SnapshotInstallation installation, Peer peer, VerdictReply reply, boolean continues) {
         this.env = env;
-        this.destination = destination;
-        this.staged = destination.staged();
+        this.installation = installation;
+        this.staged = installation.staged();
         this.reply = reply;
         this.continues = continues;
         generation = staged.generation();
@@ -64,12 +55,12 @@ public final class SnapshotReceiver implements StreamReceiver {
         if (offer.firstChunk() == 0) {
 
             boolean compacted = reply.verdict().kind() != Verdict.Kind.BELOW_CUTOFF;
-            destination.stage(
+            installation.stage(
                     new SpoolEntry.Start(
                             offer.snapshotId(),
                             offer.base(),
                             offer.map(),
-                            staged.target().store().applied(),
+                            env.store().applied(),
                             compacted),
                     continues);
             generation = staged.isEmpty() ? generation : staged.generation();

@@ -4,7 +4,6 @@ import org.jspecify.annotations.Nullable;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.store.api.SnapshotChunk;
-import tideline.store.api.SnapshotRanges;
 import tideline.sync.commit.Confirmations;
 import tideline.sync.host.Environment;
 import tideline.sync.model.CatchUpMethod;
@@ -77,11 +76,6 @@ public final class SnapshotSender extends StreamSender<Integer> implements Snaps
     }
 
     @Override
-    public SnapshotRanges ranges() {
-        return need.ranges();
-    }
-
-    @Override
     public byte[] fromKey() {
         return need.progress().nextKey();
     }
@@ -105,7 +99,7 @@ public final class SnapshotSender extends StreamSender<Integer> implements Snaps
     @Override
     public void begin(ServedSnapshot chosen) {
         phase = new Serving(chosen, Step.READY);
-        confirmations.noteSent(confirmations.ownPartOf(chosen.contents().map()));
+        confirmations.noteSent(confirmations.ownPartOf(chosen.scope().map()));
         chosen.retain();
         leasedFrom = firstNeededAfter(chosen);
         noteProgress();
@@ -113,18 +107,15 @@ public final class SnapshotSender extends StreamSender<Integer> implements Snaps
         nextChunk = hasBegun(chosen) ? (int) request.stagedChunks() : 0;
         confirmedChunks = nextChunk;
         env.report(new ReplicaEvent.SnapshotOffered(peer.name(), nextChunk));
-        peer.willSendWrites(env.log().extent().end());
         if (nextChunk > 0) {
             env.counters().snapshotsResumed++;
+            peer.willSendWrites(env.log().extent().end());
             peer.send(new Offer(stream(), chosen.id(), ClockMap.EMPTY, ClockMap.EMPTY, nextChunk));
         } else {
             env.counters().snapshotsSent++;
+            peer.willSendWrites(env.log().extent().end());
             peer.send(new Offer(
-                    stream(),
-                    chosen.id(),
-                    chosen.contents().base(),
-                    chosen.contents().map(),
-                    0));
+                    stream(), chosen.id(), chosen.scope().base(), chosen.scope().map(), 0));
         }
         pump();
     }
@@ -140,8 +131,7 @@ public final class SnapshotSender extends StreamSender<Integer> implements Snaps
                 snapshot.chunks().read(nextChunk, this::send);
             }
         } else if (snapshot.isComplete()
-                && custody.keepsParcelsOf(snapshot.contents().map())
-                && custody.hasUsersOf(snapshot.contents().map())) {
+                && custody.keepsParcelsOf(snapshot.scope().map())) {
             // The peer installs nothing before this message, and so holds no unsettled write without its parcel.
             phase = new Serving(snapshot, Step.ALL_SENT);
             // A delta follows.
@@ -199,11 +189,6 @@ public final class SnapshotSender extends StreamSender<Integer> implements Snaps
     }
 
     @Override
-    public boolean isSnapshot() {
-        return true;
-    }
-
-    @Override
     public boolean isReading() {
         return phase instanceof Serving serving && serving.step() == Step.READING;
     }
@@ -235,7 +220,7 @@ public final class SnapshotSender extends StreamSender<Integer> implements Snaps
         if (fromKey().length > 0) {
             return leasedFrom;
         }
-        long position = env.log().find(env.causalContext(chosen.contents().map()));
+        long position = env.log().find(env.causalContext(chosen.scope().map()));
         // A compacted transfer may yet be given up, and the delta must then still be there.
         return need.method() == CatchUpMethod.COMPACTED
                 ? Math.min(position, env.log().find(held()))
@@ -245,7 +230,6 @@ public final class SnapshotSender extends StreamSender<Integer> implements Snaps
     private void send(SnapshotChunk chunk) {
         if (phase instanceof Serving(var snapshot, var _)) {
             phase = new Serving(snapshot, Step.READY);
-            env.counters().snapshotBytesSent += chunk.bytes().length;
             window.sent(chunk.bytes().length, env.nowMillis(), nextChunk++);
             peer.send(new Chunk(
                     stream(), snapshot.isComplete() ? snapshot.chunks().count() : 0, chunk.bytes()));

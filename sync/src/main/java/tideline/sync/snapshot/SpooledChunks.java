@@ -1,9 +1,10 @@
 package tideline.sync.snapshot;
 
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Supplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.Checksums;
 import tideline.base.disk.Disk;
@@ -16,7 +17,7 @@ import tideline.sync.host.Lane;
  * The chunks of a snapshot that is made on demand, spooled to a file so that it is made once for any number of trains.
  * Chunks can be sent while later ones are being made. The file does not outlive the process.
  */
-final class SpooledChunks extends ChunkSource {
+final class SpooledChunks implements ChunkSource {
     static final String FILE_PREFIX = "snapshot-";
 
     /** Left to itself, the kernel writes out gigabytes at once, and the log's next fsync waits behind them. */
@@ -26,10 +27,13 @@ final class SpooledChunks extends ChunkSource {
 
     private record Step(Phase phase, @Nullable Place spooled) {}
 
+    private final Environment env;
     private final String fileName;
     private final Disk.File file;
     private final long keepFreeBytes;
     private final List<Place> places = new ArrayList<>();
+    private Phase phase = Phase.MAKING;
+    private int jobs;
 
     /**
      * Takes over the reader and the file.
@@ -37,38 +41,69 @@ final class SpooledChunks extends ChunkSource {
      * @param keepFreeBytes it is cut short once the disk has less room than this
      */
     SpooledChunks(Environment env, SnapshotReader reader, String fileName, Disk.File file, long keepFreeBytes) {
-        super(env, Phase.MAKING);
         this.keepFreeBytes = keepFreeBytes;
+        this.env = env;
         this.fileName = fileName;
         this.file = file;
         makeNext(reader, 0);
     }
 
     @Override
-    int count() {
+    public Phase phase() {
+        return phase;
+    }
+
+    @Override
+    public int count() {
         return places.size();
     }
 
     @Override
-    long sizeBytes() {
+    public long sizeBytes() {
         return places.isEmpty()
                 ? 0
                 : places.getLast().offset() + places.getLast().length();
     }
 
-    /** The receiver would refuse a bad chunk too, but would then be given the same one again. */
     @Override
-    Supplier<Optional<SnapshotChunk>> readerOf(int number) {
+    public void read(int number, Consumer<SnapshotChunk> then) {
         Place place = places.get(number);
-        return () -> Optional.of(file.read(place.offset(), place.length()))
-                .filter(bytes -> Checksums.of(bytes, 0, bytes.length) == place.checksum())
-                .map(bytes -> new SnapshotChunk(bytes, place.completeBefore()));
+        jobs++;
+        env.loop().offload(Lane.BULK, () -> tryRead(place), chunk -> {
+            jobs--;
+            chunk.ifPresentOrElse(then, this::abandon);
+        });
     }
 
     @Override
-    void free() {
-        file.close();
-        env.storage().disk().delete(fileName);
+    public void abandon() {
+        phase = Phase.ABANDONED;
+        env.changed();
+    }
+
+    @Override
+    public boolean isBusy() {
+        return jobs > 0;
+    }
+
+    @Override
+    public void delete(Runnable then) {
+        Runnable delete = () -> {
+            file.close();
+            env.storage().disk().delete(fileName);
+        };
+        env.runRetryable(Lane.UPKEEP, "deleting a snapshot", delete, _ -> then.run());
+    }
+
+    /** The receiver would refuse a bad chunk too, but would then be given the same one again. */
+    private Optional<SnapshotChunk> tryRead(Place place) {
+        try {
+            return Optional.of(file.read(place.offset(), place.length()))
+                    .filter(bytes -> Checksums.of(bytes, 0, bytes.length) == place.checksum())
+                    .map(bytes -> new SnapshotChunk(bytes, place.completeBefore()));
+        } catch (UncheckedIOException _) {
+            return Optional.empty();
+        }
     }
 
     private void makeNext(SnapshotReader reader, long offset) {

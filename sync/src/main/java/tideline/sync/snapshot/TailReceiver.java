@@ -28,7 +28,8 @@ public final class TailReceiver implements StreamReceiver {
         if (isOver()) {
             return;
         }
-        long sizeBytes = writes.sizeBytes();
+        long sizeBytes =
+                writes.blocks().stream().mapToLong(block -> block.length).sum();
         window.received(sizeBytes);
         staged.add(new SpoolEntry.Writes(writes.blocks()), () -> {
             if (!closed) {

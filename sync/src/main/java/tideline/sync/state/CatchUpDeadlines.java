@@ -8,7 +8,6 @@ import tideline.clock.ClockMap;
 import tideline.clock.Tag;
 import tideline.sync.commit.Applier;
 import tideline.sync.commit.TrackedMap;
-import tideline.sync.wire.Message.MapAnnouncement;
 
 /**
  * What one peer has announced that is not yet readable here, and by when it should be. A replica is current only while
@@ -24,7 +23,6 @@ public final class CatchUpDeadlines {
     private static final class MapTarget {
         final ClockMap map;
         final boolean vouches;
-        final long sequence;
         final long announcedMillis;
 
         /** The peer had announced this position by then, so the map has all that comes before it. */
@@ -35,11 +33,10 @@ public final class CatchUpDeadlines {
         int firstUnlogged;
         int firstUnreadable;
 
-        MapTarget(MapAnnouncement announced, long position, long announcedMillis, long dueMillis) {
-            this.map = announced.newest();
+        MapTarget(ClockMap map, long position, boolean vouches, long announcedMillis, long dueMillis) {
+            this.map = map;
             this.position = position;
-            this.vouches = !announced.restoring();
-            this.sequence = announced.sequence();
+            this.vouches = vouches;
             this.announcedMillis = announcedMillis;
             this.dueMillis = dueMillis;
             this.stallDetector = new StallDetector(map, announcedMillis);
@@ -58,10 +55,10 @@ public final class CatchUpDeadlines {
     private long readableThrough = -1;
     private long metMillis = Long.MIN_VALUE;
     private boolean vouched;
-    private long metSequence;
 
-    void announce(MapAnnouncement map, long announcedMillis, long dueMillis) {
-        maps.add(new MapTarget(map, lastPosition, announcedMillis, dueMillis));
+    /** @param vouches whether the peer was level when it gave this map */
+    void announce(ClockMap map, boolean vouches, long announcedMillis, long dueMillis) {
+        maps.add(new MapTarget(map, lastPosition, vouches, announcedMillis, dueMillis));
         if (maps.size() > MOST_KEPT) {
             MapTarget oldest = maps.remove();
             maps.element().stallDetector = new StallDetector(maps.element().map, oldest.stallDetector.sinceMillis());
@@ -102,7 +99,6 @@ public final class CatchUpDeadlines {
                 break;
             }
             vouched |= target.vouches;
-            metSequence = target.sequence;
             readableThrough = Math.max(readableThrough, target.position);
             metMillis = Math.max(metMillis, maps.remove().announcedMillis);
         }
@@ -148,13 +144,8 @@ public final class CatchUpDeadlines {
     }
 
     /** When the latest announcement that has been met was made. */
-    public long metMillis() {
+    long metMillis() {
         return metMillis;
-    }
-
-    /** The date of the latest map that has been met, or 0. */
-    long metSequence() {
-        return metSequence;
     }
 
     /** Whether at least what the peer held as the link came up is readable here. */

@@ -19,22 +19,15 @@ final class Freshness {
     private final Environment env;
     private final PeerDepots depots;
     private final Targets backlogs;
-    private final MarkedBacklogs marked;
     private final FleetMembership fleet;
 
     /** When the replica is cut off from the fleet, unless it hears more. */
     private long offlineMillis = Pending.ALREADY;
 
-    private List<String> heardDepots = List.of();
-
-    /** By when this depot's peers will know that it has stopped hearing some depot, and so pass on that one's targets. */
-    private long relayedFromMillis = Long.MIN_VALUE;
-
-    Freshness(Environment env, StateMemory memory, FleetMembership fleet) {
+    Freshness(Environment env, PeerDepots depots, Targets backlogs, FleetMembership fleet) {
         this.env = env;
-        this.depots = memory.depots();
-        this.backlogs = memory.backlogs();
-        this.marked = memory.marked();
+        this.depots = depots;
+        this.backlogs = backlogs;
         this.fleet = fleet;
     }
 
@@ -44,19 +37,12 @@ final class Freshness {
 
     void list(Surroundings around, List<Pending> waits) {
         listIsolation(around, waits);
-        if (env.isDepot() && !depots.heard().equals(heardDepots)) {
-            if (!depots.heard().containsAll(heardDepots)) {
-                relayedFromMillis = env.nowMillis() + Heartbeat.INTERVAL_MILLIS;
-            }
-            heardDepots = depots.heard();
-        }
         for (Target target : backlogs.all()) {
             String holder = target.holder();
             boolean isLinked = around.isLinked(holder);
             waits.add(Pending.behind(
                     Pending.ALREADY, () -> isLinked ? Wait.forDelivery(holder) : Wait.forBacklog(holder)));
         }
-        marked.holders().forEach(holder -> waits.add(Pending.behind(Pending.ALREADY, () -> Wait.forBacklog(holder))));
         boolean isBriefed =
                 around.depots().stream().anyMatch(depot -> depot.state().isBriefed());
         for (LinkedPeer depot : around.depots()) {
@@ -70,7 +56,6 @@ final class Freshness {
             } else if (!env.isDepot() && !depot.state().isLevel()) {
                 waits.add(Pending.behind(Pending.ALREADY, () -> Wait.behindRestoring(name)));
             } else if (depot.heard().sharedLag() != null
-                    || depot.heard().wasLastBehindBefore(relayedFromMillis)
                     || (depot.isJudgedAsStreaming() && depot.heard().hasLags())) {
                 waits.add(Pending.behind(Pending.ALREADY, () -> Wait.behind(name)));
             } else {
@@ -84,8 +69,15 @@ final class Freshness {
         if (!env.isDepot()) {
             return List.of();
         }
-        List<Lag> lags = new ArrayList<>(backlogs.lags());
-        marked.holders().forEach(holder -> lags.add(Lag.unnamed(holder)));
+        List<String> undated = around.depots().stream()
+                .filter(depot -> !depot.state().isDated())
+                .map(LinkedPeer::name)
+                .toList();
+        List<Lag> lags = new ArrayList<>();
+        for (Target target : backlogs.all()) {
+            Lag.Kind kind = undated.contains(target.holder()) ? Lag.Kind.UNDATED : Lag.Kind.NAMED;
+            lags.add(new Lag(kind, target.holder(), new UpstreamLag(backlogs.witnessOf(target), 1)));
+        }
         for (LinkedPeer depot : around.depots()) {
             PeerAnnouncements heard = depot.heard();
             if (!backlogs.isAnyHeldBy(depot.name())
@@ -93,7 +85,7 @@ final class Freshness {
                 lags.add(new Lag(Lag.Kind.NAMED, depot.name(), new UpstreamLag(late, 1)));
             }
             if (heard.isQueued(depot.heardMillis())) {
-                lags.add(Lag.unnamed(depot.name()));
+                lags.add(new Lag(Lag.Kind.QUEUED, depot.name(), new UpstreamLag(UpstreamLag.UNNAMED, 1)));
             }
             if (heard.sharedLag() instanceof UpstreamLag shared) {
                 lags.add(new Lag(Lag.Kind.RELAYED, depot.name(), new UpstreamLag(shared.witness(), shared.hops() + 1)));

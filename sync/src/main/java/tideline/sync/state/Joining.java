@@ -1,10 +1,6 @@
 package tideline.sync.state;
 
 import java.util.List;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
-import tideline.clock.ClockMap;
 import tideline.sync.host.Environment;
 import tideline.sync.metadata.FleetMembership;
 import tideline.sync.model.Wait;
@@ -13,9 +9,6 @@ import tideline.sync.roster.PeerDepots;
 import tideline.sync.roster.RollCalls;
 import tideline.sync.roster.Roster;
 import tideline.sync.state.Surroundings.LinkedPeer;
-import tideline.sync.wire.Answer;
-import tideline.sync.wire.DialledAddress;
-import tideline.sync.wire.StateMessage.Answers;
 
 /**
  * Takes a new, empty or old disk through its two steps. It becomes <em>level</em> by holding a map that a level depot
@@ -31,20 +24,14 @@ final class Joining {
     private final PeerDepots depots;
     private final Targets backlogs;
     private final FleetMembership fleet;
-    private final Supplier<ClockMap> heldBeyondTheLog;
     private boolean mayFound;
 
     /** As of the revisions below, or of the last tick. */
     private List<String> unanswered = List.of();
 
-    private List<String> silentAddresses = List.of();
-
-    private @Nullable Answers ownAnswers;
-
-    /** The writes of their map that were not in the log. If any is given up, that map can never be met. */
-    private ClockMap answeredBeyondTheLog = ClockMap.EMPTY;
-
     private long revisionsSeen = -1;
+    private List<Long> calls = List.of();
+    private long lastCallMillis;
 
     Joining(
             Environment env,
@@ -54,9 +41,7 @@ final class Joining {
             PeerDepots depots,
             Targets backlogs,
             FleetMembership fleet,
-            Supplier<ClockMap> heldBeyondTheLog,
             boolean mayFound) {
-        this.heldBeyondTheLog = heldBeyondTheLog;
         this.env = env;
         this.roster = roster;
         this.own = own;
@@ -69,11 +54,6 @@ final class Joining {
 
     boolean mayFound() {
         return mayFound;
-    }
-
-    @Nullable
-    Answers ownAnswers() {
-        return ownAnswers;
     }
 
     /** Revocations and uploads are looked at afresh. */
@@ -95,9 +75,8 @@ final class Joining {
             mayFound = false;
             own.becomeLevel();
         }
-        // Until it is level, the roster may be arriving in hundreds of parts.
-        if (own.isLevel() ? revisionsSeen != revisions() : revisionsSeen < 0) {
-            reviewCalls();
+        if (revisionsSeen != revisions()) {
+            reviewCalls(around);
             revisionsSeen = revisions();
         }
     }
@@ -109,26 +88,20 @@ final class Joining {
             if (!env.isDepot() || hasLevelDepot) {
                 waits.add(Pending.restoring(takesNeighboursWord() ? Wait::forLevelNeighbour : Wait::forLevelDepot));
             } else {
-                boolean awaitsMembers = own.isCalling() && !unanswered.isEmpty();
-                waits.add(Pending.restoring(mayFound ? Wait::forFounding : () -> Wait.forLevelReplica(awaitsMembers)));
+                waits.add(Pending.restoring(mayFound ? Wait::forFounding : Wait::forLevelReplica));
                 depots.outOfReach().forEach(name -> waits.add(Pending.restoring(() -> Wait.forDepot(name))));
             }
         }
         if (own.isCalling()) {
             unanswered.forEach(name -> waits.add(Pending.restoring(() -> Wait.forAnswer(name))));
-            if (own.isLevel()) {
-                silentAddresses.forEach(address -> waits.add(Pending.restoring(() -> Wait.forAnswerAt(address))));
-                if (unanswered.isEmpty() && silentAddresses.isEmpty()) {
-                    waits.add(Pending.restoring(Wait::forSaving));
-                }
+            if (own.isLevel() && unanswered.isEmpty()) {
+                waits.add(Pending.restoring(env.isDepot() ? Wait::forUploads : Wait::forConnectedDepot));
             }
         }
     }
 
     List<String> unanswered() {
-        return own.isCalling()
-                ? Stream.concat(unanswered.stream(), silentAddresses.stream()).toList()
-                : List.of();
+        return own.isCalling() ? unanswered : List.of();
     }
 
     void giveUp() {
@@ -139,33 +112,22 @@ final class Joining {
         own.endRestoring();
     }
 
-    private void reviewCalls() {
+    private void reviewCalls(Surroundings around) {
+        List<Long> open = roster.calling().stream().flatMap(RollCalls::callsOf).toList();
+        lastCallMillis = calls.containsAll(open) ? lastCallMillis : env.nowMillis();
+        calls = open;
         if (own.isCalling()) {
             unanswered = rollCalls.unanswered(env.name(), own.entry().disk()).stream()
                     .limit(MOST_LISTED)
                     .toList();
-            // A member that nobody in reach has heard of may be there. A mistyped address looks just the same.
-            silentAddresses = own.addresses().unanswered().stream()
-                    .filter(each -> each.isNeighbour() || !roster.knowsDepotAt(each.address()))
-                    .map(DialledAddress::address)
-                    .toList();
-            if (own.isLevel() && unanswered.isEmpty() && silentAddresses.isEmpty()) {
-                own.endRestoring();
-            }
         }
-        answerCalls();
-    }
-
-    private void answerCalls() {
-        List<Answer> answers = rollCalls.answersOf(env.name(), own.entry());
-        if (answers.isEmpty()) {
-            ownAnswers = null;
-        } else if (ownAnswers == null
-                || !ownAnswers.answers().equals(answers)
-                || !env.logged().covers(answeredBeyondTheLog.notPlainlyIn(heldBeyondTheLog.get()))) {
-            answeredBeyondTheLog = heldBeyondTheLog.get();
-            ownAnswers = roster.signatures().sign(answers, env.newest().union(answeredBeyondTheLog));
+        if (open.isEmpty() || awaitsUploads(around, lastCallMillis)) {
+            return;
         }
+        if (own.isCalling() && own.isLevel() && unanswered.isEmpty() && knowsWhomToAsk(around)) {
+            own.endRestoring();
+        }
+        rollCalls.answerAs(env.name(), own.entry());
     }
 
     private long revisions() {
@@ -207,5 +169,22 @@ final class Joining {
         return roster.depotNames().stream()
                 .flatMap(name -> roster.disksOf(name).stream())
                 .noneMatch(disk -> disk.awaitsPeers() || (disk.isLevel() && !disk.isStandIn()));
+    }
+
+    /**
+     * A train that lists more depots than its earlier disks are known to have met may have used the others since. A depot
+     * that is cut off would not have heard of that.
+     */
+    private boolean knowsWhomToAsk(Surroundings around) {
+        if (env.isDepot()) {
+            return true;
+        }
+        long met = rollCalls.askedBy(roster.listingOf(env.name())).stream()
+                .filter(name -> !roster.isNoLongerDepot(name))
+                .count();
+        return met >= env.settings().peers().size()
+                || around.depots().stream()
+                        .anyMatch(depot ->
+                                depot.state().hasGivenWord() && !depot.heard().isCutOff());
     }
 }

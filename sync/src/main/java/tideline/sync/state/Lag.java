@@ -12,14 +12,13 @@ public record Lag(Kind kind, String source, UpstreamLag told) {
         /** Writes that the source has announced. */
         NAMED,
 
-        /** Writes that nobody can name: the source's heartbeats are queued behind data, or only a mark was saved. */
-        UNNAMED,
+        /** The same, from a source that has not said which edition of its entry it is at. Others may take its target for lapsed. */
+        UNDATED,
+
+        /** The source's heartbeats are queued behind data, so it may hold more than anybody can name. */
+        QUEUED,
 
         /** A lag of the source's, which this depot shares. */
         RELAYED
-    }
-
-    static Lag unnamed(String source) {
-        return new Lag(Kind.UNNAMED, source, new UpstreamLag(UpstreamLag.UNNAMED, 1));
     }
 }

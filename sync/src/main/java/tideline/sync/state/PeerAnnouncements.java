@@ -12,7 +12,6 @@ import tideline.sync.wire.Message.Heartbeat;
 import tideline.sync.wire.Message.MapAnnouncement;
 import tideline.sync.wire.Message.MapAtHeartbeat;
 import tideline.sync.wire.Message.PeerStatus;
-import tideline.sync.wire.Target;
 import tideline.sync.wire.UpstreamLag;
 
 /** What one peer has said about itself, and what follows from that for this replica's own state. */
@@ -29,17 +28,14 @@ public final class PeerAnnouncements {
     private final TrackedMap logged;
     private final TrackedMap readable;
     private final Applier applier;
-    private final CatchUpDeadlines deadlines = new CatchUpDeadlines();
-    private final DueBacklog backlog = new DueBacklog();
+    private CatchUpDeadlines deadlines = new CatchUpDeadlines();
+    private DueBacklog backlog = new DueBacklog();
     private MapAnnouncement announcement;
 
-    private long aliveMillis;
+    /** The latest of a depot's maps to have fallen due, and the sequence under which it was last made a target. */
+    private ClockMap due = ClockMap.EMPTY;
 
-    // What dates the peer's targets.
-    private long sequence;
-    private long run;
-
-    private boolean hasYieldedMap;
+    private long dueSequence = -1;
 
     /** Whether the last heartbeat has been judged as a stream's. Its sender may have been put on standby only for its silence since. */
     private boolean wereLagsStreamed;
@@ -60,8 +56,6 @@ public final class PeerAnnouncements {
             Environment env,
             Role role,
             MapAnnouncement first,
-            long openedMillis,
-            long knownSequence,
             TrackedMap logged,
             TrackedMap readable,
             Applier applier) {
@@ -71,22 +65,25 @@ public final class PeerAnnouncements {
         this.env = env;
         this.role = role;
         this.announcement = first;
-        this.aliveMillis = openedMillis;
-        this.sequence = knownSequence;
-        expect(first, true, env.nowMillis());
+        on(first);
     }
 
     public void on(MapAnnouncement latest) {
+        announcement = latest;
         long nowMillis = env.nowMillis();
+        recountMillis = nowMillis;
         // It may have queued behind data, but it left before the next heartbeat did.
         long leftMillis = heartbeat == null ? nowMillis : Math.min(nowMillis, sentMillis + Heartbeat.INTERVAL_MILLIS);
-        expect(latest, latest.urgent(), leftMillis);
+        long dueMillis = latest.urgent() ? nowMillis : leftMillis + GRACE_MILLIS;
+        deadlines.announce(latest.newest(), !latest.restoring(), nowMillis, dueMillis);
+        keepIfDue(latest.newest(), latest.urgent() ? Long.MIN_VALUE : dueMillis);
     }
 
-    /** For a peer that dates no map. This replica's wall clock must then do. */
-    public void assumeDate(long peersRun) {
-        sequence = Math.max(sequence, env.loop().wallMillis());
-        run = peersRun;
+    /** Before anything else is heard: the handshake's map is due only after the grace that live writes have. */
+    public void allowGraceForFirstMap() {
+        deadlines = new CatchUpDeadlines();
+        backlog = new DueBacklog();
+        on(new MapAnnouncement(announcement.newest(), announcement.restoring(), false, announcement.needsSnapshot()));
     }
 
     public void on(MapAtHeartbeat named) {
@@ -96,9 +93,6 @@ public final class PeerAnnouncements {
     public void on(Heartbeat latest, boolean streaming) {
         long nowMillis = env.nowMillis();
         sentMillis = departureOf(latest);
-        if (offsetMillis != null) {
-            aliveMillis = Math.clamp(latest.sentMillis() + offsetMillis, aliveMillis, nowMillis);
-        }
         if (streaming) {
             // What a depot has just caught up on is no fresh news, and gets no grace.
             boolean urgent = hasLags() || (!env.isDepot() && (heartbeat == null || isCutOff() || isRestoringDepot()));
@@ -154,11 +148,6 @@ public final class PeerAnnouncements {
         return heartbeat == null ? null : heartbeat.status();
     }
 
-    /** The latest time, by this replica's clock, at which the peer certainly ran. All that comes from now on left after it. */
-    public long aliveMillis() {
-        return aliveMillis;
-    }
-
     public long skewMillis() {
         return skewMillis;
     }
@@ -175,29 +164,23 @@ public final class PeerAnnouncements {
                 && (status.cutOff() || status.state() == ReplicaState.OFFLINE);
     }
 
-    /** See {@link Target#sequence}. */
-    long sequence() {
-        return sequence;
-    }
-
-    /** See {@link Target#run}. */
-    long run() {
-        return run;
-    }
-
-    void makeLatestMapDue() {
+    public void makeLatestMapDue() {
         keepIfDue(announcement.newest(), Long.MIN_VALUE);
     }
 
-    boolean hasYieldedMap() {
-        return hasYieldedMap;
+    boolean hasYieldedTarget() {
+        return dueSequence >= 0;
     }
 
-    /** A map that has just fallen due, and so must become a target. */
+    /** A map that must become a target: one that has just fallen due, or the last again if its holder's entry has changed. */
     @Nullable
-    ClockMap takeDueMap(long heardMillis) {
-        ClockMap due = backlog.take(heardMillis);
-        hasYieldedMap |= due != null;
+    ClockMap takeTarget(long heardMillis, long sequence) {
+        if (backlog.take(heardMillis) instanceof ClockMap later) {
+            due = later;
+        } else if (sequence == dueSequence) {
+            return null;
+        }
+        dueSequence = sequence;
         return due;
     }
 
@@ -229,16 +212,6 @@ public final class PeerAnnouncements {
         return role == Role.DEPOT && heartbeat != null && queuedDueMillis(heardMillis) <= env.nowMillis();
     }
 
-    private void expect(MapAnnouncement map, boolean isUrgent, long leftMillis) {
-        announcement = map;
-        sequence = Math.max(sequence, map.sequence());
-        long nowMillis = env.nowMillis();
-        recountMillis = nowMillis;
-        long dueMillis = isUrgent ? nowMillis : leftMillis + GRACE_MILLIS;
-        deadlines.announce(map, nowMillis, dueMillis);
-        keepIfDue(map.newest(), isUrgent ? Long.MIN_VALUE : dueMillis);
-    }
-
     private void keepIfDue(ClockMap map, long dueMillis) {
         if (role == Role.DEPOT) {
             backlog.add(map, dueMillis);
@@ -262,16 +235,10 @@ public final class PeerAnnouncements {
                 : Math.clamp(latest.sentMillis() + offsetMillis, nowMillis - Heartbeat.SILENCE_MILLIS, nowMillis);
     }
 
-    /** A depot that is overdue with a position in its peer's log can name no lag, but it does say that it is catching up. */
     boolean hasLags() {
         return role == Role.DEPOT
                 && status() instanceof PeerStatus status
-                && (!status.lags().isEmpty() || (!env.isDepot() && status.state() == ReplicaState.CATCHING_UP));
-    }
-
-    /** Whether the last heartbeat left before then, and did not say current. */
-    boolean wasLastBehindBefore(long millis) {
-        return sentMillis < millis && status() instanceof PeerStatus status && status.state() != ReplicaState.CURRENT;
+                && !status.lags().isEmpty();
     }
 
     /** The marked map of a depot that is level says only that it is offline or behind, under version 6. */

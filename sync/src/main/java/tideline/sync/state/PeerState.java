@@ -14,15 +14,11 @@ public interface PeerState {
     /** Whether a depot may be a parent in the tree of depots. */
     boolean relaysWrites();
 
-    /** Whether a depot has told this train that a chain of links leads from it to another depot. */
-    default boolean reaches(String depot) {
-        return false;
-    }
+    /** See {@link tideline.sync.wire.Target#sequence}. */
+    long sequence();
 
-    /** Whether a depot has told this train that its roster is whole. */
-    default boolean knowsEveryMember() {
-        return false;
-    }
+    /** Whether the peer has said what its sequence is. Until then that is a guess. */
+    boolean isDated();
 
     /** Whether this is a train that cannot answer a roll call, was linked at about that time, and has yet to upload. */
     boolean isUploadAwaitedSince(long millis);

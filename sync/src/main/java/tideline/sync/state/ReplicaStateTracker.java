@@ -8,10 +8,8 @@ import static tideline.sync.model.ReplicaState.RESTORING;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tideline.sync.commit.Forks;
 import tideline.sync.host.Environment;
 import tideline.sync.metadata.FleetMembership;
 import tideline.sync.model.ReplicaEvent;
@@ -37,8 +35,6 @@ public final class ReplicaStateTracker {
 
     private final Environment env;
     private final StateMemory memory;
-    private final Forks forks;
-    private final Supplier<List<Wait>> scopeWaits;
     private final Freshness freshness;
     private final WaitLog waitLog;
     private final SleepDetector sleep;
@@ -50,13 +46,10 @@ public final class ReplicaStateTracker {
     private @Nullable ReplicaState reported;
     private @Nullable Long currentAsOfMillis;
 
-    public ReplicaStateTracker(
-            Environment env, StateMemory memory, FleetMembership fleet, Forks forks, Supplier<List<Wait>> scopeWaits) {
-        this.scopeWaits = scopeWaits;
-        this.forks = forks;
+    public ReplicaStateTracker(Environment env, StateMemory memory, FleetMembership fleet) {
         this.env = env;
         this.memory = memory;
-        freshness = new Freshness(env, memory, fleet);
+        freshness = new Freshness(env, memory.depots(), memory.backlogs(), fleet);
         sleep = new SleepDetector(env.loop());
         waitLog = new WaitLog(env);
     }
@@ -157,10 +150,6 @@ public final class ReplicaStateTracker {
             waits.add(Pending.restoring(Wait::forSaving));
         }
         freshness.list(around, waits);
-        if (forks.lacksWrites()) {
-            waits.add(Pending.behind(Pending.ALREADY, () -> Forks.REPAIR));
-        }
-        scopeWaits.get().forEach(wait -> waits.add(Pending.behind(Pending.ALREADY, () -> wait)));
         waits.sort(Comparator.comparingInt(each -> WORST_FIRST.indexOf(each.state())));
         pending = waits;
 

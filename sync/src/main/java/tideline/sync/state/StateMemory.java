@@ -1,16 +1,13 @@
 package tideline.sync.state;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
 import tideline.sync.commit.LostWrites;
 import tideline.sync.commit.TrackedMap;
 import tideline.sync.host.Environment;
-import tideline.sync.host.FeatureLevel;
 import tideline.sync.metadata.FleetMembership;
 import tideline.sync.metadata.ReplicaMetadata;
 import tideline.sync.metadata.SavedState;
@@ -19,12 +16,9 @@ import tideline.sync.roster.OwnEntry;
 import tideline.sync.roster.PeerDepots;
 import tideline.sync.roster.RollCalls;
 import tideline.sync.roster.Roster;
-import tideline.sync.roster.RosterSignatures;
 import tideline.sync.state.Surroundings.LinkedPeer;
-import tideline.sync.wire.Member;
 import tideline.sync.wire.Membership;
 import tideline.sync.wire.Message.Heartbeat;
-import tideline.sync.wire.StateMessage.Answers;
 import tideline.sync.wire.Target;
 
 /** All that a replica has learnt which bears on its state, and which outlives links and restarts. */
@@ -32,18 +26,13 @@ public final class StateMemory {
     /** A writer has one head, and another for each fork. More can only be made up. */
     private static final int MOST_OWN_HEADS = 64;
 
-    /** A stolen train can move a depot's dates ahead by no more than this. */
-    private static final long FURTHEST_DATE_MILLIS = Duration.ofDays(30).toMillis();
-
     private final Environment env;
     private final long run;
     private final Roster roster;
     private final OwnEntry own;
     private final RollCalls rollCalls;
     private final PeerDepots depots;
-    private final MetTargets met;
     private final Targets backlogs;
-    private final MarkedBacklogs marked;
     private final Targets ownWrites;
     private final Damage damage;
     private final Joining joining;
@@ -55,7 +44,6 @@ public final class StateMemory {
     /** When a depot was last heard, or else the start. */
     private long lastHeardMillis;
 
-    private boolean knowsEveryMember;
     private long revision;
     private List<Long> partsSeen = List.of();
     private long rosterAtTick;
@@ -72,19 +60,14 @@ public final class StateMemory {
 
         SavedState saved = metadata == null ? SavedState.BLANK : metadata.state();
         run = env.host().random().nextLong();
-        roster = new Roster(env.host().revocations(), new RosterSignatures(env::signatures), saved.roster());
+        roster = new Roster(env.host().revocations(), saved.roster());
         own = new OwnEntry(env, roster, saved.disk().entry(), saved.disk().accusers(), run);
         rollCalls = new RollCalls(roster, readable, saved.answers());
         boolean mayHaveCallers = env.isDepot() && env.settings().peers().isEmpty();
         depots = new PeerDepots(roster, env.name(), saved.hasUnnamedDepot() && mayHaveCallers);
+        backlogs = new Targets(env, roster, readable, saved.backlogs());
+        ownWrites = new Targets(env, roster, readable, saved.ownWrites());
         damage = new Damage(env, lost, owesRemovals, saved);
-        met = new MetTargets(env.name(), readable);
-        if (!saved.isRestoring() && !damage.lacksWrites()) {
-            saved.backlogs().stream().filter(MetTargets::isGivenUp).forEach(each -> met.add(each, env.nowMillis()));
-        }
-        backlogs = new Targets(env, roster, met, readable, saved.backlogs());
-        marked = new MarkedBacklogs(env, roster, depots, saved.marks());
-        ownWrites = new Targets(env, roster, met, readable, saved.ownWrites());
         boolean isTold = env.settings().newFleet() && !belongsToAFleet(metadata);
         if (env.settings().newFleet() && !isTold) {
             env.report(new ReplicaEvent.NewFleetIgnored());
@@ -97,7 +80,6 @@ public final class StateMemory {
                 depots,
                 backlogs,
                 fleet,
-                this::heldBeyondTheLog,
                 isTold || saved.disk().newFleet());
         restoreId = saved.disk().restoreId();
         lastHeardMillis = env.nowMillis();
@@ -128,14 +110,6 @@ public final class StateMemory {
         return backlogs;
     }
 
-    public MarkedBacklogs marked() {
-        return marked;
-    }
-
-    public MetTargets met() {
-        return met;
-    }
-
     public Damage damage() {
         return damage;
     }
@@ -146,39 +120,6 @@ public final class StateMemory {
 
     Joining joining() {
         return joining;
-    }
-
-    public boolean awaitsOthersThan(String holder) {
-        return !marked.isEmpty()
-                || Stream.concat(backlogs.all().stream(), ownWrites.all().stream())
-                        .anyMatch(target -> !target.holder().equals(holder));
-    }
-
-    /** To the open roll calls that ask this replica, if any do. */
-    public @Nullable Answers ownAnswers() {
-        return joining.ownAnswers();
-    }
-
-    /** The dates of the targets that have lasted longer than news takes to spread. */
-    public List<Target> lingering() {
-        return Stream.of(backlogs, ownWrites)
-                .flatMap(targets -> targets.olderThan(Heartbeat.SILENCE_MILLIS).stream())
-                .filter(target -> target.run() == 0)
-                .map(target -> target.with(ClockMap.EMPTY))
-                .toList();
-    }
-
-    /**
-     * The edition that dated a target may have been lost with every disk that had it. A holder whose clock is behind would
-     * then never give a later map, unless the roster makes it.
-     */
-    public void remindOfDate(Target target) {
-        if (env.isDepot()
-                && target.sequence() > roster.listingOf(target.holder()).sequence()
-                && target.sequence() < env.loop().wallMillis() + FURTHEST_DATE_MILLIS
-                && depots.inReach().contains(target.holder())) {
-            roster.supersede(target);
-        }
     }
 
     /** Writes that this replica answers for, and that its log may lack. */
@@ -199,11 +140,6 @@ public final class StateMemory {
         return own.isLevel() && !damage.lacksWrites();
     }
 
-    /** Whether, at the last tick, news of a member that joined at any depot could reach this replica. */
-    public boolean knowsEveryMember() {
-        return knowsEveryMember;
-    }
-
     /** Names the present period of restoring, across restarts. It is 0 outside one. From any thread. */
     public long restoreId() {
         return restoreId;
@@ -214,11 +150,9 @@ public final class StateMemory {
         List<Long> parts = List.of(
                 backlogs.revision(),
                 ownWrites.revision(),
-                marked.isEmpty() ? 0L : 1L,
                 damage.lacksWrites() ? 1L : 0L,
                 own.entry().sequence(),
                 restoreId,
-                (long) FeatureLevel.reached(env),
                 env.isDepot() ? roster.depotsRevision() : 0,
                 depots.hasUnnamed() ? 1L : 0L,
                 rosterAtTick);
@@ -229,13 +163,11 @@ public final class StateMemory {
 
     public SavedState saved() {
         return new SavedState(
-                new SavedState.OwnDisk(
-                        own.entry(), own.accusers(), joining.mayFound(), restoreId, FeatureLevel.reached(env)),
+                new SavedState.OwnDisk(own.entry(), own.accusers(), joining.mayFound(), restoreId),
                 damage.saved(),
                 roster.all(),
                 rollCalls.takenAfter(0),
-                Stream.concat(backlogs.all().stream(), met.givenUp()).toList(),
-                marked.marks(),
+                backlogs.all(),
                 ownWrites.all(),
                 depots.hasUnnamed());
     }
@@ -267,21 +199,12 @@ public final class StateMemory {
         if (!joining.unanswered().isEmpty()) {
             givenUp.add("the answers to its roll call from " + String.join(", ", joining.unanswered()));
         }
-        marked.holders()
-                .forEach(holder -> givenUp.add("a backlog of " + holder + ", which this disk could not record"));
         if (wasRestoring) {
             givenUp.add("any other writes that this disk once held, and that no replica brings back");
         }
         if (env.isDepot()) {
-            // Those who wait behind this depot give up the same writes.
-            for (Target each : backlogs.all()) {
-                roster.supersede(each);
-                met.add(
-                        Target.met(each.holder(), Math.min(Member.MOST, each.sequence() + 1), Target.GIVEN_UP),
-                        env.nowMillis());
-            }
+            backlogs.all().forEach(roster::supersede);
         }
-        marked.giveUp();
         backlogs.removeIf(_ -> true);
         ownWrites.removeIf(_ -> true);
         expectsLateWrites |= own.isCalling();
@@ -302,8 +225,15 @@ public final class StateMemory {
                         .toList());
         for (LinkedPeer depot : linked) {
             lastHeardMillis = Math.max(lastHeardMillis, depot.heardMillis());
-            if (!depot.isSuperseded()) {
-                takeTargetFrom(depot);
+            long sequence = depot.state().sequence();
+            boolean isFirst = !depot.heard().hasYieldedTarget();
+            if (depot.heard().takeTarget(depot.heardMillis(), sequence) instanceof ClockMap due
+                    && !depot.isSuperseded()) {
+                backlogs.replace(new Target(depot.name(), sequence, depot.certificate(), due));
+                if (isFirst) {
+                    backlogs.startRound(depot.name());
+                }
+                noteOwnWrites(depot, due.notPlainlyIn(env.newest()).writtenBy(env.name(), env.lineage()));
             }
             if (depot.state().hasGivenWord()) {
                 expectsLateWrites |= own.followsRetirement();
@@ -312,15 +242,8 @@ public final class StateMemory {
                 }
             }
         }
-        met.review(
-                around::isLinked,
-                holder -> depots.inReach().contains(holder)
-                        || around.depots().stream()
-                                .anyMatch(depot -> depot.state().reaches(holder)));
         backlogs.review(name -> linked.stream().anyMatch(depot -> depot.name().equals(name)));
-        marked.review(around);
-        boolean isJoining = !own.isLevel() && !own.isCalling();
-        ownWrites.review(holder -> isJoining || around.isLinked(holder));
+        ownWrites.review(around::isLinked);
         joining.review(around);
 
         if (needsRestoring() == (restoreId == 0)) {
@@ -332,45 +255,9 @@ public final class StateMemory {
         own.review();
         rollCalls.tick(around::isLinked);
         joining.tick();
-        knowsEveryMember = hearsEveryDepot(around);
-        lingering().forEach(this::remindOfDate);
 
         // A depot that forgot a train in a crash would take it for new, if the train then lost its disk.
         rosterAtTick = env.isDepot() ? roster.revision() + rollCalls.revision() : 0;
-    }
-
-    /** A train that lists no depot could never tell, and must believe its neighbours anyway. */
-    private boolean hearsEveryDepot(Surroundings around) {
-        if (!env.isDepot()) {
-            return env.settings().peers().isEmpty()
-                    || around.depots().stream().anyMatch(depot -> depot.state().knowsEveryMember());
-        }
-        return depots.areAllInReach()
-                && around.depots().stream().allMatch(depot -> depot.state().isBriefed())
-                && (own.isLevel() || around.unansweredPeers().isEmpty());
-    }
-
-    private void takeTargetFrom(LinkedPeer depot) {
-        PeerAnnouncements heard = depot.heard();
-        met.add(Target.met(depot.name(), heard.deadlines().metSequence(), 0), heard.aliveMillis());
-        if (backlogs.hasAnyBefore(depot.name(), heard.sequence())) {
-            // The new date may overrule a retirement, which would end the old target as soon as the link broke.
-            heard.makeLatestMapDue();
-        }
-        boolean isFirst = !heard.hasYieldedMap();
-        if (heard.takeDueMap(depot.heardMillis()) instanceof ClockMap due) {
-            if (isFirst) {
-                backlogs.replace(targetOf(depot, due));
-            } else {
-                backlogs.extend(targetOf(depot, due));
-            }
-            noteOwnWrites(depot, due.notPlainlyIn(env.newest()).writtenBy(env.name(), env.lineage()));
-        }
-    }
-
-    private static Target targetOf(LinkedPeer holder, ClockMap writes) {
-        return new Target(
-                holder.name(), holder.heard().sequence(), holder.heard().run(), holder.certificate(), writes);
     }
 
     private boolean mayBeOld() {
@@ -388,13 +275,9 @@ public final class StateMemory {
                 .filter(head -> !env.logged().covers(head))
                 .limit(MOST_OWN_HEADS)
                 .toList());
-        // Of a later map, only the clocks that the lineage has learnt are known to be this replica's.
-        ClockMap all = ownWrites.all().stream()
-                .filter(each -> each.holder().equals(peer.name()))
-                .map(Target::writes)
-                .reduce(lacked, ClockMap::union);
-        ownWrites.replace(targetOf(peer, all));
-        if (!expectsLateWrites) {
+        ownWrites.replace(new Target(peer.name(), peer.state().sequence(), peer.certificate(), lacked));
+        // A disk that is joining learns from the roster whether its name is known, or has been retired.
+        if (own.isLevel() && !expectsLateWrites) {
             own.proveOld(peer.certificate());
         }
         return true;

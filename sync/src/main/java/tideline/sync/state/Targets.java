@@ -1,8 +1,8 @@
 package tideline.sync.state;
 
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
@@ -10,54 +10,43 @@ import tideline.clock.Tag;
 import tideline.sync.commit.TrackedMap;
 import tideline.sync.host.Environment;
 import tideline.sync.roster.Roster;
-import tideline.sync.wire.Listing;
-import tideline.sync.wire.Member;
 import tideline.sync.wire.Membership;
 import tideline.sync.wire.Target;
-import tideline.sync.wire.UpstreamLag;
 
 /**
- * The {@linkplain Target targets} that this replica has yet to meet, one for each holder and date. They outlive links and
- * restarts. A target ends when its writes are readable, when {@linkplain MetTargets a later one is met}, or when its holder
- * is retired or revoked. No timer ends it, and neither does the news that its holder has started again.
+ * The {@linkplain Target targets} that this replica has yet to meet, one for each holder. They outlive links and restarts.
+ * A target ends when its writes are readable, or its holder is retired, revoked or started again, and never by a timer.
  */
 public final class Targets {
-    private static final int MOST_FOR_A_HOLDER = 4;
-
     private static final class Unmet {
-        /** Only the heads that were not readable when it last grew. */
+        /** Only the heads that were not readable when it came. */
         Target target;
 
         final long sinceMillis;
-
-        /** Its holder announced all of it no later than this. */
-        long announcedMillis;
-
         int firstUnreadable;
+        long round;
 
-        Unmet(Target target, long sinceMillis, long announcedMillis) {
+        Unmet(Target target, long sinceMillis) {
             this.target = target;
             this.sinceMillis = sinceMillis;
-            this.announcedMillis = announcedMillis;
         }
     }
 
     private final Environment env;
     private final Roster roster;
-    private final MetTargets met;
     private final TrackedMap readable;
-    private final List<Unmet> unmet = new ArrayList<>();
+    private final SortedMap<String, Unmet> byHolder = new TreeMap<>();
     private @Nullable List<Target> all;
     private long revision;
+    private long rounds;
 
-    Targets(Environment env, Roster roster, MetTargets met, TrackedMap readable, List<Target> saved) {
+    Targets(Environment env, Roster roster, TrackedMap readable, List<Target> saved) {
         this.env = env;
         this.roster = roster;
-        this.met = met;
         this.readable = readable;
         for (Target each : saved) {
             long sequence = each.sequence() == Target.UNDATED ? env.loop().wallMillis() : each.sequence();
-            add(new Target(each.holder(), sequence, each.run(), each.certificate(), each.writes()), env.nowMillis());
+            replace(new Target(each.holder(), sequence, each.certificate(), each.writes()));
         }
     }
 
@@ -69,145 +58,98 @@ public final class Targets {
     /** The same list until the next change. */
     public List<Target> all() {
         if (all == null) {
-            all = unmet.stream().map(each -> each.target).toList();
+            all = byHolder.values().stream().map(unmet -> unmet.target).toList();
         }
         return all;
     }
 
-    public List<Target> olderThan(long millis) {
-        return unmet.stream()
-                .filter(each -> env.nowMillis() - each.sinceMillis >= millis)
-                .map(each -> each.target)
-                .toList();
-    }
-
-    /** The least time since a target's holder announced it. */
-    public long ageMillisOf(Target target) {
-        return unmet.stream()
-                .filter(each -> each.target.equals(target))
-                .mapToLong(each -> Math.min(Member.MOST, env.nowMillis() - each.announcedMillis))
-                .findAny()
-                .orElse(0);
-    }
-
     public boolean isEmpty() {
-        return unmet.isEmpty();
+        return byHolder.isEmpty();
     }
 
     public boolean isAnyHeldBy(String holder) {
-        return hasAnyBefore(holder, Long.MAX_VALUE);
+        return byHolder.containsKey(holder);
     }
 
-    boolean hasAnyBefore(String holder, long sequence) {
-        for (Unmet each : unmet) {
-            if (each.target.sequence() < sequence && each.target.holder().equals(holder)) {
-                return true;
-            }
+    /** For how long its holder has had some target here. */
+    public long ageMillis(Target target) {
+        return byHolder.get(target.holder()) instanceof Unmet unmet ? env.nowMillis() - unmet.sinceMillis : 0;
+    }
+
+    /** Changes when the holder has come back on a new link. What it then holds is a new backlog, which must be told at once. */
+    public long roundOf(Target target) {
+        return byHolder.get(target.holder()) instanceof Unmet unmet ? unmet.round : 0;
+    }
+
+    void startRound(String holder) {
+        if (byHolder.get(holder) instanceof Unmet unmet) {
+            unmet.round = ++rounds;
         }
-        return false;
     }
 
-    /** Each names one write that was not readable at the last review. */
-    List<Lag> lags() {
-        return unmet.stream().map(Targets::lagOf).toList();
+    /** One write that was not readable at the last review. */
+    Tag witnessOf(Target target) {
+        int at = byHolder.get(target.holder()) instanceof Unmet unmet ? unmet.firstUnreadable : 0;
+        return new Tag(target.writes().clock(at), target.writes().tick(at));
     }
 
-    /** For all that a holder holds, as it says itself on a new link. That takes the place of all that was known of it. */
+    /** What a holder says itself takes the place of all that was known of it. */
     void replace(Target target) {
-        removeIf(each -> each.holder().equals(target.holder()));
-        add(target, env.nowMillis());
-    }
-
-    /** For a later map on that link. */
-    void extend(Target target) {
-        removeIf(each -> each.holder().equals(target.holder()) && each.sequence() != target.sequence());
-        add(target, env.nowMillis());
-    }
-
-    /** A target that a depot passes on has only what that depot lacks, so it takes the place of nothing. */
-    public void addRelayed(Target target, long ageMillis) {
-        long announcedMillis = env.nowMillis() - ageMillis;
-        if (!hasLapsed(target, announcedMillis) && !isRevoked(target)) {
-            add(target, announcedMillis);
+        ClockMap lacked = target.writes().where(head -> !readable.covers(head));
+        Unmet before = byHolder.get(target.holder());
+        if (lacked.isEmpty() || target.holder().equals(env.name())) {
+            removeIf(each -> each.holder().equals(target.holder()));
+        } else if (before != null) {
+            revision += before.target.sequence() == target.sequence() ? 0 : 1;
+            before.target = target.with(lacked);
+            before.firstUnreadable = 0;
+            all = null;
+        } else if (byHolder.size() < Membership.MOST_DEPOTS) {
+            byHolder.put(target.holder(), new Unmet(target.with(lacked), env.nowMillis()));
+            revision++;
+            all = null;
+            env.changed();
         }
     }
 
-    /** @param isLinked a holder that is linked speaks for itself, whatever others say of it */
+    /** For a target that a depot has passed on. */
+    public void add(Target relayed) {
+        Target known = byHolder.get(relayed.holder()) instanceof Unmet unmet ? unmet.target : null;
+        if (hasLapsed(relayed) || (known != null && known.sequence() > relayed.sequence())) {
+            return;
+        }
+        boolean isSameRun = known != null && known.sequence() == relayed.sequence();
+        replace(known != null && isSameRun ? relayed.with(relayed.writes().union(known.writes())) : relayed);
+    }
+
+    /** @param isLinked a holder that is linked speaks for itself, whatever the roster says of it */
     void review(Predicate<String> isLinked) {
-        for (Unmet each : unmet) {
-            each.firstUnreadable = readable.firstMissing(each.target.writes(), each.firstUnreadable);
+        for (Unmet unmet : byHolder.values()) {
+            unmet.firstUnreadable = readable.firstMissing(unmet.target.writes(), unmet.firstUnreadable);
         }
-        remove(each -> each.firstUnreadable == each.target.writes().size()
-                || isRevoked(each.target)
-                || (hasLapsed(each.target, each.announcedMillis) && !isLinked.test(each.target.holder())));
+        removeIf(target -> byHolder.get(target.holder()) instanceof Unmet unmet
+                && (unmet.firstUnreadable == target.writes().size()
+                        || isRevoked(target)
+                        || (hasLapsed(target) && !isLinked.test(target.holder()))));
+    }
+
+    /** Whether the next review will end some target for its holder's sake. */
+    public boolean hasAnyLapsed() {
+        return all().stream().anyMatch(this::hasLapsed);
     }
 
     public void removeIf(Predicate<Target> isOver) {
-        remove(each -> isOver.test(each.target));
-    }
-
-    private void remove(Predicate<Unmet> isOver) {
-        if (unmet.removeIf(isOver)) {
+        if (byHolder.values().removeIf(unmet -> isOver.test(unmet.target))) {
             revision++;
             all = null;
         }
     }
 
-    private void add(Target target, long announcedMillis) {
-        ClockMap lacked = lackedOf(target.writes());
-        if (lacked.isEmpty() || target.holder().equals(env.name())) {
-            return;
-        }
-        List<Unmet> ofHolder = unmet.stream()
-                .filter(each -> each.target.holder().equals(target.holder()))
-                .sorted(Comparator.comparingLong(each -> each.target.sequence()))
-                .toList();
-        for (Unmet each : ofHolder) {
-            if (each.target.sequence() == target.sequence()) {
-                grow(each, lacked, announcedMillis);
-                return;
-            }
-        }
-        if (ofHolder.size() == MOST_FOR_A_HOLDER) {
-            grow(ofHolder.get(1), ofHolder.getFirst().target.writes(), ofHolder.getFirst().announcedMillis);
-            unmet.remove(ofHolder.getFirst());
-        }
-        if (unmet.size() < Membership.MOST_DEPOTS) {
-            unmet.add(new Unmet(target.with(lacked), env.nowMillis(), announcedMillis));
-            revision++;
-            all = null;
-            env.changed();
-        }
-    }
-
-    private void grow(Unmet known, ClockMap more, long announcedMillis) {
-        known.announcedMillis = Math.max(known.announcedMillis, announcedMillis);
-        if (!lackedOf(more.notPlainlyIn(known.target.writes())).isEmpty()) {
-            known.target = known.target.with(lackedOf(known.target.writes().union(more)));
-            known.firstUnreadable = 0;
-            all = null;
-            env.changed();
-        }
-    }
-
-    private ClockMap lackedOf(ClockMap writes) {
-        return writes.where(head -> !readable.covers(head));
-    }
-
-    /** Nobody passes on what a train holds, so a later edition of its entry is the only sign that it may have lost writes. */
-    private boolean hasLapsed(Target target, long announcedMillis) {
-        Listing listing = roster.listingOf(target.holder());
-        long endedAt = roster.isNoLongerDepot(target.holder()) ? listing.sequence() : listing.retiredAt();
-        return endedAt > target.sequence() || met.supersedes(target, announcedMillis);
+    private boolean hasLapsed(Target target) {
+        return roster.listingOf(target.holder()).sequence() > target.sequence() || isRevoked(target);
     }
 
     private boolean isRevoked(Target target) {
         return env.host().revocations().isRevoked(target.certificate());
-    }
-
-    private static Lag lagOf(Unmet unmet) {
-        ClockMap writes = unmet.target.writes();
-        var witness = new Tag(writes.clock(unmet.firstUnreadable), writes.tick(unmet.firstUnreadable));
-        return new Lag(Lag.Kind.NAMED, unmet.target.holder(), new UpstreamLag(witness, 1));
     }
 }

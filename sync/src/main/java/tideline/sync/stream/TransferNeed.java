@@ -4,7 +4,6 @@ import org.jspecify.annotations.Nullable;
 import tideline.clock.CausalContext;
 import tideline.clock.Verdict;
 import tideline.log.LogExtent;
-import tideline.store.api.SnapshotRanges;
 import tideline.sync.model.CatchUpMethod;
 import tideline.sync.model.TransferPlan;
 import tideline.sync.wire.Message.Resume;
@@ -15,7 +14,6 @@ import tideline.sync.wire.TransferProgress;
  *
  * @param held what need not be sent
  * @param logEnd where the source's log ended at the verdict
- * @param ranges for a snapshot
  */
 public record TransferNeed(
         TransferPlan plan,
@@ -23,8 +21,7 @@ public record TransferNeed(
         CausalContext held,
         TransferProgress progress,
         long missingWrites,
-        long logEnd,
-        SnapshotRanges ranges) {
+        long logEnd) {
 
     /** @param logged what the requester holds durably */
     public static TransferNeed of(
@@ -38,8 +35,7 @@ public record TransferNeed(
                     logged,
                     TransferProgress.NONE,
                     verdict.missingWrites(),
-                    log.end(),
-                    SnapshotRanges.EVERYTHING);
+                    log.end());
         }
         TransferProgress progress = resume == null ? TransferProgress.NONE : resume.progress();
         CausalContext held = logged.copy();
@@ -47,29 +43,7 @@ public record TransferNeed(
         CatchUpMethod method = belowCutoff ? CatchUpMethod.SNAPSHOT : CatchUpMethod.COMPACTED;
         TransferPlan plan = planFor(progress, held, log);
         long missingWrites = plan == TransferPlan.TAIL ? held.countMissing(log.newest()) : verdict.missingWrites();
-        return new TransferNeed(plan, method, held, progress, missingWrites, log.end(), SnapshotRanges.EVERYTHING);
-    }
-
-    /** Such a store holds nothing but what the requester says is staged. */
-    public static TransferNeed ofSpareStore(CausalContext nothing, @Nullable Resume resume, LogExtent log) {
-        return of(
-                new Verdict(Verdict.Kind.BELOW_CUTOFF, nothing.countMissing(log.newest())),
-                nothing,
-                resume,
-                log,
-                false);
-    }
-
-    /** Ranges come whole only in a transfer's first pass. */
-    public TransferNeed limitedTo(SnapshotRanges wanted) {
-        return new TransferNeed(
-                plan,
-                method,
-                held,
-                progress,
-                missingWrites,
-                logEnd,
-                progress.floor().isEmpty() ? wanted : SnapshotRanges.of(wanted.all()));
+        return new TransferNeed(plan, method, held, progress, missingWrites, log.end());
     }
 
     private static TransferPlan planFor(TransferProgress progress, CausalContext held, LogExtent log) {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -113,11 +114,12 @@ final class Dialler {
         return routes.stream().filter(route -> !route.isSelf && !isUp(route)).map(route -> nameOf(route, nameAt));
     }
 
-    /** Whether some peer that is not linked has answered, or has yet to fail an attempt. */
-    boolean expectsLink() {
+    /** @param isWanted is given the names that {@link #unanswered} has */
+    List<String> unlinkedAddresses(UnaryOperator<String> nameAt, Predicate<String> isWanted) {
         return routes.stream()
-                .filter(route -> !env.name().equals(route.name) && route.shunnedUntilMillis <= env.nowMillis())
-                .anyMatch(route -> !isUp(route) && (route.name != null || route.lastFailure == null));
+                .filter(route -> !route.isSelf && !isUp(route) && isWanted.test(nameOf(route, nameAt)))
+                .map(route -> route.address)
+                .toList();
     }
 
     boolean hasHeardFromAll() {

@@ -65,7 +65,6 @@ final class HeartbeatSender {
         }
         return session.link().isNeighbour()
                 || (session.inbound().holdsPermit()
-                        && sessions.stream()
-                                .anyMatch(each -> each.neighbouring().isChild()));
+                        && sessions.stream().anyMatch(each -> NeighbourTree.isChild(each, env.name())));
     }
 }

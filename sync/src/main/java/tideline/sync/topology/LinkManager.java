@@ -7,6 +7,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.MalformedException;
+import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.sync.fleet.FleetTracker;
 import tideline.sync.host.Connection;
@@ -27,6 +28,7 @@ import tideline.sync.model.Role;
 import tideline.sync.roster.PeerDepots;
 import tideline.sync.scrub.Scrubber;
 import tideline.sync.snapshot.SnapshotInstallation;
+import tideline.sync.state.Handover;
 import tideline.sync.state.ReplicaStateTracker;
 import tideline.sync.state.StateMemory;
 import tideline.sync.state.Surroundings;
@@ -34,12 +36,14 @@ import tideline.sync.uplink.StreamCount;
 import tideline.sync.wire.Message;
 import tideline.sync.wire.Message.Comparison;
 import tideline.sync.wire.Message.FleetNews;
+import tideline.sync.wire.Message.TreePlace;
 import tideline.sync.wire.Message.WaitQuoted;
 import tideline.sync.wire.Message.WaitWanted;
 import tideline.sync.wire.Peer;
+import tideline.sync.wire.Upstream;
 
 /** All of a replica's links, and the decisions that need a view of them all. */
-public final class LinkManager implements Link.Owner, Session.Owner, SnapshotInstallation.Barrier {
+public final class LinkManager implements Link.Owner, Session.Owner, SnapshotInstallation.Barrier, Scrubber.Peers {
     private static final int MOST_LINKS = 8_192;
 
     /** What only the rest of the replica can say. */
@@ -73,12 +77,11 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
     private final Dialler neighbourDialler;
     private final DepotSwitch depotSwitch;
 
-    private final Contacts contacts;
+    private final TrainContacts contacts;
     private final StuckDepot stuck;
     private final HandshakeQueue handshakes;
     private final HeartbeatSender heartbeats;
     private final LinkedSurroundings around;
-    private final LinkedCopies copies;
     private final SnapshotAcceptance snapshotAcceptance;
     private final PayloadPrefixes prefixes = new PayloadPrefixes();
     private final LinkTable table = new LinkTable();
@@ -108,13 +111,12 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
         dialler = Dialler.ofPeers(env, table, address -> dial(address, false));
         neighbourDialler = Dialler.ofNeighbours(env, table, address -> dial(address, true));
         depotSwitch = new DepotSwitch(env, dialler, address -> dial(address, false));
-        contacts = new Contacts(env, memory, address -> dial(address, false), isHeldByDepots);
+        contacts = new TrainContacts(env, memory, address -> dial(address, false), isHeldByDepots);
         stuck = new StuckDepot(env);
         handshakes = new HandshakeQueue(env);
         fleetTracker = env.isDepot() ? new FleetTracker(env, instance) : null;
         around = new LinkedSurroundings(env, table, dialler, fleet, memory);
 
-        copies = new LinkedCopies(env, table, around);
         stateTracker.open(around);
 
         heartbeats = new HeartbeatSender(env);
@@ -182,7 +184,9 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
         }
         boolean isAwaited = !memory.roster().disksOf(name).isEmpty()
                 || memory.depots().names().contains(name)
-                || memory.roster().isAnybodysContact(name)
+                || memory.roster().members().stream()
+                        .flatMap(member -> member.current().stream())
+                        .anyMatch(disk -> disk.contacts().contains(name))
                 || around.unansweredPeers().contains(name)
                 || stateTracker.waitingFor().stream().anyMatch(wait -> name.equals(wait.peer()));
         FleetView.Retirement outcome = fleetTracker.retire(name, isAwaited);
@@ -200,22 +204,13 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
         return around;
     }
 
-    public LinkedCopies copies() {
-        return copies;
-    }
-
-    public void closeAll(String reason) {
-        table.links().forEach(link -> link.drop(reason));
+    public void closeAll() {
+        table.links().forEach(link -> link.drop("this replica is stopping"));
     }
 
     /** Whether any is configured or linked. */
     public boolean knowsOfDepots() {
         return around.hasPeers() || !table.depots().isEmpty();
-    }
-
-    /** Whether a listed peer is not linked, and may be at any moment. */
-    public boolean expectsLink() {
-        return dialler.expectsLink();
     }
 
     public StreamCount streamCount() {
@@ -251,7 +246,12 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
 
     public boolean isDepotCutOff() {
         return !env.isDepot()
-                && table.depots().stream().anyMatch(session -> session.heard().isCutOff());
+                && table.withoutNeighbours().stream()
+                        .anyMatch(session -> session.heard().isCutOff());
+    }
+
+    public Handover.Elsewhere heldElsewhere() {
+        return around.heldBy(around.keepers());
     }
 
     /** A depot that is about to stop confirms no more of its trains' writes, unless it is they that must keep its own. */
@@ -262,6 +262,53 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
                     .filter(link -> link.hello() != null && link.role() == Role.TRAIN)
                     .forEach(link -> link.drop("this replica is stopping"));
         }
+    }
+
+    /** Whether a peer that could keep this replica's writes is being heard. */
+    public boolean canHandOver() {
+        return around.keepers().stream().anyMatch(session -> session.link().isAnswering());
+    }
+
+    /**
+     * For deleting the only copy here of some writes. Returns all that is held by each peer which holds them, and has just
+     * read its whole store. Other holders are asked to, since they may have a bad block that they have yet to meet.
+     */
+    public List<CausalContext> checkHolders(ClockMap writes) {
+        List<Session> holders = refillers().stream()
+                .filter(session ->
+                        session.seemsToHaveSoundStore() && session.heldByPeer().covers(writes))
+                .toList();
+        holders.forEach(session -> session.storeCheck().askIfDue());
+        return holders.stream()
+                .filter(session -> session.storeCheck().hasPassed())
+                .map(Session::heldByPeer)
+                .toList();
+    }
+
+    /** A train and its depot exchange maps only when they meet. After that, it is the stream that tells. */
+    @Override
+    public boolean holdCutoff(Predicate<Peer> counts) {
+        long soundFrom = env.log().soundFrom();
+        List<Session> sessions = refillers().stream()
+                .filter(session -> counts.test(session.link()))
+                .toList();
+        List<CausalContext> held = sessions.stream().map(Session::heldByPeer).toList();
+        return sessions.stream().anyMatch(session -> session.outbound().isConfirmedThrough(soundFrom))
+                || env.log().servable().oldest().heads().stream()
+                        .allMatch(head -> held.stream().anyMatch(each -> each.covers(head)));
+    }
+
+    @Override
+    public List<Peer> all() {
+        return table.sessions().stream().<Peer>map(Session::link).toList();
+    }
+
+    @Override
+    public List<Peer> depots() {
+        return table.sessions().stream()
+                .filter(Session::isDepot)
+                .<Peer>map(Session::link)
+                .toList();
     }
 
     @Override
@@ -289,12 +336,6 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
     @Override
     public boolean withholdsWord() {
         return stateTracker.withholdsWord();
-    }
-
-    @Override
-    public long sequenceOf(String member) {
-        return Math.max(
-                memory.roster().listingOf(member).sequence(), memory.met().sequenceOf(member));
     }
 
     @Override
@@ -369,7 +410,6 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
     @Override
     public void onRefused(Link link) {
         diallerOf(link).shun(link);
-        contacts.onRefused(link);
     }
 
     @Override
@@ -420,6 +460,21 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
     @Override
     public boolean settlesForSnapshotFrom(Session offering, long offeredMillis) {
         return snapshotAcceptance.accepts(offering, offeredMillis, table.sessions());
+    }
+
+    /** A train that lists no depot has its snapshots from its parent. */
+    private List<Session> refillers() {
+        return table.sessions().stream()
+                .filter(session -> !session.link().isNeighbour()
+                        || (env.settings().peers().isEmpty() && session.isWanted() && offersWayToDepot(session)))
+                .toList();
+    }
+
+    /** Only such a neighbour is followed across a gap in its log. */
+    private static boolean offersWayToDepot(Session session) {
+        return session.neighbouring().peerPlace() instanceof TreePlace place
+                && place.offered() instanceof Upstream upstream
+                && upstream.reachesDepot();
     }
 
     private Link dial(String address, boolean isNeighbour) {

@@ -2,11 +2,9 @@ package tideline.sync.topology;
 
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +24,7 @@ final class LinkTable {
     private List<Session> sessions = List.of();
 
     private List<Session> depots = List.of();
-    private final Set<String> names = new HashSet<>();
+    private final Map<String, List<Session>> byName = new HashMap<>();
 
     /** A copy, for the same reason. */
     List<Link> links() {
@@ -36,6 +34,13 @@ final class LinkTable {
     /** Oldest first. */
     List<Session> sessions() {
         return sessions;
+    }
+
+    /** A neighbour's word says nothing about the fleet, and it sends no snapshots. */
+    List<Session> withoutNeighbours() {
+        return sessions.stream()
+                .filter(session -> !session.link().isNeighbour())
+                .toList();
     }
 
     /** The sessions with depots, oldest first. */
@@ -52,7 +57,7 @@ final class LinkTable {
     }
 
     boolean isUp(String name) {
-        return names.contains(name);
+        return byName.containsKey(name);
     }
 
     /** Whether there is a link to such a peer that is up, or is about to be. */
@@ -67,8 +72,7 @@ final class LinkTable {
     void add(Session session) {
         byLink.put(session.link(), session);
         sessions = Stream.concat(sessions.stream(), Stream.of(session)).toList();
-        names.add(session.name());
-        index(session.name());
+        index(session.link().name());
     }
 
     void remove(Link link) {
@@ -114,9 +118,7 @@ final class LinkTable {
                 .filter(session -> session.link().name().equals(name))
                 .toList();
         namesakes.forEach(session -> session.supersede(session != namesakes.getLast()));
-        if (namesakes.isEmpty()) {
-            names.remove(name);
-        }
+        byName.compute(name, (_, _) -> namesakes.isEmpty() ? null : namesakes);
         depots = sessions.stream().filter(Session::isDepot).toList();
     }
 

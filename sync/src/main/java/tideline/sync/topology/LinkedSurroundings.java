@@ -1,9 +1,12 @@
 package tideline.sync.topology;
 
 import java.util.List;
+import tideline.clock.CausalContext;
+import tideline.clock.ClockMap;
 import tideline.sync.host.Environment;
 import tideline.sync.link.Session;
 import tideline.sync.metadata.FleetMembership;
+import tideline.sync.state.Handover;
 import tideline.sync.state.StateMemory;
 import tideline.sync.state.Surroundings;
 
@@ -42,5 +45,27 @@ record LinkedSurroundings(Environment env, LinkTable table, Dialler dialler, Fle
     /** Whether this is a depot, and knows of no other. */
     boolean isOnlyDepot() {
         return env.isDepot() && !hasPeers() && memory.depots().isEmpty();
+    }
+
+    /** The peers whose disks may stand in for this one: other depots, or if there are none, any train. */
+    List<Session> keepers() {
+        return (isOnlyDepot() ? linked() : depots())
+                .stream()
+                        .filter(session -> !session.isSuperseded() && !session.hasUnsoundStore())
+                        .toList();
+    }
+
+    /** Depots send each other their maps all the time. Between a depot and a train, it is the stream that tells. */
+    Handover.Elsewhere heldBy(List<Session> keepers) {
+        CausalContext held = env.causalContext(ClockMap.EMPTY);
+        keepers.stream()
+                .filter(Session::isDepot)
+                .forEach(depot -> held.add(depot.heard().announcement().newest()));
+        return new Handover.Elsewhere(
+                held,
+                keepers.stream()
+                        .mapToLong(session -> session.outbound().confirmedThrough())
+                        .max()
+                        .orElse(-1));
     }
 }

@@ -13,15 +13,14 @@ import tideline.sync.roster.PeerDepots;
  * of its trains in turn, so it first tries every hope of a delta.
  *
  * <p>Snapshots come from depots, because a train's unsettled writes travel as parcels, and its other writes are at two
- * depots. A train's snapshot is taken only by its parent, by a neighbour that lists no depot, or if no depot has those writes any more.
+ * depots. A train's snapshot is taken only by a neighbour that lists no depot, or if no depot has those writes any more.
  */
 final class SnapshotAcceptance {
     /** A train can bring news from one depot a moment sooner than the links between depots do. */
     private static final long TRAIN_LEAD_MILLIS = 5_000;
 
-    // A train may have only copies that are in no parcel, in a mixed fleet or if it has lost both its log and its
-    // outbox. It
-    // waits so long for a depot that is out of reach, or for its chance to reach a depot of its own.
+    // In a mixed fleet a train may have only copies that are in no parcel. It waits so long for a depot that is out of
+    // reach, or for its chance to reach a depot of its own.
     private static final long ONLY_COPIES_MILLIS = 25_000;
     private static final long CHILD_LEAVES_MILLIS = 10_000;
 
@@ -61,7 +60,9 @@ final class SnapshotAcceptance {
         if (!env.isDepot()) {
             return offering.isDepot()
                     || env.settings().peers().isEmpty()
-                    || (offering.neighbouring().isChild() && env.nowMillis() - offeredMillis >= CHILD_LEAVES_MILLIS);
+                    || (isMixed
+                            && NeighbourTree.isChild(offering, env.name())
+                            && env.nowMillis() - offeredMillis >= CHILD_LEAVES_MILLIS);
         }
         List<Session> others = sessions.stream()
                 .filter(other -> other != offering && other.isDepot())

@@ -2,12 +2,14 @@ package tideline.sync.trust;
 
 import java.util.List;
 import tideline.clock.CausalContext;
+import tideline.clock.Clock;
 import tideline.clock.ClockMap;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
+import tideline.sync.host.Signatures;
 
 /**
- * The signed maps that a train keeps, by which it can give a snapshot to a replica that no depot can supply.
+ * The signed maps that a train keeps, by which it can hand others' writes to a neighbour, or to a depot that is cut off.
  * A depot sends one ahead of all writes. This class sheds those that are no longer needed, and says what to ask a depot for
  * when some are missing. On the loop.
  */
@@ -44,18 +46,31 @@ final class CarriedSignatures {
         env.changed();
     }
 
+    /** As the fleet begins to demand signatures. Until then neighbours took this train's writes without any. */
+    void signOwnWrites(Signatures signatures) {
+        ClockMap own = ClockMap.of(inLog().heads().stream()
+                .filter(tag -> Clock.isBound(tag.clock(), env.name()))
+                .limit(SignedMap.MOST_OWN_CLOCKS)
+                .toList());
+        if (!own.isEmpty() && env.settings().hasNeighbours()) {
+            keep(SignedMap.sign(own, signatures), false);
+        }
+    }
+
     /** Sheds what it can. Returns the writes that a depot should sign in one map, which are usually none. */
     ClockMap review() {
         ClockMap needed = inLog().union(env.outbox().lastTags());
         maps.retainFor(tag -> needed.headTick(tag.clock()) > 0 || !env.logged().covers(tag));
         List<SignedMap> all = maps.all();
-        boolean lacksAny = !needed.notPlainlyIn(maps.settled()).isEmpty();
+        boolean lacksAny = needed.notPlainlyIn(maps.byDepots()).heads().stream()
+                .anyMatch(tag -> !Clock.isBound(tag.clock(), env.name()));
         if (!lacksAny && all.size() <= FEW_MAPS) {
             return ClockMap.EMPTY;
         }
         ClockMap heads = all.reversed().stream()
-                .filter(signed -> 2 * signed.writes().size() >= env.newest().size())
-                .map(SignedMap::settled)
+                .filter(signed -> signed.isByDepot()
+                        && 2 * signed.writes().size() >= env.newest().size())
+                .map(SignedMap::writes)
                 .findFirst()
                 .orElse(ClockMap.EMPTY);
         return needed.notPlainlyIn(heads);

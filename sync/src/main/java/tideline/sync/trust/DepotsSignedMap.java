@@ -3,9 +3,7 @@ package tideline.sync.trust;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
-import tideline.clock.Tag;
 import tideline.log.LogExtent;
-import tideline.sync.custody.UnsettledWrites;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Signatures;
 
@@ -20,12 +18,10 @@ final class DepotsSignedMap {
             long number, LogExtent log, SignedMap heads, Optional<SignedMap> ancestors, long lastWithAncestors) {}
 
     private final Environment env;
-    private final UnsettledWrites unsettled;
     private @Nullable Edition latest;
 
-    DepotsSignedMap(Environment env, UnsettledWrites unsettled) {
+    DepotsSignedMap(Environment env) {
         this.env = env;
-        this.unsettled = unsettled;
     }
 
     /** One that covers the log before this position, and every snapshot that has been installed. */
@@ -43,19 +39,11 @@ final class DepotsSignedMap {
                                 env.causalContext(last.heads().writes()), log.newest()),
                         signatures);
         long lastWithAncestors = ancestors.isPresent() ? number : last == null ? 0 : last.lastWithAncestors();
-        latest = new Edition(number, log, sign(log.newest(), signatures), ancestors, lastWithAncestors);
+        latest = new Edition(number, log, SignedMap.sign(log.newest(), signatures), ancestors, lastWithAncestors);
         return latest;
     }
 
-    Optional<SignedMap> signIfAny(ClockMap writes, Signatures signatures) {
-        return writes.isEmpty() ? Optional.empty() : Optional.of(sign(writes, signatures));
-    }
-
-    private SignedMap sign(ClockMap logged, Signatures signatures) {
-        ClockMap settled = ClockMap.of(logged.heads().stream()
-                .map(head -> new Tag(head.clock(), unsettled.settledTick(head.clock(), head.tick())))
-                .filter(head -> head.tick() > 0)
-                .toList());
-        return SignedMap.sign(logged, settled, signatures);
+    static Optional<SignedMap> signIfAny(ClockMap writes, Signatures signatures) {
+        return writes.isEmpty() ? Optional.empty() : Optional.of(SignedMap.sign(writes, signatures));
     }
 }

@@ -1,7 +1,6 @@
 package tideline.sync.trust;
 
 import java.util.List;
-import java.util.OptionalInt;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
@@ -29,8 +28,8 @@ final class LevelReview {
     private final Environment env;
     private final UnsettledWrites unsettled;
 
-    /** On a depot that is level, the members that do not yet support the next level. */
-    private List<String> awaited = List.of();
+    /** On a depot that is level, the members that do not yet support the level. Null on any other replica. */
+    private @Nullable List<String> awaited;
 
     /** What a train held when it began to demand signatures. Null until then. */
     private @Nullable ClockMap heldUnsigned;
@@ -40,15 +39,9 @@ final class LevelReview {
         this.unsettled = unsettled;
     }
 
-    /**
-     * Returns the highest level that every member supports, if this replica can tell.
-     *
-     * @param isCautious whether the replica demands signatures in any case, because it has yet to hear of any level
-     */
-    OptionalInt review(Roster roster, OwnEntry own, int level, boolean isCautious) {
-        if (level < FeatureLevel.SIGNED
-                && env.signatures() != null
-                && env.settings().hasNeighbours()) {
+    /** @param isCautious whether the replica demands signatures in any case, because it has yet to hear of any level */
+    void review(Roster roster, OwnEntry own, boolean isCautious) {
+        if (env.signatures() != null && env.settings().hasNeighbours()) {
             boolean demands = isCautious
                     || (own.isLevel()
                             && membersWith(roster, disk -> !canSign(disk)).isEmpty());
@@ -58,19 +51,16 @@ final class LevelReview {
         } else {
             own.supportFeatureLevel(FeatureLevel.supported(env));
         }
-        if (!env.isDepot() || !own.isLevel()) {
-            return OptionalInt.empty();
+        if (env.isDepot() && own.isLevel()) {
+            List<String> outdated = membersWith(roster, disk -> !canSign(disk));
+            // The others are only waiting for those.
+            awaited = outdated.isEmpty()
+                    ? membersWith(roster, disk -> disk.featureLevel() < FeatureLevel.SIGNED)
+                    : outdated;
         }
-        List<String> outdated = membersWith(roster, disk -> !canSign(disk));
-        // The others are only waiting for those.
-        awaited = outdated.isEmpty() ? membersWith(roster, disk -> disk.featureLevel() <= level) : outdated;
-        return OptionalInt.of(roster.members().stream()
-                .flatMap(member -> roster.disksOf(member.name()).stream())
-                .mapToInt(disk -> canSign(disk) ? disk.featureLevel() : FeatureLevel.MIXED)
-                .min()
-                .orElse(FeatureLevel.NEWEST));
     }
 
+    @Nullable
     List<String> awaited() {
         return awaited;
     }

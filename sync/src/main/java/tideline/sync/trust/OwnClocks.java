@@ -9,38 +9,33 @@ import tideline.clock.Lineage;
 /**
  * Tells whether a clock is a given train's own, as one link presents them. A thief could otherwise open, under its own name,
  * a clock that another writer is using and that this replica has yet to hear of.
- *
- * <p>An id from an earlier release names nobody, so it passes only once it has been held against every member's name.
  */
 final class OwnClocks {
-    private static final int MOST_UNBOUND = 16_384;
+    private static final int MOST_UNBOUND = 4_096;
 
-    private final Trust trust;
     private final Lineage lineage;
 
-    /** The writers of clocks from earlier releases, whose ids name nobody. */
+    /** The writers of clocks from earlier releases, whose ids name nobody, that are not yet in the lineage. */
     private final Map<Long, String> unbound = new HashMap<>();
 
-    OwnClocks(Trust trust) {
-        this.trust = trust;
-        lineage = trust.env().lineage();
+    OwnClocks(Lineage lineage) {
+        this.lineage = lineage;
     }
 
     /** @param opening the clock's definition, if it comes with these writes */
     boolean isOwn(String writer, long clock, @Nullable Clock opening) {
-        // The lineage alone proves nothing, since any peer can add to it.
-        String said =
-                lineage.writerOf(clock) instanceof String known ? known : opening == null ? null : opening.writer();
-        if (said != null && !said.equals(writer)) {
+        if (lineage.writerOf(clock) instanceof String known) {
+            return known.equals(writer);
+        }
+        if (opening != null && !opening.writer().equals(writer)) {
             return false;
         }
         if (Clock.isBound(clock, writer) || writer.equals(unbound.get(clock))) {
             return true;
         }
-        boolean isNobodyElses = said != null
+        boolean isNobodyElses = opening != null
                 && unbound.size() < MOST_UNBOUND
-                && lineage.writers().stream().noneMatch(other -> Clock.isBound(clock, other))
-                && (trust.env().logged().covers(clock, 1) || trust.fitsNoMember(clock));
+                && lineage.writers().stream().noneMatch(other -> Clock.isBound(clock, other));
         return isNobodyElses && unbound.putIfAbsent(clock, writer) == null;
     }
 }

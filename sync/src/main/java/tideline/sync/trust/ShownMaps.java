@@ -9,13 +9,13 @@ import tideline.sync.link.Session;
 /**
  * The signed maps that one train has shown on its link, and when each begins to count.
  *
- * <p>A signed map says that writes exist, and not what they are, so a thief could put others in its snapshot.
- * A map therefore counts only once this replica's usual sources have had their chance to bring those writes. That leaves a
- * train's snapshot for when there is nothing better, which a thief cannot bring about. On the loop.
+ * <p>A signed map says that writes exist, and not what they are, so a thief could send others under their tags. It
+ * therefore counts only once this replica's usual sources have had their chance to bring those writes. That leaves a train's
+ * word for when there is nothing better: at a depot that is cut off, and from the neighbour that a train follows. On the loop.
  */
 final class ShownMaps {
-    /** Long enough for a write to cross the links between depots, or for a cut among those to become known. */
-    static final long SOURCES_LEAD_MILLIS = 20_000;
+    /** Long enough for a write to cross the links between depots. */
+    private static final long SOURCES_LEAD_MILLIS = 3_000;
 
     private static final int MOST_PENDING = 256;
     private static final int FEW_MAPS = 16;

@@ -2,6 +2,7 @@ package tideline.sync.trust;
 
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.ByteWriter;
+import tideline.clock.Clock;
 import tideline.clock.ClockMap;
 import tideline.sync.host.Signatures;
 import tideline.sync.host.Signatures.Signature;
@@ -9,33 +10,40 @@ import tideline.sync.host.Signatures.Signer;
 import tideline.sync.model.Role;
 
 /**
- * A depot's word that some writes exist. It bounds what a train's snapshot may claim, since no seal covers a snapshot.
+ * Somebody's word that some writes exist. A depot may give it for any writes, and a train only for its own.
  *
  * @param writes each clock up to its tick. A clock's ancestors count only if they are listed too, since the reader may know
  *     them only from the train that it is checking.
- * @param settled those of the writes that two depots had logged. Only the loss of one of these calls for a train's snapshot,
- *     since a train has sealed parcels of the others.
  */
-public record SignedMap(ClockMap writes, ClockMap settled, Signature signature) {
+public record SignedMap(ClockMap writes, Signature signature, boolean isByDepot) {
     /** A parcel's signed bytes begin with its flags, which never have this value. */
     private static final int KIND = 0xff;
 
-    public static SignedMap sign(ClockMap writes, ClockMap settled, Signatures signatures) {
-        return new SignedMap(writes, settled, signatures.sign(statementOf(writes, settled)));
+    /** More than a train has clocks, and little to keep if it is a thief. */
+    static final int MOST_OWN_CLOCKS = 1_024;
+
+    public static SignedMap sign(ClockMap writes, Signatures signatures) {
+        return new SignedMap(
+                writes, signatures.sign(statementOf(writes)), signatures.self().role() == Role.DEPOT);
     }
 
-    /** Null unless the signature is good, and is a depot's. */
-    static @Nullable SignedMap verify(ClockMap writes, ClockMap settled, Signature signature, Signatures signatures) {
-        return signatures.verify(statementOf(writes, settled), signature) instanceof Signer signer
-                        && signer.role() == Role.DEPOT
-                ? new SignedMap(writes, settled, signature)
-                : null;
+    /** Null unless the signature is good, and is that of somebody who may speak for all these writes. */
+    static @Nullable SignedMap verify(ClockMap writes, Signature signature, Signatures signatures) {
+        if (!(signatures.verify(statementOf(writes), signature) instanceof Signer signer)) {
+            return null;
+        }
+        boolean isByDepot = signer.role() == Role.DEPOT;
+        return isByDepot || areOwn(writes, signer.name()) ? new SignedMap(writes, signature, isByDepot) : null;
     }
 
-    private static byte[] statementOf(ClockMap writes, ClockMap settled) {
+    private static boolean areOwn(ClockMap writes, String writer) {
+        return writes.size() <= MOST_OWN_CLOCKS
+                && writes.heads().stream().allMatch(tag -> Clock.isBound(tag.clock(), writer));
+    }
+
+    private static byte[] statementOf(ClockMap writes) {
         var out = new ByteWriter().oneByte(KIND);
         writes.writeTo(out);
-        settled.writeChanges(writes, out);
         return out.toBytes();
     }
 }

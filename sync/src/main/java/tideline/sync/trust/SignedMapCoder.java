@@ -18,36 +18,30 @@ import tideline.sync.wire.WireFields;
  * Writes or reads one sequence of signed maps, on a link or in a file. A depot signs five maps a second, so each is written
  * as its changes from an earlier one, and a certificate is left out if it is the last one again:
  *
- * <pre>changes and then the settled part, deflated  certificate, or nothing  signature</pre>
+ * <pre>changes, deflated  certificate, or nothing  signature</pre>
  */
 public final class SignedMapCoder {
     private static final int MOST_INFLATED_BYTES = 8 << 20;
 
-    record Unverified(ClockMap writes, ClockMap settled, Signature signature) {}
+    record Unverified(ClockMap writes, Signature signature) {}
 
     /** Remembers its last answer, because a depot sends the same changes to hundreds of trains. For one thread. */
     public static final class Changes {
         private ClockMap base = ClockMap.EMPTY;
         private ClockMap map = ClockMap.EMPTY;
-        private ClockMap settled = ClockMap.EMPTY;
         private byte[] deflated = {};
 
-        byte[] between(ClockMap from, SignedMap to) {
-            if (deflated.length == 0
-                    || !to.writes().equals(map)
-                    || !to.settled().equals(settled)
-                    || !from.equals(base)) {
+        byte[] between(ClockMap from, ClockMap to) {
+            if (deflated.length == 0 || !to.equals(map) || !from.equals(base)) {
                 var out = new ByteWriter();
-                to.writes().writeChanges(from, out);
-                to.settled().writeChanges(to.writes(), out);
+                to.writeChanges(from, out);
                 try (InputStream in = new DeflaterInputStream(new ByteArrayInputStream(out.toBytes()))) {
                     deflated = in.readAllBytes();
                 } catch (IOException e) {
                     throw new UncheckedIOException(e);
                 }
                 base = from;
-                map = to.writes();
-                settled = to.settled();
+                map = to;
             }
             return deflated;
         }
@@ -64,7 +58,7 @@ public final class SignedMapCoder {
     public byte[] write(SignedMap signed, Changes changes) {
         byte[] signers = signed.signature().certificate();
         byte[] coded = new ByteWriter()
-                .sized(changes.between(base, signed))
+                .sized(changes.between(base, signed.writes()))
                 .sized(Arrays.equals(signers, certificate) ? new byte[0] : signers)
                 .sized(signed.signature().value())
                 .toBytes();
@@ -75,12 +69,10 @@ public final class SignedMapCoder {
     /** @throws MalformedException if the bytes are damaged */
     Unverified read(byte[] coded) {
         var in = new ByteReader(coded);
-        var changes = new ByteReader(inflate(in.sized()));
-        ClockMap writes = WireFields.bounded(ClockMap.readChanges(base, changes));
-        ClockMap settled = WireFields.bounded(ClockMap.readChanges(writes, changes));
+        ClockMap writes = WireFields.bounded(ClockMap.readChanges(base, new ByteReader(inflate(in.sized()))));
         byte[] signers = in.sized();
         moveOn(writes, signers.length == 0 ? certificate : signers);
-        return new Unverified(writes, settled, new Signature(certificate, in.sized()));
+        return new Unverified(writes, new Signature(certificate, in.sized()));
     }
 
     /** A map of a few clocks would be a poor base for the next map of the whole fleet. */

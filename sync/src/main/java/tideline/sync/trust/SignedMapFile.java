@@ -14,9 +14,9 @@ import tideline.clock.ClockMap;
  * A train's signed maps, in the file {@code signed-maps}. Each is appended as a frame, and the file is written afresh when
  * it has grown. Damage costs the frames from there on, which any depot signs again. For one thread at a time.
  *
- * <pre>length  CRC-32C:4  the map, as {@link SignedMapCoder} writes it</pre>
+ * <pre>length  CRC-32C:4  whether a depot signed it:1  the map, as {@link SignedMapCoder} writes it</pre>
  */
-public final class SignedMapFile {
+final class SignedMapFile {
     private static final String NAME = "signed-maps";
     private static final long MOST_APPENDED_BYTES = 256 << 10;
 
@@ -27,11 +27,11 @@ public final class SignedMapFile {
     /** How much may be appended. None at the start or after a failure, when the end of the file may be torn. */
     private long roomBytes;
 
-    public SignedMapFile(Disk disk) {
+    SignedMapFile(Disk disk) {
         this.disk = disk;
     }
 
-    public List<SignedMap> load() {
+    List<SignedMap> load() {
         List<SignedMap> found = new ArrayList<>();
         var reader = new SignedMapCoder(ClockMap.EMPTY);
         var in = new ByteReader(Objects.requireNonNullElse(disk.readIfAble(NAME), new byte[0]));
@@ -67,14 +67,15 @@ public final class SignedMapFile {
     private byte[] framesOf(List<SignedMap> maps) {
         var out = new ByteWriter();
         for (SignedMap signed : maps) {
-            out.sized(ChecksummedFile.toBytes(new ByteWriter().sized(coder.write(signed, changes))));
+            out.sized(ChecksummedFile.toBytes(
+                    new ByteWriter().bool(signed.isByDepot()).sized(coder.write(signed, changes))));
         }
         return out.toBytes();
     }
 
     private static SignedMap read(ByteReader frame, SignedMapCoder reader) {
-
+        boolean isByDepot = frame.bool();
         SignedMapCoder.Unverified read = reader.read(frame.sized());
-        return new SignedMap(read.writes(), read.settled(), read.signature());
+        return new SignedMap(read.writes(), read.signature(), isByDepot);
     }
 }

@@ -3,6 +3,7 @@ package tideline.sync.trust;
 import java.util.Optional;
 import java.util.function.Consumer;
 import tideline.clock.CausalContext;
+import tideline.clock.Clock;
 import tideline.clock.ClockMap;
 import tideline.clock.Tag;
 import tideline.sync.host.Environment;
@@ -63,10 +64,12 @@ final class SignedMapSender {
             return;
         }
         nextSigningMillis = env.nowMillis() + LEAST_SIGNING_INTERVAL_MILLIS;
-        if (env.isDepot()) {
-            trust.depotsMap().signIfAny(heldAmong(wanted), signatures).ifPresent(this::send);
-        } else {
+        ClockMap writes = env.isDepot() ? heldAmong(wanted) : ownSettledAmong(wanted);
+        if (!env.isDepot()) {
             relay();
+        }
+        if (!writes.isEmpty()) {
+            send(SignedMap.sign(writes, signatures));
         }
     }
 
@@ -83,8 +86,8 @@ final class SignedMapSender {
         CausalContext held = sentEdition == 0 ? session.heldByPeer() : env.causalContext(sentHeads);
         held.add(env.log().extent().oldest());
         ClockMap inParcels = heldAmong(env.outbox().lastTags().notPlainlyIn(heads));
-        return trust.depotsMap()
-                .signIfAny(CarriedSignatures.ancestorsBeyond(held, heads).union(inParcels), signatures);
+        return DepotsSignedMap.signIfAny(
+                CarriedSignatures.ancestorsBeyond(held, heads).union(inParcels), signatures);
     }
 
     private ClockMap heldAmong(ClockMap wanted) {
@@ -92,6 +95,15 @@ final class SignedMapSender {
                 .map(tag ->
                         new Tag(tag.clock(), Math.min(tag.tick(), env.logged().tickOf(tag.clock()))))
                 .filter(tag -> tag.tick() > 0)
+                .toList());
+    }
+
+    /** Its unsettled writes go as signed parcels, so that whoever carries them on cannot alter them. */
+    private ClockMap ownSettledAmong(ClockMap wanted) {
+        return ClockMap.of(heldAmong(wanted.where(tag -> Clock.isBound(tag.clock(), env.name()))).heads().stream()
+                .map(tag -> new Tag(tag.clock(), Math.min(tag.tick(), trust.settledTickOf(tag.clock()))))
+                .filter(tag -> tag.tick() > 0)
+                .limit(SignedMap.MOST_OWN_CLOCKS)
                 .toList());
     }
 

@@ -8,7 +8,7 @@ import tideline.clock.Tag;
 
 /** Verified signed maps, and the writes that they cover between them. On the loop. */
 final class SignedMaps {
-    /** Beyond this the oldest go. */
+    /** Beyond this the oldest go, and those that trains signed go first, since a thief can sign any number. */
     private static final int MOST_MAPS = 128;
 
     /** @param number rises with each that is added */
@@ -19,14 +19,13 @@ final class SignedMaps {
 
     private long lastNumber;
 
-    /** The highest tick of each clock in the maps that are kept. */
-    private ClockMap covered = ClockMap.EMPTY;
-
-    private ClockMap settled = ClockMap.EMPTY;
+    // The highest tick of each clock in the maps that are kept. The second is within the first.
+    private ClockMap byAnybody = ClockMap.EMPTY;
+    private ClockMap byDepots = ClockMap.EMPTY;
 
     /** False if it says nothing new, and is not kept. */
     boolean add(SignedMap signed) {
-        if (isWithin(signed.writes(), covered) && isWithin(signed.settled(), settled)) {
+        if (isWithin(signed.writes(), signed.isByDepot() ? byDepots : byAnybody)) {
             return false;
         }
         replaceWith(signed);
@@ -35,24 +34,26 @@ final class SignedMaps {
 
     /** Keeps it even if it says nothing new, since it may say in one map what took many. */
     void replaceWith(SignedMap signed) {
-        kept.removeIf(old -> isWithin(old.signed().writes(), signed.writes())
-                && isWithin(old.signed().settled(), signed.settled()));
+        kept.removeIf(old -> (signed.isByDepot() || !old.signed().isByDepot())
+                && isWithin(old.signed().writes(), signed.writes()));
         kept.add(new Kept(++lastNumber, signed));
         cover(signed);
         if (kept.size() > MOST_MAPS) {
-            kept.removeFirst();
+            kept.remove(kept.stream()
+                    .filter(old -> !old.signed().isByDepot())
+                    .findFirst()
+                    .orElse(kept.getFirst()));
             retainFor(_ -> true);
         }
     }
 
     /** Drops each map that later ones make needless, as far as the tags go that still matter. */
     void retainFor(Predicate<Tag> matters) {
-        covered = ClockMap.EMPTY;
-        settled = ClockMap.EMPTY;
+        byAnybody = ClockMap.EMPTY;
+        byDepots = ClockMap.EMPTY;
         for (Kept each : List.copyOf(kept).reversed()) {
             SignedMap signed = each.signed();
-            ClockMap news =
-                    signed.writes().notPlainlyIn(covered).union(signed.settled().notPlainlyIn(settled));
+            ClockMap news = signed.writes().notPlainlyIn(signed.isByDepot() ? byDepots : byAnybody);
             if (news.heads().stream().anyMatch(matters)) {
                 cover(signed);
             } else {
@@ -61,12 +62,12 @@ final class SignedMaps {
         }
     }
 
-    ClockMap covered() {
-        return covered;
+    ClockMap byAnybody() {
+        return byAnybody;
     }
 
-    ClockMap settled() {
-        return settled;
+    ClockMap byDepots() {
+        return byDepots;
     }
 
     List<Kept> after(long number) {
@@ -80,8 +81,8 @@ final class SignedMaps {
     }
 
     private void cover(SignedMap signed) {
-        covered = covered.union(signed.writes());
-        settled = settled.union(signed.settled());
+        byAnybody = byAnybody.union(signed.writes());
+        byDepots = signed.isByDepot() ? byDepots.union(signed.writes()) : byDepots;
     }
 
     private static boolean isWithin(ClockMap writes, ClockMap others) {

@@ -4,15 +4,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
-import tideline.clock.CausalContext;
-import tideline.clock.Clock;
-import tideline.clock.ClockMap;
-import tideline.clock.TickSet;
 import tideline.sync.custody.UnsettledWrites;
 import tideline.sync.host.Environment;
 import tideline.sync.host.FeatureLevel;
-import tideline.sync.host.Scopes;
 import tideline.sync.host.Signatures;
 import tideline.sync.link.Session;
 import tideline.sync.roster.OwnEntry;
@@ -32,7 +26,6 @@ public final class Trust {
 
     private final Environment env;
     private final UnsettledWrites unsettled;
-
     private final LevelReview review;
     private final CarriedSignatures carried;
     private final DepotsSignedMap depotsMap;
@@ -43,91 +36,46 @@ public final class Trust {
     /** The links that may bring the fleet's writes: on a depot those to depots, and on a train all. */
     private final List<Session> sources = new ArrayList<>();
 
-    /** Null while some depot is out of reach, where a member may have joined. */
-    private @Nullable Roster wholeRoster;
-
     private int level;
     private boolean isLevelKnown;
     private long nextReviewMillis = Long.MIN_VALUE;
 
     public Trust(Environment env, UnsettledWrites unsettled) {
         this.env = env;
-        this.unsettled = unsettled;
         level = FeatureLevel.reached(env);
         isLevelKnown = FeatureLevel.isKnown(env);
-
+        this.unsettled = unsettled;
         review = new LevelReview(env, unsettled);
         carried = new CarriedSignatures(env);
-        depotsMap = new DepotsSignedMap(env, unsettled);
+        depotsMap = new DepotsSignedMap(env);
         concurrentClocks = new ConcurrentClocks(env);
     }
 
     /** Says what this replica supports. A depot that is level knows all the members, and raises the level if they all allow. */
-    public void tick(Roster roster, OwnEntry own, boolean knowsEveryMember) {
-        wholeRoster = knowsEveryMember ? roster : null;
-        if (level >= FeatureLevel.NEWEST) {
+    public void tick(Roster roster, OwnEntry own) {
+        if (level >= FeatureLevel.SIGNED) {
             own.supportFeatureLevel(FeatureLevel.supported(env));
         } else if (env.nowMillis() >= nextReviewMillis) {
             nextReviewMillis = own.isLevel() ? env.nowMillis() + REVIEW_INTERVAL_MILLIS : nextReviewMillis;
-            review.review(roster, own, level, isCautious()).ifPresent(this::raise);
+            review.review(roster, own, isCautious());
+            if (review.awaited() instanceof List<String> awaited) {
+                raise(awaited.isEmpty() ? FeatureLevel.SIGNED : FeatureLevel.MIXED);
+            }
         }
     }
 
     /** Whom the next feature level is waiting for. Only a depot can tell. */
     public List<String> awaited() {
-        return level < FeatureLevel.NEWEST ? review.awaited() : List.of();
+        return level < FeatureLevel.SIGNED && review.awaited() instanceof List<String> awaited ? awaited : List.of();
     }
 
-    /** Takes a train's writes that are waiting for a signature, on an operator's word. Returns whether any were. */
-    public boolean waiveSignatures(String train) {
+    /** Takes the writes that are waiting for a signature, on an operator's word. Returns the trains that are sending them. */
+    public List<String> waiveSignatures() {
         env.changed();
-        boolean wereWaiting = false;
-        for (Exchange exchange : withTrains) {
-            wereWaiting |= exchange.session().name().equals(train) && exchange.waiveIfWaiting();
-        }
-        return wereWaiting;
-    }
-
-    /** Whether a depot that has lost these writes would take them back without the log: as parcels, or in a snapshot. */
-    public boolean canProve(ClockMap writes) {
-        return env.isDepot()
-                || Scopes.isScoped(env)
-                || !requiresSignatures()
-                || env.causalContext(carried.maps().settled())
-                        .covers(unsettled
-                                .settledPartOf(writes)
-                                .notPlainlyIn(env.log().extent().oldest()));
-    }
-
-    /** Leaves out the writes that no depot has signed for, and a train's own unless signed for as settled. No depot would take a snapshot for those. */
-    public ClockMap provablePartOf(ClockMap writes) {
-        if (!mustProveToDepots()) {
-            return writes;
-        }
-        ClockMap own = writes.writtenBy(env.name(), env.lineage());
-        return writes.notPlainlyIn(own)
-                .meet(env.causalContext(carried.maps().covered()))
-                .union(own.meet(env.causalContext(carried.maps().settled())));
-    }
-
-    /** A depot that has lost such writes can take them back only as parcels. */
-    void offerUnprovenAgain(CausalContext heldByDepot) {
-        if (mustProveToDepots() && env.settings().hasNeighbours()) {
-            CausalContext signed = env.causalContext(carried.maps().covered());
-            unsettled.reopenIfLackedBy(
-                    heldByDepot,
-                    settled -> settled.where(last ->
-                            !signed.covers(last) && env.outbox().lastTags().headTick(last.clock()) >= last.tick()));
-        }
-    }
-
-    /** Whether a clock's id is sure not to be {@linkplain Clock#isBound bound} to any member's name. */
-    boolean fitsNoMember(long clock) {
-        return wholeRoster != null && wholeRoster.all().stream().noneMatch(each -> Clock.isBound(clock, each.name()));
-    }
-
-    boolean mustProveToDepots() {
-        return !env.isDepot() && !env.settings().peers().isEmpty() && !Scopes.isScoped(env) && requiresSignatures();
+        return withTrains.stream()
+                .filter(Exchange::waiveIfWaiting)
+                .map(exchange -> exchange.session().link().name())
+                .toList();
     }
 
     boolean requiresSignatures() {
@@ -164,22 +112,29 @@ public final class Trust {
     }
 
     void raise(int heard) {
-        level = Math.max(level, Math.min(heard, FeatureLevel.NEWEST));
+        int next = Math.min(heard, FeatureLevel.SIGNED);
+        // The level waits for no train that is new or retired, and its neighbours may have taken its writes unsigned.
+        if (next > level
+                && !env.isDepot()
+                && !requiresSignatures()
+                && env.signatures() instanceof Signatures signatures) {
+            carried.signOwnWrites(signatures);
+        }
+        level = Math.max(level, next);
         isLevelKnown = true;
         FeatureLevel.raise(env, level);
+    }
+
+    long settledTickOf(long clock) {
+        return unsettled.settledTick(clock, env.logged().tickOf(clock));
     }
 
     List<Session> sources() {
         return sources;
     }
 
-    public Environment env() {
+    Environment env() {
         return env;
-    }
-
-    /** The writes whose parcels this replica keeps, logged or parked. */
-    TickSet unsettledWrites() {
-        return unsettled.all();
     }
 
     CarriedSignatures carried() {

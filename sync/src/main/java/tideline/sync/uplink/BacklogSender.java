@@ -14,14 +14,6 @@ public interface BacklogSender {
     /** Whether it goes before every train's catch-up: it is for a depot, or is a live stream that has fallen behind. */
     boolean isUrgent();
 
-    default boolean isSnapshot() {
-        return false;
-    }
-
-    default boolean isScoped() {
-        return false;
-    }
-
     /** Whether it is reading a message that it was let send. */
     boolean isReading();
 

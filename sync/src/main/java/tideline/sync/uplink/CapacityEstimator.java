@@ -91,7 +91,7 @@ final class CapacityEstimator {
         } else if (hasFewer && !hasRoom && !growing && sample.typical() > NOISE * uncrowdedRate) {
             // Fewer transfers still fill the link, so fewer yet may be faster yet.
             periodsUntilProbe = 0;
-        } else if (isProbeOver(sample) || (isProbing() && hasRoom && confirmsUncrowdedRate(before, sample))) {
+        } else if (isProbeOver(sample)) {
             periodsUntilProbe = PERIODS_BETWEEN_PROBES;
         } else if (crowdedPeriods >= CAPACITY_PERIODS && sample.load() > DOUBTFUL_GROWTH * uncrowdedLoad) {
             // The first transfers of a storm may have been slow for want of data, or of a warm start.
@@ -163,13 +163,6 @@ final class CapacityEstimator {
     private boolean isProbeOver(Sample sample) {
         return periodsUntilProbe <= -LONGEST_PROBE_PERIODS
                 || (periodsUntilProbe < 0 && sample.total() < IDLE_SHARE * capacity());
-    }
-
-    /** Fewer transfers went no faster than more did, at the rate that was known, so idling the link longer would teach nothing. */
-    private boolean confirmsUncrowdedRate(Sample before, Sample sample) {
-        return NOISE * sample.load() < before.load()
-                && NOISE * Math.min(before.typical(), sample.typical()) > uncrowdedRate
-                && Math.max(before.typical(), sample.typical()) < NOISE * uncrowdedRate;
     }
 
     private Sample last() {

@@ -11,7 +11,6 @@ import java.util.OptionalDouble;
 import org.jspecify.annotations.Nullable;
 import tideline.sync.host.Environment;
 import tideline.sync.model.ReplicaStatus;
-import tideline.sync.model.Role;
 import tideline.sync.wire.Message.Queued;
 import tideline.sync.wire.Peer;
 
@@ -42,26 +41,16 @@ public final class UplinkScheduler {
     /** A backlog that takes less than this share of a whole one runs whatever its rank, since stopping it frees nothing. */
     private static final double SLIGHT_WEIGHT = 0.15;
 
-    /** So many scoped backlogs run whatever the estimate. Each is over in a few periods, too soon to show what the link can take. */
-    private static final int LEAST_SCOPED_RUNNING = 8;
-
     /** One more runs while there is room for this much of it. */
     private static final double LEAST_ROOM = 0.5;
 
     /** Each small step may unpack a large block. And where it takes more than these to fill the link, their own are the limit. */
     private static final int MOST_IN_SMALL_STEPS = 10;
 
-    /**
-     * Snapshots get one part in so many of the stated rate, whatever else is sent. A peer that waits for a snapshot is sent
-     * new writes as parcels, which could otherwise use up the rate, and so keep it waiting for ever.
-     */
-    private static final int SNAPSHOTS_ONE_IN = 10;
-
     private record Interrupted(ScheduledBacklog backlog, long leftMillis) {}
 
     private final Environment env;
     private final @Nullable TokenBucket statedRate;
-    private final @Nullable TokenBucket snapshotsFloor;
     private final LinkMeter link;
     private final Map<BacklogSender, ScheduledBacklog> bySender = new HashMap<>();
     private final Map<String, Interrupted> interrupted = new HashMap<>();
@@ -81,12 +70,6 @@ public final class UplinkScheduler {
         long stated = env.tuning().uplinkBytesPerSecond();
         link = new LinkMeter(() -> env.counters().bytesSent, stated, env.nowMillis());
         statedRate = stated == 0 ? null : new TokenBucket(stated, () -> env.counters().bytesSent, env.nowMillis());
-        snapshotsFloor = stated == 0
-                ? null
-                : new TokenBucket(
-                        Math.ceilDiv(stated, SNAPSHOTS_ONE_IN),
-                        () -> env.counters().snapshotBytesSent,
-                        env.nowMillis());
     }
 
     /** Whether the sender may read and send one more message of its backlog. If not, it is pumped when it may. */
@@ -110,7 +93,7 @@ public final class UplinkScheduler {
         if ((isNew || !backlog.isRunning()) && goesInSmallSteps(sender)) {
             sender.startSlowly();
         }
-        if (backlog.isRunning() && !hasTokens() && !isBelowFloor(sender)) {
+        if (backlog.isRunning() && !hasTokens()) {
             backlog.noteHeldBack();
             return false;
         }
@@ -131,14 +114,6 @@ public final class UplinkScheduler {
     /** A sender has finished reading a message. */
     public void onRead() {
         reads.wake();
-    }
-
-    /** Whether a backlog for another depot is waiting for the stated rate. */
-    public boolean holdsBackAnyDepot() {
-        return awaitsTokens
-                && ranked.stream()
-                        .takeWhile(ScheduledBacklog::isUrgent)
-                        .anyMatch(backlog -> backlog.sender.peer().role() == Role.DEPOT);
     }
 
     public boolean isQueued(BacklogSender sender) {
@@ -231,11 +206,9 @@ public final class UplinkScheduler {
         double room = link.room();
         double bytesLeft = ranked.stream().mapToDouble(this::bytesInTheWay).sum();
         boolean callsLast = !link.isProbeWorthwhile(bytesLeft);
-        int ahead = 0;
         for (ScheduledBacklog backlog : ranked) {
             double weight = link.weightOf(backlog);
             boolean isChosen = backlog.isUrgent()
-                    || (backlog.sender.isScoped() && ahead < LEAST_SCOPED_RUNNING)
                     || LEAST_ROOM * weight < room
                     || weight < SLIGHT_WEIGHT
                     || (callsLast && bytesLeft < link.lastCallBytes(backlog));
@@ -248,7 +221,6 @@ public final class UplinkScheduler {
             }
             backlog.run(runs);
             room -= backlog.isUrgent() ? 0 : weight;
-            ahead += backlog.isUrgent() ? 0 : 1;
         }
         runningCount = (int) ranked.stream()
                 .filter(backlog -> backlog.isRunning() && !backlog.isUrgent())
@@ -311,13 +283,6 @@ public final class UplinkScheduler {
                 .sorted(Comparator.comparingLong(TrialTurn::dueMillis))
                 .limit(Math.max(0, Math.ceilDiv(waiting + unproven, WAITING_TO_A_TRIAL) - unproven))
                 .forEach(trial -> trial.begin(nowMillis));
-    }
-
-    private boolean isBelowFloor(BacklogSender sender) {
-        return sender.isSnapshot()
-                && snapshotsFloor != null
-                && snapshotsFloor.millisUntilRoom(0, env.nowMillis()) == 0
-                && ranked.stream().noneMatch(each -> each.sender.isSnapshot() && each.sender.isReading());
     }
 
     private boolean hasTokens() {

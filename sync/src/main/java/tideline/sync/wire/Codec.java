@@ -131,12 +131,8 @@ public final class Codec {
             case MembershipUpdate m -> m.membership().writeTo(out.oneByte('J'));
             case Refusal m -> out.oneByte('!').string(m.reason());
             case MapAnnouncement m -> {
-                boolean isDated = m.sequence() != 0 && version > ProtocolVersions.OLDEST;
-                writeNewest(m.newest(), out.oneByte(isDated ? 'm' : 'M'));
+                writeNewest(m.newest(), out.oneByte('M'));
                 out.bool(m.restoring()).bool(m.urgent()).bool(m.needsSnapshot());
-                if (isDated) {
-                    out.varLong(m.sequence());
-                }
             }
             case CommonHeads m -> {
                 m.heads().writeChanges(received.first(), out.oneByte('C'));
@@ -267,7 +263,6 @@ public final class Codec {
             case 'J' -> new MembershipUpdate(Membership.readFrom(in));
             case '!' -> new Refusal(in.string());
             case 'M' -> new MapAnnouncement(readNewest(in), in.bool(), in.bool(), in.bool());
-            case 'm' -> new MapAnnouncement(readNewest(in), in.bool(), in.bool(), in.bool(), in.upTo(Member.MOST));
             case 'C' -> new CommonHeads(readMap(sent.first(), in), bounded(ClockMap.readFrom(in)));
             case 'B' ->
                 new Heartbeat(in.signedLong(), in.signedLong(), in.signedLong(), count(in), count(in), readStatus(in));
@@ -358,14 +353,18 @@ public final class Codec {
                 readEnum(in, ReplicaState.values()),
                 in.bool(),
                 in.bool(),
-                readUpTo(UpstreamLag.MOST_IN_A_HEARTBEAT, Codec::readLag, in),
+                readLacks(in),
                 (int) in.upTo(Short.MAX_VALUE),
                 in.fixedInt());
     }
 
-    private static UpstreamLag readLag(ByteReader in) {
-        int hops = (int) in.upTo(UpstreamLag.MAX_HOPS);
-        return new UpstreamLag(Tag.readFrom(in), hops);
+    private static List<UpstreamLag> readLacks(ByteReader in) {
+        List<UpstreamLag> lacks = new ArrayList<>();
+        for (long left = in.upTo(UpstreamLag.MOST_IN_A_HEARTBEAT); left > 0; left--) {
+            int hops = (int) in.upTo(UpstreamLag.MAX_HOPS);
+            lacks.add(new UpstreamLag(Tag.readFrom(in), hops));
+        }
+        return lacks;
     }
 
     private static Verdict readVerdict(ByteReader in) {

@@ -17,13 +17,8 @@ import tideline.sync.wire.Message.Tagged;
 public record Family(char letter, Class<? extends Tagged> type, Reader reader) {
     public static final List<Family> ALL = List.of(
             // One line for each family.
-            new Family('R', ScopeMessage.class, ScopeMessage::read),
             new Family('T', TrustMessage.class, TrustMessage::read),
-            new Family('G', GrantMessage.class, GrantMessage::read),
-            new Family('N', SpareMessage.class, SpareMessage::read),
             new Family('C', CreditMessage.class, CreditMessage::read),
-            new Family('K', ForkMessage.class, ForkMessage::read),
-            new Family('X', ExtensionMessage.class, ExtensionMessage::read),
             new Family('H', HealthMessage.class, HealthMessage::read),
             new Family('P', ParcelMessage.class, ParcelMessage::read),
             new Family('S', StateMessage.class, StateMessage::read));

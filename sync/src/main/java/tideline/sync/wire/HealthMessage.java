@@ -6,15 +6,11 @@ import tideline.base.bytes.FieldWriter;
 import tideline.base.bytes.MalformedException;
 import tideline.clock.Clock;
 import tideline.clock.ClockMap;
-import tideline.record.range.ScopeText;
 import tideline.sync.model.ReplicaHealth;
 
 /** How each replica's health reaches every depot. */
 public sealed interface HealthMessage extends Message.Tagged {
     int MOST_ENTRIES = ReportChanges.MOST_SIGHTINGS;
-
-    /** A held scope is where a wanted scope and a grant overlap, which may take more text than either. */
-    int MOST_SCOPE_BYTES = 5 * ScopeText.MOST_BYTES;
 
     /** From a train to its depot. */
     record OwnHealth(ReplicaHealth health) implements HealthMessage {
@@ -70,7 +66,6 @@ public sealed interface HealthMessage extends Message.Tagged {
                 .number(3, health.diskTotalBytes())
                 .flag(4, health.diskFull())
                 .flag(5, health.damaged());
-        fields.value(6, out -> out.list(health.scope(), (range, _) -> out.string(range)));
     }
 
     private static ReplicaHealth readHealth(FieldReader fields) {
@@ -80,10 +75,6 @@ public sealed interface HealthMessage extends Message.Tagged {
                 fields.numberUpTo(2, Long.MAX_VALUE),
                 fields.numberUpTo(3, Long.MAX_VALUE),
                 fields.flag(4),
-                fields.flag(5),
-                fields.value(6, in -> {
-                    MalformedException.unless(in.remaining() <= MOST_SCOPE_BYTES, "the scope is too long");
-                    return in.list(_ -> in.string());
-                }));
+                fields.flag(5));
     }
 }

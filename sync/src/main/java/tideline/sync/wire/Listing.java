@@ -8,11 +8,9 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
 import tideline.base.bytes.FieldReader;
 import tideline.base.bytes.FieldWriter;
-import tideline.base.bytes.MalformedException;
 import tideline.clock.Clock;
 
 /**
@@ -23,34 +21,19 @@ import tideline.clock.Clock;
  *
  * @param disks the latest generation first
  * @param retiredAt the {@link Member#sequence} of the name's last retirement, or 0. A disk with no later edition is retired.
- * @param retirementSignature of the depot that retired it
  */
-public record Listing(String name, List<Member> disks, long retiredAt, SignatureBytes retirementSignature) {
+public record Listing(String name, List<Member> disks, long retiredAt) {
     private static final int MOST_DISKS = 8;
 
-    /** Enough for a depot that lists a thousand others. A thief's entries must still fit in a message. */
-    private static final int LARGEST_ENTRY_BYTES = 128 << 10;
-
-    /** Of two stand-ins with one sequence, the one that is asked in more roll calls counts. */
     private static final Comparator<Member> LATEST_EDITION_FIRST = comparingLong(Member::sequence)
-            .thenComparing(Member::isDepot)
-            .thenComparingInt(member -> member.addresses().size())
-            .thenComparing(member -> member.certificate().isEmpty())
             .thenComparingLong(member -> hashOf(member::writeTo))
             .reversed();
 
     private static final Comparator<Member> LATEST_DISK_FIRST =
             comparingLong(Member::generation).thenComparingLong(Member::disk).reversed();
 
-    private static final Comparator<Listing> BY_RETIREMENT =
-            comparingLong(Listing::retiredAt).thenComparing(Listing::retirementSignature);
-
     public static Listing of(String name, Member... disks) {
-        return new Listing(name, List.of(disks), 0, SignatureBytes.NONE);
-    }
-
-    public Listing with(List<Member> otherDisks) {
-        return new Listing(name, otherDisks, retiredAt, retirementSignature);
+        return new Listing(name, List.of(disks), 0);
     }
 
     public Listing merge(Listing other) {
@@ -71,7 +54,7 @@ public record Listing(String name, List<Member> disks, long retiredAt, Signature
                 .sorted(LATEST_DISK_FIRST)
                 .limit(MOST_DISKS)
                 .toList();
-        return (BY_RETIREMENT.compare(this, other) < 0 ? other : this).with(kept);
+        return new Listing(name, kept, Math.max(retiredAt, other.retiredAt));
     }
 
     public Optional<Member> disk(long id) {
@@ -103,23 +86,14 @@ public record Listing(String name, List<Member> disks, long retiredAt, Signature
     }
 
     public void writeTo(FieldWriter out) {
-        out.value(1, to -> to.string(name))
-                .groups(2, disks, Member::writeTo)
-                .number(3, retiredAt)
-                .bytes(4, retirementSignature.bytes());
+        out.value(1, to -> to.string(name)).groups(2, disks, Member::writeTo).number(3, retiredAt);
     }
 
     public static Listing readFrom(FieldReader in) {
         return new Listing(
                 in.value(1, Clock::readWriter),
-                in.values(2, MOST_DISKS, Listing::readEntry),
-                in.numberUpTo(3, Member.MOST),
-                new SignatureBytes(in.bytes(4)));
-    }
-
-    private static Member readEntry(ByteReader in) {
-        MalformedException.unless(in.remaining() <= LARGEST_ENTRY_BYTES, "an entry of the roster is too large");
-        return Member.readFrom(new FieldReader(in));
+                in.groups(2, MOST_DISKS, Member::readFrom),
+                in.numberUpTo(3, Member.MOST));
     }
 
     private static Optional<Member> editionAmong(List<Member> members, long disk) {

@@ -1,9 +1,9 @@
 package tideline.sync.wire;
 
-import static tideline.sync.wire.DialledAddress.ANY_DEPOT;
-import static tideline.sync.wire.DialledAddress.ANY_NEIGHBOUR;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
+import java.util.UUID;
 import tideline.base.bytes.FieldReader;
 import tideline.base.bytes.FieldWriter;
 import tideline.base.bytes.MalformedException;
@@ -21,12 +21,9 @@ import tideline.sync.model.Role;
  * @param isLevel whether this disk has once caught up with the fleet. It never becomes false again.
  * @param isCalling whether the roll call is open. Once the disk is level and the call is closed, neither changes.
  * @param awaitsPeers whether this is a depot that is not level, and has yet to hear from some peer that it lists
- * @param listsNoDepot whether this is a train that the fleet can reach only through its neighbours
  * @param featureLevel the highest that the member's release supports
  * @param certificate as a depot last saw it, or empty
- * @param contacts for a train, the members that it has lately been linked to, sorted, unless it finds them on the local
- *     network. A depot lists none.
- * @param signature of the member or of a depot, over the name and all other fields
+ * @param contacts for a train, the members that it may have given writes to, sorted. A depot lists none.
  */
 public record Member(
         Role role,
@@ -37,46 +34,23 @@ public record Member(
         boolean isLevel,
         boolean isCalling,
         boolean awaitsPeers,
-        boolean listsNoDepot,
         int featureLevel,
         String certificate,
-        List<String> contacts,
-        List<DialledAddress> addresses,
-        SignatureBytes signature) {
-    public static final int MOST_ADDRESSES = 1_024;
+        List<String> contacts) {
     public static final int MOST_CONTACTS = 512;
 
     /** For each counter. Only a made-up entry comes near it. */
     public static final long MOST = 1L << 60;
 
-    static final long STAND_IN_DISK = 0;
-
     private static final int LONGEST_CERTIFICATE = 256;
 
-    /**
-     * The entry that others write for a member which runs a release without a roster, or whose own entry they cannot verify.
-     *
-     * @param usesDepots false for a train that only its neighbours have met
-     */
-    public static Member standIn(Role role, long sequence, long run, String certificate, boolean usesDepots) {
-        List<DialledAddress> addresses = role == Role.DEPOT
-                ? List.of()
-                : usesDepots ? List.of(ANY_DEPOT, ANY_NEIGHBOUR) : List.of(ANY_NEIGHBOUR);
-        return new Member(
-                role,
-                STAND_IN_DISK,
-                0,
-                sequence,
-                run,
-                true,
-                false,
-                false,
-                false,
-                0,
-                certificate,
-                List.of(),
-                addresses,
-                SignatureBytes.NONE);
+    /** The entry that others write for a member which runs a release without a roster. */
+    public static Member standIn(String name, Role role, long sequence, long run, String certificate) {
+        return new Member(role, standInDisk(name), 0, sequence, run, true, false, false, 0, certificate, List.of());
+    }
+
+    public static long standInDisk(String name) {
+        return UUID.nameUUIDFromBytes(name.getBytes(UTF_8)).getLeastSignificantBits();
     }
 
     public boolean isStandIn() {
@@ -92,31 +66,20 @@ public record Member(
         return isLevel && !isCalling;
     }
 
-    /** The next edition, with no other change. It has yet to be signed. */
+    /** The next edition, with no other change. */
     public Member after(long earlierSequence) {
-        return with(Math.min(MOST, earlierSequence + 1), SignatureBytes.NONE);
-    }
-
-    public Member withSignature(SignatureBytes other) {
-        return with(sequence, other);
-    }
-
-    private Member with(long otherSequence, SignatureBytes otherSignature) {
         return new Member(
                 role,
                 disk,
                 generation,
-                otherSequence,
+                Math.min(MOST, earlierSequence + 1),
                 run,
                 isLevel,
                 isCalling,
                 awaitsPeers,
-                listsNoDepot,
                 featureLevel,
                 certificate,
-                contacts,
-                addresses,
-                otherSignature);
+                contacts);
     }
 
     public void writeTo(FieldWriter out) {
@@ -128,12 +91,9 @@ public record Member(
                 .flag(7, isLevel)
                 .flag(8, isCalling)
                 .flag(6, awaitsPeers)
-                .flag(14, listsNoDepot)
                 .number(9, featureLevel)
                 .string(10, certificate)
-                .values(11, contacts, (name, to) -> to.string(name))
-                .values(12, addresses, DialledAddress::writeTo)
-                .bytes(13, signature.bytes());
+                .values(11, contacts, (name, to) -> to.string(name));
     }
 
     public static Member readFrom(FieldReader in) {
@@ -146,12 +106,9 @@ public record Member(
                 in.flag(7),
                 in.flag(8),
                 in.flag(6),
-                in.flag(14),
                 (int) in.numberUpTo(9, Short.MAX_VALUE),
                 readCertificate(in, 10),
-                in.values(11, MOST_CONTACTS, Clock::readWriter),
-                in.values(12, MOST_ADDRESSES, DialledAddress::readFrom),
-                new SignatureBytes(in.bytes(13)));
+                in.values(11, MOST_CONTACTS, Clock::readWriter));
     }
 
     /** See {@link tideline.sync.host.Connection#certificate}. */

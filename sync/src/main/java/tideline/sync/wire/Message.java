@@ -56,14 +56,9 @@ public sealed interface Message {
      *     itself, or is a depot that is offline or behind another that it is linked to
      * @param urgent whether the receiver is behind from the moment it hears this, rather than after the usual grace
      * @param needsSnapshot whether the receiver was below the sender's cutoff when it last sent its own map
-     * @param sequence that of the sender's own {@link Listing}, which dates the map. The previous version sends none.
      */
-    record MapAnnouncement(ClockMap newest, boolean restoring, boolean urgent, boolean needsSnapshot, long sequence)
-            implements Message {
-        public MapAnnouncement(ClockMap newest, boolean restoring, boolean urgent, boolean needsSnapshot) {
-            this(newest, restoring, urgent, needsSnapshot, 0);
-        }
-    }
+    record MapAnnouncement(ClockMap newest, boolean restoring, boolean urgent, boolean needsSnapshot)
+            implements Message {}
 
     /**
      * The answer to the first {@link MapAnnouncement}. It spares the receiver from asking for the lineage of every writer that
@@ -104,7 +99,7 @@ public sealed interface Message {
     /**
      * The part of a heartbeat that is sent at once when it changes.
      *
-     * @param cutOff whether the sender lists or knows of other depots, and has no link to a depot
+     * @param cutOff whether the sender has peers or fellows, and no link to a depot
      * @param wantsStream a link carries writes, both ways, if either end wants it to
      * @param newFleetRadius every depot within this many links of the sender is restoring, and has heard from its peers.
      *     From a train that lists no depot, it is how many links lead up to a current train that it keeps up with, or 0.
@@ -280,7 +275,7 @@ public sealed interface Message {
     record ReclaimedMap(ClockMap map) implements Message {}
 
     /**
-     * To a depot, which tells its peer depots: a transfer that is advancing needs the tombstones beyond this map.
+     * To a depot, which tells its fellows: a transfer that is advancing needs the tombstones beyond this map.
      *
      * @param thousandths for how long, as a share of the depot's own {@code --reclaim-after}
      */
@@ -451,11 +446,7 @@ public sealed interface Message {
      * @param through with these, the requester has all that the source's log holds before this position
      * @param backlog whether much more is on its way
      */
-    record Writes(long stream, long through, boolean backlog, List<byte[]> blocks) implements ToRequester {
-        public long sizeBytes() {
-            return blocks.stream().mapToLong(block -> block.length).sum();
-        }
-    }
+    record Writes(long stream, long through, boolean backlog, List<byte[]> blocks) implements ToRequester {}
 
     /** A snapshot of {@code map} that leaves out {@code base}. Its chunks follow, from {@code firstChunk}. Unless that is 0 the requester has seen both maps, and they are left empty. */
     record Offer(long stream, long snapshotId, ClockMap base, ClockMap map, long firstChunk) implements ToRequester {}

@@ -1,7 +1,6 @@
 package tideline.sync.wire;
 
 import java.util.OptionalLong;
-import tideline.record.range.RangeSet;
 import tideline.sync.model.Role;
 
 /** The other end of a link, as the streams on it see it. */
@@ -18,22 +17,8 @@ public interface Peer {
     /** Whether both ends are trains. Such a link carries only deltas. */
     boolean isNeighbour();
 
-    /** The records that the peer's certificate lets it hold and write. */
-    RangeSet grant();
-
     /** Whether it is anyone but a depot that the operator named as a peer of this replica. */
     boolean isCaller();
-
-    /** The records that this link carries. */
-    RangeSet scope();
-
-    /** Whether the train at either end is scoped. It still is while it becomes a full replica, though its scope is then all. */
-    boolean isScoped();
-
-    /** Whether the peer is the scoped end. Its maps then say what it need not be sent, and never that it holds a write. */
-    default boolean hasOnlyCover() {
-        return isScoped() && role() == Role.TRAIN;
-    }
 
     /** How many trains get their writes through the peer. */
     int followers();
@@ -45,8 +30,6 @@ public interface Peer {
 
     /** Called just before the peer is sent writes from before this position of the log, in any form. */
     void willSendWrites(long logPosition);
-
-    Sealer sealer();
 
     boolean isWritable();
 

@@ -13,22 +13,18 @@ import tideline.clock.ClockMap;
  * {@link Standing} and {@link RosterDigest}. It answers the other's with its targets, and then with {@link Listings}.
  */
 public sealed interface StateMessage extends Message.Tagged {
+    /** Also the most that a roster takes. */
+    int MOST_NAMES = 20_000;
+
     /**
      * Sent first, and again when it changes.
      *
-     * @param awaitsOthers from a train: whether it is waiting for the writes of any depot but the receiver
+     * @param sequence that of the sender's own {@link Listing}
      * @param relaysWrites false for a depot that is still catching up, and so must be nobody's parent
-     * @param linkedDepots between depots: those that the sender hears, and whose targets it therefore has first-hand.
-     *     To a train that awaits others: those in reach of which the sender has no target.
-     * @param knowsEveryMember to a train: whether the depot hears of all who join anywhere
+     * @param linkedDepots between depots: those that the sender hears, and whose targets it therefore has first-hand
      * @param yourCertificate from a depot: the receiver's, for its entry in the roster
      */
-    record Standing(
-            boolean awaitsOthers,
-            boolean relaysWrites,
-            List<String> linkedDepots,
-            boolean knowsEveryMember,
-            String yourCertificate)
+    record Standing(long sequence, boolean relaysWrites, List<String> linkedDepots, String yourCertificate)
             implements StateMessage {
         @Override
         public int kind() {
@@ -37,11 +33,10 @@ public sealed interface StateMessage extends Message.Tagged {
 
         @Override
         public void writeTo(FieldWriter out, ClockMap base) {
-            out.flag(1, awaitsOthers)
+            out.number(1, sequence)
                     .flag(2, relaysWrites)
                     .values(3, linkedDepots, (name, to) -> to.string(name))
-                    .string(4, yourCertificate)
-                    .flag(5, knowsEveryMember);
+                    .string(4, yourCertificate);
         }
     }
 
@@ -62,11 +57,8 @@ public sealed interface StateMessage extends Message.Tagged {
         }
     }
 
-    /** A part of a batch. The first batch has the buckets that differ, and may be empty. Later ones have what has changed since. */
-    record Listings(List<Listing> listings, boolean endsBatch) implements StateMessage {
-        /** The receiver may have to verify each, and does other work only between messages. */
-        public static final int MOST_LISTINGS = 32;
-
+    /** The first has the buckets that differ, and may be empty. Later ones have what has changed since. */
+    record Listings(List<Listing> listings) implements StateMessage {
         @Override
         public int kind() {
             return 3;
@@ -74,16 +66,12 @@ public sealed interface StateMessage extends Message.Tagged {
 
         @Override
         public void writeTo(FieldWriter out, ClockMap base) {
-            out.groups(1, listings, Listing::writeTo).flag(2, endsBatch);
+            out.groups(1, listings, Listing::writeTo);
         }
     }
 
-    /**
-     * From a depot: a target that it has yet to meet. From a train: only the date of one that lingers.
-     *
-     * @param ageMillis its holder announced it at least so long ago
-     */
-    record Unmet(Target target, long ageMillis) implements StateMessage {
+    /** From a depot: a target that it has yet to meet. */
+    record Unmet(Target target) implements StateMessage {
         @Override
         public int kind() {
             return 4;
@@ -91,44 +79,12 @@ public sealed interface StateMessage extends Message.Tagged {
 
         @Override
         public void writeTo(FieldWriter out, ClockMap base) {
-            out.value(1, to -> target.writeTo(new FieldWriter(to), base)).number(2, ageMillis);
+            target.writeTo(out, base);
         }
     }
 
-    /**
-     * From a depot: the latest targets that it has met of other depots. It replaces the last such message.
-     *
-     * @param writes what the receiver must hold before it has met them too
-     */
-    record Met(List<Entry> entries, ClockMap writes) implements StateMessage {
-        /** @param ageMillis the run that announced the target was still alive at most so long ago */
-        public record Entry(Target target, long ageMillis) {
-            void writeTo(FieldWriter out) {
-                out.value(1, to -> target.writeTo(new FieldWriter(to), ClockMap.EMPTY))
-                        .number(2, ageMillis);
-            }
-
-            static Entry readFrom(FieldReader in) {
-                return new Entry(readTarget(in, ClockMap.EMPTY), in.numberUpTo(2, Member.MOST));
-            }
-        }
-
-        @Override
-        public int kind() {
-            return 6;
-        }
-
-        @Override
-        public void writeTo(FieldWriter out, ClockMap base) {
-            out.groups(1, entries, Entry::writeTo).value(2, to -> writes.writeChanges(base, to));
-        }
-    }
-
-    /**
-     * @param writes what the receiver must hold before it takes these answers
-     * @param signature of the member that answers, or of a depot, over both
-     */
-    record Answers(List<Answer> answers, ClockMap writes, SignatureBytes signature) implements StateMessage {
+    /** @param writes what the receiver must hold before it takes these answers */
+    record Answers(List<Answer> answers, ClockMap writes) implements StateMessage {
         public static final int MOST_ANSWERS = 100_000;
 
         @Override
@@ -138,9 +94,7 @@ public sealed interface StateMessage extends Message.Tagged {
 
         @Override
         public void writeTo(FieldWriter out, ClockMap base) {
-            out.values(1, answers, Answer::writeTo)
-                    .value(2, to -> writes.writeChanges(base, to))
-                    .bytes(3, signature.bytes());
+            out.values(1, answers, Answer::writeTo).value(2, to -> writes.writeChanges(base, to));
         }
     }
 
@@ -148,29 +102,19 @@ public sealed interface StateMessage extends Message.Tagged {
         return switch (kind) {
             case 1 ->
                 new Standing(
-                        in.flag(1),
+                        in.numberUpTo(1, Member.MOST),
                         in.flag(2),
                         in.values(3, Membership.MOST_DEPOTS, Clock::readWriter),
-                        in.flag(5),
                         Member.readCertificate(in, 4));
             case 2 -> new RosterDigest(in.values(1, RosterDigest.BUCKETS, StateMessage::readBucket));
-            case 3 -> new Listings(in.groups(1, Listings.MOST_LISTINGS, Listing::readFrom), in.flag(2));
-            case 4 -> new Unmet(readTarget(in, base), in.numberUpTo(2, Member.MOST));
+            case 3 -> new Listings(in.groups(1, MOST_NAMES, Listing::readFrom));
+            case 4 -> new Unmet(Target.readFrom(in, base));
             case 5 ->
                 new Answers(
                         in.values(1, Answers.MOST_ANSWERS, Answer::readFrom),
-                        in.value(2, from -> WireFields.readMap(base, from)),
-                        new SignatureBytes(in.bytes(3)));
-            case 6 ->
-                new Met(
-                        in.groups(1, Membership.MOST_DEPOTS, Met.Entry::readFrom),
                         in.value(2, from -> WireFields.readMap(base, from)));
             default -> throw new MalformedException("unknown message about the state");
         };
-    }
-
-    private static Target readTarget(FieldReader in, ClockMap base) {
-        return in.value(1, from -> Target.readFrom(new FieldReader(from), base));
     }
 
     private static RosterDigest.Bucket readBucket(ByteReader in) {

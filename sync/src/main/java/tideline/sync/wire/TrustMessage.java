@@ -33,7 +33,7 @@ public sealed interface TrustMessage extends Message.Tagged {
         }
     }
 
-    /** Asks a depot to sign for what it holds of these writes, or a train to send the signed maps that it keeps. */
+    /** Asks the receiver to sign for what it can of these writes. A train also sends all the signed maps that it keeps. */
     record SignatureWanted(ClockMap writes) implements TrustMessage {
         @Override
         public int kind() {
@@ -46,43 +46,11 @@ public sealed interface TrustMessage extends Message.Tagged {
         }
     }
 
-    /** A member's certificate, ahead of the first block on this link that has a seal by its key. */
-    record Certificate(byte[] encoded) implements TrustMessage {
-        @Override
-        public int kind() {
-            return 4;
-        }
-
-        @Override
-        public void writeTo(FieldWriter out, ClockMap base) {
-            out.bytes(1, encoded);
-        }
-    }
-
-    /**
-     * The base map of some seals' needs, ahead of the first block that names it.
-     *
-     * @param changes from the last that the sender sent on this link
-     */
-    record Base(byte[] changes) implements TrustMessage {
-        @Override
-        public int kind() {
-            return 5;
-        }
-
-        @Override
-        public void writeTo(FieldWriter out, ClockMap base) {
-            out.bytes(1, changes);
-        }
-    }
-
     static TrustMessage read(int kind, FieldReader in, ClockMap base) {
         return switch (kind) {
             case 1 -> new LevelReached((int) in.numberUpTo(1, Short.MAX_VALUE));
             case 2 -> new Signed(in.bytes(1));
             case 3 -> new SignatureWanted(WireFields.bounded(in.value(1, ClockMap::readFrom)));
-            case 4 -> new Certificate(in.bytes(1));
-            case 5 -> new Base(in.bytes(1));
             default -> throw new MalformedException("an unknown message about trust");
         };
     }

@@ -41,7 +41,7 @@ class ForkCopiesTest {
                             .reduce(RecordState.EMPTY, RecordState::merge));
                 });
 
-        List<Write> copies = ForkCopies.copiesOf(writes, new TickSpan(1, 0, 20), 0, view);
+        List<Write> copies = ForkCopies.copiesOf(writes, 0, new Tag(2, 0), view);
 
         assertEquals(2, read.size());
         assertEquals(

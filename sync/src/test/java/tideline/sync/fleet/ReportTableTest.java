@@ -24,7 +24,7 @@ class ReportTableTest {
     @Test
     void madeUpReportsAreBoundedAndPushOutNoLiveOne() {
         table.apply(changes("depot-2", LINKED_DEPOT, 0, trains("real", 5_000)), 0);
-        table.review(Set.of(LINKED_DEPOT), List.of());
+        table.review(Set.of(LINKED_DEPOT));
 
         for (int instance = 100; instance < 1_000; instance++) {
             table.apply(changes("fake", instance, 0, trains("fake", instance < 130 ? 10_000 : 1)), instance);
@@ -62,7 +62,7 @@ class ReportTableTest {
             ReportTable next = new ReportTable(new DepotReport("depot-1", instance));
             last.own().confirm(0);
             last.all().forEach(report -> next.apply(report.changesAfter(0, 0), 0));
-            next.review(Set.of(), List.of());
+            next.review(Set.of());
             last = next;
         }
 

@@ -13,52 +13,35 @@ import tideline.sync.metadata.SavedState.Losses;
 import tideline.sync.metadata.SavedState.OwnDisk;
 import tideline.sync.model.Role;
 import tideline.sync.wire.Answer;
-import tideline.sync.wire.DialledAddress;
 import tideline.sync.wire.Listing;
 import tideline.sync.wire.Member;
 import tideline.sync.wire.Membership;
-import tideline.sync.wire.SignatureBytes;
 import tideline.sync.wire.Target;
 
 class ReplicaMetadataTest {
     private static final ClockMap WRITES = ClockMap.of(List.of(new Tag(-5, 7), new Tag(9, 300)));
-    private static final Member TRAIN = new Member(
-            Role.TRAIN,
-            -3,
-            2,
-            9,
-            0,
-            true,
-            false,
-            false,
-            false,
-            1,
-            "a1",
-            List.of("depot-1"),
-            List.of(new DialledAddress("depot-1:7500", false, "depot-1")),
-            new SignatureBytes(new byte[] {1}));
+    private static final Member TRAIN =
+            new Member(Role.TRAIN, -3, 2, 9, 0, true, false, false, 1, "a1", List.of("depot-1"));
 
     private final ReplicaMetadata metadata = new ReplicaMetadata(
             new Membership(Membership.Stage.COMMITTED, null, List.of(1L)),
             List.of(new Contact("depot-1:7400", "depot-1")),
             WRITES,
-            WRITES,
             List.of(new ReplicaMetadata.Lease("train-2", 12)),
             ClockMap.EMPTY,
             "depot-1",
             new SavedState(
-                    new OwnDisk(TRAIN, List.of("b2"), false, -77, 3),
+                    new OwnDisk(TRAIN, List.of("b2"), false, -77),
                     new Losses(false, WRITES, 1_800_000_000_000L),
-                    List.of(new Listing("train-1", List.of(TRAIN), 1, new SignatureBytes(new byte[] {2}))),
-                    List.of(new Answer(-1, "train-1", -3, true)),
+                    List.of(new Listing("train-1", List.of(TRAIN), 1)),
+                    List.of(new Answer(-1, -3, true)),
                     List.of(new Target("depot-1", 4, "c3", WRITES)),
-                    new Marks(5),
                     List.of(),
                     true));
 
     @Test
     void metadataIsReadBackAsItWasSaved() {
-        assertEquals(metadata, Memo.parse(metadata.toBytes()));
+        assertEquals(metadata, MetadataFormats.parse(metadata.toBytes()));
     }
 
     @Test

@@ -15,13 +15,12 @@ import tideline.sync.model.Role;
 import tideline.sync.wire.Answer;
 import tideline.sync.wire.Listing;
 import tideline.sync.wire.Member;
-import tideline.sync.wire.SignatureBytes;
 import tideline.sync.wire.StateMessage.Answers;
 
 class RollCallsTest {
     private static final long CALL = 11;
 
-    private final Roster roster = new Roster(Revocations.NONE, RosterTest.UNSIGNED, List.of());
+    private final Roster roster = new Roster(Revocations.NONE, List.of());
     private ClockMap readable = ClockMap.EMPTY;
     private final RollCalls calls = new RollCalls(roster, new TrackedMap(new Lineage(), () -> readable), List.of());
 
@@ -43,8 +42,7 @@ class RollCallsTest {
     @Test
     void anAnswerCountsOnlyOnceItsWritesAreReadableEvenIfItsSenderHasLeft() {
         ClockMap writes = ClockMap.of(List.of(new Tag(1, 5)));
-        offerFromNear(1, writes);
-
+        calls.offer("near", new Answers(List.of(new Answer(CALL, 30, true)), writes));
         calls.tick(_ -> false);
         awaits("depot-2", "near");
 
@@ -56,33 +54,33 @@ class RollCallsTest {
 
     @Test
     void aContactThatIsCallingTooPassesTheQuestionToItsOwnContacts() {
-        calls.take(new Answer(CALL, "depot-2", 20, true));
+        calls.take(new Answer(CALL, 20, true));
         roster.merge(Listing.of("near", member(Role.TRAIN, 31, 2, 2, true)));
         awaits("near");
 
-        calls.take(new Answer(CALL, "near", 31, false));
+        calls.take(new Answer(CALL, 31, false));
         awaits("far");
 
-        calls.take(new Answer(31, "far", 40, true));
+        calls.take(new Answer(31, 40, true));
         awaits();
     }
 
     @Test
     void aContactWhoseCallHasClosedMustAnswerAgain() {
-        calls.take(new Answer(CALL, "depot-2", 20, true));
+        calls.take(new Answer(CALL, 20, true));
         roster.merge(Listing.of("near", member(Role.TRAIN, 31, 2, 3, false, "depot-1")));
 
-        calls.take(new Answer(CALL, "near", 31, false));
+        calls.take(new Answer(CALL, 31, false));
         awaits("near");
 
-        calls.take(new Answer(CALL, "near", 31, true));
+        calls.take(new Answer(CALL, 31, true));
         awaits();
     }
 
     @Test
     void theAnswerOfADiskThatHasBeenReplacedDoesNotCount() {
-        calls.take(new Answer(CALL, "depot-2", 20, true));
-        calls.take(new Answer(CALL, "near", 30, true));
+        calls.take(new Answer(CALL, 20, true));
+        calls.take(new Answer(CALL, 30, true));
 
         roster.merge(Listing.of("depot-2", member(Role.DEPOT, 21, 2, 2, true)));
 
@@ -94,62 +92,27 @@ class RollCallsTest {
         roster.merge(Listing.of("depot-2", member(Role.DEPOT, 21, 2, 2, true)));
         roster.merge(Listing.of("depot-2", member(Role.DEPOT, 22, 2, 3, false)));
 
-        calls.take(new Answer(CALL, "depot-2", 22, true));
+        calls.take(new Answer(CALL, 22, true));
 
         awaits("near");
     }
 
     @Test
-    void aDeadDiskThatSeemsTheLatestByTheClockIsNotWaitedForOnceItsSuccessorAnswers() {
-        roster.merge(Listing.of(
-                "depot-2",
-                new Member(
-                        Role.DEPOT,
-                        21,
-                        2,
-                        9,
-                        0,
-                        false,
-                        true,
-                        true,
-                        false,
-                        1,
-                        "",
-                        List.of(),
-                        List.of(),
-                        SignatureBytes.NONE)));
+    void norIsItIfTheSuccessorsClockIsSlow() {
+        roster.merge(Listing.of("depot-2", new Member(Role.DEPOT, 21, 2, 9, 0, false, true, true, 1, "", List.of())));
         roster.merge(Listing.of("depot-2", member(Role.DEPOT, 22, 2, 3, false)));
         awaits("depot-2", "near");
 
-        calls.take(new Answer(CALL, "depot-2", 22, true));
+        calls.take(new Answer(CALL, 22, true));
 
         awaits("near");
     }
 
     @Test
     void anAnswerThatADepotGaveForAContactWhoseDiskItDoesNotKnowCounts() {
-        calls.take(Answer.onBehalfOf("depot-2", CALL));
+        calls.take(new Answer(CALL, Member.standInDisk("depot-2"), true));
 
         awaits("near");
-    }
-
-    @Test
-    void anAnswerDoesNotWaitForTheWritesOfItsSendersClone() {
-        ClockMap writes = ClockMap.of(List.of(new Tag(1, 5)));
-        for (int tick = 1; tick <= 10; tick++) {
-            offerFromNear(2, ClockMap.of(List.of(new Tag(2, tick))));
-            if (tick == 5) {
-                offerFromNear(1, writes);
-            }
-        }
-        readable = writes;
-        calls.tick(_ -> true);
-        awaits("depot-2");
-    }
-
-    private void offerFromNear(long run, ClockMap writes) {
-        var answers = new Answers(List.of(new Answer(CALL, "near", 30, true)), writes, SignatureBytes.NONE);
-        calls.offer("near", run, answers, true, false);
     }
 
     private void awaits(String... names) {

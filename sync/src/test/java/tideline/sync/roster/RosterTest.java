@@ -13,16 +13,14 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tideline.sync.host.Revocations;
 import tideline.sync.model.Role;
+import tideline.sync.wire.Answer;
 import tideline.sync.wire.Listing;
 import tideline.sync.wire.Member;
-import tideline.sync.wire.SignatureBytes;
 
 class RosterTest {
-    static final RosterSignatures UNSIGNED = new RosterSignatures(() -> null);
-
     private static final Object LINK = new Object();
 
-    private final Roster roster = new Roster(Revocations.NONE, UNSIGNED, List.of());
+    private final Roster roster = new Roster(Revocations.NONE, List.of());
 
     @Test
     void theSameNewsInAnyOrderGivesTheSameRoster() {
@@ -33,14 +31,14 @@ class RosterTest {
                 Listing.of("a", member(Role.TRAIN, 2, 2, 12, true)),
                 Listing.of("a", member(Role.TRAIN, 2, 2, 13, false)),
                 Listing.of("a", member(Role.TRAIN, 3, 3, 14, true)),
-                UNSIGNED.signRetirement("a", 12),
+                new Listing("a", List.of(), 12),
                 Listing.of("b", member(Role.DEPOT, 4, 1, 10, false))));
         news.forEach(roster::merge);
         var random = new Random(1);
 
         for (int i = 0; i < 200; i++) {
             Collections.shuffle(news, random);
-            assertEquals(roster.digest(), new Roster(Revocations.NONE, UNSIGNED, news).digest());
+            assertEquals(roster.digest(), new Roster(Revocations.NONE, news).digest());
         }
         assertEquals(
                 List.of(3L, 2L),
@@ -51,7 +49,7 @@ class RosterTest {
     void rostersOfAWholeFleetThatDifferInOneNameSwapOneBucket() {
         IntStream.range(0, 2_400)
                 .forEach(i -> roster.merge(Listing.of("train-" + i, member(Role.TRAIN, i, 1, 1, false))));
-        var other = new Roster(Revocations.NONE, UNSIGNED, roster.all());
+        var other = new Roster(Revocations.NONE, roster.all());
         assertEquals(List.of(), roster.differingFrom(other.digest()));
 
         roster.merge(Listing.of("train-7", member(Role.TRAIN, 7, 1, 2, false, "depot-1")));
@@ -91,27 +89,29 @@ class RosterTest {
     void aTrainCanNeitherRetireNorSpeakForADepot() {
         roster.merge(Listing.of("depot-1", member(Role.DEPOT, 1, 1, 10, false)));
         roster.merge(Listing.of("train-1", member(Role.TRAIN, 2, 1, 10, false)));
-        var news = new TrainsNews(roster, "depot-2", "stolen");
+        var news = new TrainsNews(roster, "stolen");
 
         List.of(
-                        UNSIGNED.signRetirement("depot-1", 99),
-                        UNSIGNED.signRetirement("train-1", 99)
-                                .with(roster.listingOf("train-1").disks()),
+                        new Listing("depot-1", List.of(), 99),
+                        new Listing("train-1", roster.listingOf("train-1").disks(), 99),
                         Listing.of("depot-1", member(Role.DEPOT, 7, 9, 99, true)),
                         Listing.of("depot-1", member(Role.TRAIN, 7, 9, 99, false)),
                         Listing.of("depot-9", member(Role.DEPOT, 8, 1, 1, false)),
                         Listing.of("stolen", member(Role.TRAIN, 9, 1, Member.MOST, false)))
-                .forEach(forged -> news.credible(forged, false).ifPresent(roster::merge));
+                .forEach(forged -> news.credible(forged).ifPresent(roster::merge));
 
         assertEquals(2, roster.revision());
+        assertEquals(
+                List.of(new Answer(5, 2, true)),
+                news.credible(List.of(new Answer(5, 1, true), new Answer(5, 2, true))));
     }
 
     @Test
     void oneTrainAddsOnlyAsManyNamesAsAYardCouldHave() {
-        var news = new TrainsNews(roster, "depot-2", "stolen");
+        var news = new TrainsNews(roster, "stolen");
 
         IntStream.range(0, 5_000)
-                .mapToObj(i -> news.credible(Listing.of("made-up-" + i, member(Role.TRAIN, i, 1, 1, false)), false))
+                .mapToObj(i -> news.credible(Listing.of("made-up-" + i, member(Role.TRAIN, i, 1, 1, false))))
                 .flatMap(Optional::stream)
                 .forEach(roster::merge);
 
@@ -119,20 +119,6 @@ class RosterTest {
     }
 
     static Member member(Role role, long disk, long generation, long sequence, boolean isCalling, String... contacts) {
-        return new Member(
-                role,
-                disk,
-                generation,
-                sequence,
-                0,
-                true,
-                isCalling,
-                false,
-                false,
-                1,
-                "",
-                List.of(contacts),
-                List.of(),
-                SignatureBytes.NONE);
+        return new Member(role, disk, generation, sequence, 0, true, isCalling, false, 1, "", List.of(contacts));
     }
 }

@@ -40,14 +40,11 @@ final class ReturnFleet {
 
     private static final List<String> DEPOTS = List.of("depot-0", "depot-1", "depot-2");
     private static final int SECONDS_TO_SETTLE = 60;
-    /** The open segment of a log can have this many. */
-    private static final int MOST_UNSEALED_WRITES = 500_000;
-
     private static final int DEPOT_CORES = 16;
     private static final String PREPARE_EAGERLY = "tideline.prepareEagerly";
 
     /** A train that is cut off, and its own applications. */
-    record Away(Trip trip, Train train, BenchClients crew, Workload.Scope scope) {
+    record Away(Trip trip, Train train, BenchClients crew) {
         /** Its part of all the fleet's writes. Every tenth train is one of the busy writers. */
         double share() {
             return Workload.shareOf(trip.train(), Workload.WRITERS);
@@ -187,17 +184,11 @@ final class ReturnFleet {
     private void startTrains(List<Trip> trips, List<LinkClass> classes) throws IOException, InterruptedException {
         for (Trip trip : trips) {
             Train train = trainWith(trip.link());
-            away.add(new Away(
-                    trip, train, new BenchClients(testbed, train.api(), 1 + train.number(), 1), scopeOf(train)));
+            away.add(new Away(trip, train, new BenchClients(testbed, train.api(), 1 + train.number(), 1)));
         }
         for (LinkClass link : classes) {
             Train train = trainWith(link);
-            if (options.scoped && connected.size() == 1) {
-                // Like any real depot, the second has a scoped train of its own, and so keeps runs.
-                train.links().getLast().heal();
-            } else {
-                train.links().forEach(LinkProxy::heal);
-            }
+            train.links().forEach(LinkProxy::heal);
             connected.put(link, train);
         }
         Progress.say("starting %d trains", trips.size() + classes.size());
@@ -212,35 +203,11 @@ final class ReturnFleet {
             AgreementCheck.awaitReadable(train.api(), "current");
         }
         testbed.awaitPrepared();
-        awaitRuns();
-    }
-
-    /** A real depot sorts its log as it grows, and these have been given theirs all at once. */
-    private void awaitRuns() throws IOException, InterruptedException {
-        for (ReplicaProcess depot : depots) {
-            Stopwatch stalled = new Stopwatch();
-            for (long before = Long.MAX_VALUE; before > MOST_UNSEALED_WRITES; Thread.sleep(200)) {
-                long left = depot.api().status().at("/runs/unsealed_writes").asLong();
-                stalled = left < before ? new Stopwatch() : stalled;
-                WrongResult.unless(stalled.seconds() < SECONDS_TO_SETTLE, "a depot has stopped sorting its log");
-                Progress.update("%s has %d writes left to sort", depot.spec().name(), left);
-                before = left;
-            }
-        }
-    }
-
-    private Workload.Scope scopeOf(Train train) {
-        return options.scoped
-                ? testbed.workload().scopeOf(BenchClients.firstWriterOf(1 + train.number()))
-                : Workload.Scope.FULL;
     }
 
     /** Its connections to both depots cross its one radio, and then that depot's link. */
     private Train trainWith(LinkClass link) throws IOException {
         Train train = testbed.trainOnSharedCores(List.of(home(), second()));
-        if (options.scoped) {
-            train.narrowTo(scopeOf(train).ranges());
-        }
         double down = link.downMegabits() * options.scale;
         double up = link.upMegabits() * options.scale;
         Bottleneck radio = new Bottleneck();

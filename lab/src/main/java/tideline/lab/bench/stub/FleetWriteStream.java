@@ -9,11 +9,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import tideline.clock.Lineage;
 import tideline.lab.bench.harness.DepotHistory;
 import tideline.lab.bench.harness.Testbed;
-import tideline.lab.fleet.Api;
 import tideline.lab.fleet.ReplicaProcess;
 import tideline.lab.measure.FixedRateCalls;
-import tideline.lab.measure.Stopwatch;
-import tideline.lab.measure.WrongResult;
 import tideline.lab.workload.WriteHistory;
 import tideline.record.Write;
 
@@ -51,7 +48,6 @@ public final class FleetWriteStream implements AutoCloseable {
             beat();
         }
         this.restOfFleet = new StubUploader(testbed, past, depot, NAME);
-        vouchForRestOfFleet(depot.api());
         this.paced = new FixedRateCalls(BLOCKS_PER_SECOND, () -> {
             sendNext();
             return () -> {};
@@ -73,18 +69,7 @@ public final class FleetWriteStream implements AutoCloseable {
         }
     }
 
-    /** The made-up writers have no keys to sign with. An operator can vouch for their link, once the depot is holding a write back. */
-    private void vouchForRestOfFleet(Api depot) throws IOException, InterruptedException {
-        String awaited = "/v1/me?timeout=50ms&wait_for="
-                + lineage.format(sendNext().getLast().tag());
-        for (var watch = new Stopwatch(); depot.get(awaited).status() != 200; ) {
-            WrongResult.unless(watch.seconds() < 60, "the depot takes no writes from %s", NAME);
-            depot.call("POST", "/v1/accept-loss?trust=" + NAME, "");
-        }
-    }
-
-    /** Returns the writes that came from the rest of the fleet. */
-    private List<Write> sendNext() {
+    private void sendNext() {
         List<Write> writes =
                 history.next(Math.ceilDiv(testbed.rate(), BLOCKS_PER_SECOND)).get();
         writes.stream().filter(write -> testbed.oracle().samples(write.key())).forEach(testbed.oracle()::fed);
@@ -99,7 +84,6 @@ public final class FleetWriteStream implements AutoCloseable {
             restOfFleet.peer().beat(true);
             beat();
         }
-        return shares.getOrDefault(restOfFleet, List.of());
     }
 
     private void beat() {

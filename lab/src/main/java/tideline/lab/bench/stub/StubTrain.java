@@ -8,7 +8,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
@@ -16,7 +15,6 @@ import tideline.lab.bench.harness.Testbed;
 import tideline.lab.fleet.ReplicaProcess;
 import tideline.lab.measure.Stopwatch;
 import tideline.lab.prepare.PreparedFolder;
-import tideline.record.range.RangeSet;
 import tideline.server.certs.Credentials;
 import tideline.server.net.LinkMemory;
 import tideline.server.net.SocketNetwork;
@@ -36,7 +34,6 @@ import tideline.sync.wire.Message.Refusal;
 import tideline.sync.wire.Message.Request;
 import tideline.sync.wire.Message.VerdictReply;
 import tideline.sync.wire.Message.Writes;
-import tideline.sync.wire.ScopeMessage;
 
 /**
  * A train with no log or store behind it, for when one machine cannot hold enough real ones. It speaks the real
@@ -52,7 +49,6 @@ public final class StubTrain implements AutoCloseable {
     private final BlockingQueue<Message> inbox = new LinkedBlockingQueue<>();
     private final Codec codec = new Codec();
     private final Stopwatch watch = new Stopwatch();
-    private final AtomicLong bytesReceived = new AtomicLong();
     private final String name;
     private final SocketNetwork network;
     private @Nullable Connection connection;
@@ -71,16 +67,6 @@ public final class StubTrain implements AutoCloseable {
 
     /** Dials and shakes hands, as a train that holds these writes. */
     public void link(ReplicaProcess depot, ClockMap held) throws IOException, InterruptedException {
-        link(depot, held, RangeSet.ALL);
-    }
-
-    /** With TLS. */
-    long bytesReceived() {
-        return bytesReceived.get();
-    }
-
-    /** A scoped train must say that it holds no writes. */
-    void link(ReplicaProcess depot, ClockMap held, RangeSet scope) throws IOException, InterruptedException {
         String address = "127.0.0.1:" + depot.spec().link().getPort();
         loop.execute(() -> connection = network.dial(address, new Listener()));
         send(new Hello(
@@ -90,9 +76,6 @@ public final class StubTrain implements AutoCloseable {
                 RandomGenerator.getDefault().nextLong(),
                 PreparedFolder.MEMBERSHIP));
         await(Hello.class);
-        if (!scope.isAll()) {
-            send(new ScopeMessage.Declared(scope));
-        }
         send(new MapAnnouncement(held, false, true, false));
         await(MapAnnouncement.class);
         await(CommonHeads.class);
@@ -148,9 +131,7 @@ public final class StubTrain implements AutoCloseable {
         private long messagesTaken;
 
         @Override
-        public void onBytes(int count) {
-            bytesReceived.addAndGet(count);
-        }
+        public void onBytes(int count) {}
 
         @Override
         public void onFrame(byte[] frame) {

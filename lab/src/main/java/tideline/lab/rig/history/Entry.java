@@ -61,7 +61,6 @@ public sealed interface Entry {
             long cpuMillis,
             Footprint footprint,
             Served served,
-            Outbox outbox,
             Received received,
             Map<String, Long> bytesFrom,
             Map<String, Long> bytesTo)
@@ -86,12 +85,6 @@ public sealed interface Entry {
     /** A replica showed every survivor's final write, and its export from that moment was hashed. */
     record Settled(String who, long at, Fingerprint fingerprint) implements Entry {}
 
-    /** A full replica's export of a train's scope was hashed too. */
-    record SettledInScope(String who, long at, String train, Fingerprint fingerprint) implements Entry {}
-
-    /** A train's scope takes this share of the fleet's writes. */
-    record Scoped(String who, long at, double shareOfWrites) implements Entry {}
-
     /** What all hosts of one run have in common. */
     record Run(String name, String scenarioText, long seed, long startEpochMillis, int hosts) {}
 
@@ -106,10 +99,6 @@ public sealed interface Entry {
     /** The writes acknowledged so far, how many of them it says that no peer has, and the slowest answers since the last sample. */
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)
     record Served(long writes, long unsentWrites, long slowestWriteMillis, long slowestReadMillis) {}
-
-    /** The writes that it keeps until two depots have them, and those that wait for earlier ones, by its own account. */
-    @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-    record Outbox(long unsettledWrites, long parkedWrites) {}
 
     /** The replica's own counters. They go into figures, and never into the check. */
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)

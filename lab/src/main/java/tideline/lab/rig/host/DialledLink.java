@@ -51,9 +51,8 @@ final class DialledLink {
     /** @param bottlenecks this host's, by the replicas behind each */
     void apply(Step step, Map<Set<String>, Bottleneck> bottlenecks) {
         String cause = step.replica() + "/" + step.peer();
-        boolean isDialler = step.replica().equals(dialler);
-        Set<String> saying = isDialler ? outCutBy : backCutBy;
-        Set<String> hearing = isDialler ? backCutBy : outCutBy;
+        Set<String> saying = step.replica().equals(dialler) ? outCutBy : backCutBy;
+        Set<String> hearing = step.replica().equals(dialler) ? backCutBy : outCutBy;
         switch (step.action()) {
             case CUT -> {
                 saying.add(cause);
@@ -65,15 +64,11 @@ final class DialledLink {
             case MUTE -> saying.add(cause);
             case DEAFEN -> hearing.add(cause);
             case RESET -> proxy.reset();
-            case SHAPE -> {
-                proxy.shape(Direction.OUT, isDialler ? step.outward() : step.inward());
-                proxy.shape(Direction.BACK, isDialler ? step.inward() : step.outward());
-            }
+            case SHAPE -> proxy.shape(step.shape());
             case SHARE -> {
                 Bottleneck bottleneck = bottlenecks.computeIfAbsent(Set.copyOf(step.group()), _ -> new Bottleneck());
-                bottleneck.setRates(
-                        step.inward().megabitsPerSecond(), step.outward().megabitsPerSecond());
-                proxy.share(bottleneck, isDialler);
+                bottleneck.setRate(step.shape().megabitsPerSecond());
+                proxy.share(bottleneck, step.replica().equals(dialler));
             }
             case KILL, START, PAUSE, RESUME, WIPE, BACKUP, RESTORE, UPGRADE ->
                 throw new IllegalArgumentException(step.toString());

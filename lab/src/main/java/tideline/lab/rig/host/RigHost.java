@@ -15,7 +15,6 @@ import tideline.lab.rig.history.Entry;
 import tideline.lab.rig.history.Entry.Did;
 import tideline.lab.rig.history.Entry.Joined;
 import tideline.lab.rig.history.Entry.Run;
-import tideline.lab.rig.history.Entry.Scoped;
 import tideline.lab.rig.history.RecordFile;
 import tideline.lab.rig.scenario.Action;
 import tideline.lab.rig.scenario.Scenario;
@@ -32,7 +31,6 @@ public final class RigHost implements AutoCloseable {
     private static final long FLEET_FORMING_MILLIS = 30_000;
 
     private final Scenario scenario;
-    private final Workload workload;
     private final Placement placement;
     private final @Nullable FolderPreparer preparer;
     private final PrintWriter progress;
@@ -42,7 +40,6 @@ public final class RigHost implements AutoCloseable {
     /** @param preparer null unless the scenario starts from a history */
     public RigHost(
             Scenario scenario,
-            long seed,
             Placement placement,
             @Nullable FolderPreparer preparer,
             Path records,
@@ -52,17 +49,8 @@ public final class RigHost implements AutoCloseable {
         this.placement = placement;
         this.preparer = preparer;
         this.progress = progress;
-        this.workload = preparer != null ? preparer.workload() : scenario.load().workload(seed);
-        this.members = placement.members(scenario, workload);
+        this.members = placement.members(scenario);
         this.record = new RecordFile(records, placement.name());
-    }
-
-    /** Only fills the folders from the history, for a later run whose start then need not allow for that. */
-    public void prepare() throws IOException, InterruptedException {
-        if (preparer == null) {
-            throw new IllegalArgumentException("only a scenario with gaps has folders to prepare");
-        }
-        preparer.prepare(members, scenario);
     }
 
     /** Runs the whole fleet here, starting the load as soon as the fleet has formed. */
@@ -109,23 +97,14 @@ public final class RigHost implements AutoCloseable {
                         entry -> entry instanceof Joined joined && !joined.run().equals(run))) {
             throw new IllegalArgumentException("the output folder holds an unfinished record of another run");
         }
-        RunContext context = new RunContext(run, scenario, workload, record);
+        RunContext context = new RunContext(run, scenario, record);
         record.add(new Joined(placement.name(), context.now(), run, HostMachine.describe()));
-        for (HostedReplica member : members) {
-            if (scenario.scoped().contains(member.name())) {
-                record.add(new Scoped(
-                        member.name(),
-                        context.now(),
-                        scenario.scopeOf(member.name(), workload).shareOfWrites()));
-            }
-        }
         return context;
     }
 
     private void prepareFolders(long startEpochMillis) throws IOException, InterruptedException {
         if (preparer != null && record.earlier().isEmpty()) {
-            preparer.prepare(members, scenario);
-            preparer.use(members, startEpochMillis);
+            preparer.prepare(members, scenario, startEpochMillis);
         }
     }
 
@@ -160,14 +139,16 @@ public final class RigHost implements AutoCloseable {
     }
 
     private void play(RunContext context, long from) throws IOException, InterruptedException {
-
+        Workload workload = preparer != null
+                ? preparer.workload()
+                : new Workload(context.run().seed(), scenario.load().assets());
         List<String> everyone = scenario.layout().replicas();
         List<Job> endings = new ArrayList<>();
         try (TaskGroup tasks = new TaskGroup()) {
             tasks.startEndless(() -> HostMachine.keepSampling(context, placement.name()));
             for (HostedReplica member : members) {
                 FaultInjector injector = new FaultInjector(context, member);
-                WriteClient writer = new WriteClient(context, member);
+                WriteClient writer = new WriteClient(context, member, workload);
                 ReadClient reader = new ReadClient(context, member);
                 CostSampler sampler = new CostSampler(context, member, writer, reader);
                 tasks.start(() -> injector.playLinks(from, Long.MAX_VALUE));

@@ -34,19 +34,18 @@ final class WriteClient {
     private int lastProbe;
     private int nextAssetToLoad;
 
-    WriteClient(RunContext context, HostedReplica member) {
+    WriteClient(RunContext context, HostedReplica member, Workload workload) {
         this.context = context;
         this.member = member;
         this.load = context.scenario().load();
         this.caller = new RecordingCaller(context, member.name(), Request.WRITE);
         int index = context.scenario().layout().indexOf(member.name());
-        this.workload = context.workload();
+        this.workload = workload;
         this.writers = context.scenario().layout().replicas().size();
         this.nextAssetToLoad = load.preloadMillis() > 0 ? index : load.assets();
-        Scenario scenario = context.scenario();
-        boolean standsIn = scenario.startsFromHistory() && scenario.standIns().contains(member.name());
-        this.generator = new LoadGenerator(
-                workload, scenario.writerOf(member.name()), standsIn ? Workload.WRITERS : 1, workload.seed());
+        // A history's writers have used the first numbers, and the same number would make the same edits again.
+        this.generator =
+                new LoadGenerator(workload, context.scenario().startsFromHistory() ? Workload.WRITERS + index : index);
         this.isBeacon = context.markers().isBeacon(member.name());
         this.lastProbe = probeAt(context.now());
     }

@@ -14,7 +14,6 @@ import tideline.lab.rig.check.Finding;
  *
  * @param machines how many there were of each kind
  * @param returns by the way that trains caught up
- * @param returnsByClass by what trains hold, and their links' Mbit/s in and out
  * @param timesGoneOfflineInStorm how often any replica said so, having said otherwise just before
  * @param depotCpuSecondsPerReturn all that the depots spent in the storm, their other work included
  * @param sharedLinks by the first of the replicas behind each
@@ -34,10 +33,8 @@ public record Summary(
         long exportBytes,
         Distribution secondsToSettle,
         Map<String, Returns> returns,
-        Map<String, Returns> returnsByClass,
         Distribution calmLagSeconds,
         Distribution stormLagSeconds,
-        Map<String, Distribution> stormLagSecondsByClass,
         long timesGoneOfflineInStorm,
         double depotCpuSecondsPerReturn,
         Map<String, SharedLinkUse> sharedLinks,
@@ -63,8 +60,6 @@ public record Summary(
             Distribution secondsToCurrent,
             Distribution secondsUntilOwnWritesAreSafe,
             Distribution linkFloorSeconds,
-            Distribution ownWritesFloorSeconds,
-            Distribution cpuSeconds,
             Distribution megabytes,
             long totalBytes,
             double bytesPerWrite,

@@ -81,10 +81,8 @@ final class SummaryBuilder {
                 Distribution.of(
                         history.all(Settled.class).mapToDouble(settled -> convergence.millisToSettle(settled) / 1e3)),
                 returnsByWay(),
-                returnsByClass(),
                 lag.secondsDuring(calm),
                 lag.secondsDuring(storm),
-                lag.secondsByClass(storm),
                 scenario.layout().replicas().stream()
                         .mapToLong(this::timesGoneOfflineInStorm)
                         .sum(),
@@ -137,18 +135,8 @@ final class SummaryBuilder {
         return ways;
     }
 
-    private Map<String, Summary.Returns> returnsByClass() {
-        Map<String, Summary.Returns> classes = new LinkedHashMap<>();
-        TrainClass.group(history, returns.stream().filter(TrainReturn::wasCutOff), TrainReturn::train)
-                .forEach((kind, group) -> classes.put(kind.toString(), figuresOf(group)));
-        return classes;
-    }
-
     private Summary.Returns returns(Predicate<TrainReturn> way) {
-        return figuresOf(returns.stream().filter(way).toList());
-    }
-
-    private static Summary.Returns figuresOf(List<TrainReturn> group) {
+        List<TrainReturn> group = returns.stream().filter(way).toList();
         long bytes = group.stream().mapToLong(TrainReturn::bytes).sum();
         Received received = group.stream().map(TrainReturn::received).reduce(Received.NOTHING, Received::plus);
         return new Summary.Returns(
@@ -159,8 +147,6 @@ final class SummaryBuilder {
                 spread(group, TrainReturn::seconds),
                 spread(group, back -> (back.safeAt() - back.away().to()) / 1e3),
                 spread(group, TrainReturn::floorSeconds),
-                spread(group, TrainReturn::uploadFloorSeconds),
-                spread(group, TrainReturn::cpuSeconds),
                 spread(group, back -> back.bytes() / 1e6),
                 bytes,
                 received.snapshots() + received.compacted() > 0

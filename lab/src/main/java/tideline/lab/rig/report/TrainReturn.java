@@ -13,8 +13,6 @@ import tideline.lab.rig.history.Entry.Received;
 import tideline.lab.rig.history.Entry.Sampled;
 import tideline.lab.rig.history.History;
 import tideline.lab.rig.scenario.Action;
-import tideline.lab.rig.scenario.Step;
-import tideline.testkit.link.LinkShape;
 
 /**
  * A train's way back from being cut off from all its depots, or from being wiped.
@@ -23,8 +21,7 @@ import tideline.testkit.link.LinkShape;
  * @param safeAt the first sample by which a peer had all the writes that it came back with
  * @param bytes both ways, as its link proxies counted
  * @param received by its own counters, which take in the writes made while it caught up
- * @param floorSeconds the least time that its link's cap allowed for the bytes that it exchanged
- * @param uploadFloorSeconds the same for the bytes that it had sent by {@code safeAt}
+ * @param floorSeconds the least time that its link's cap allowed for the bytes that it was sent
  */
 record TrainReturn(
         String train,
@@ -35,9 +32,7 @@ record TrainReturn(
         long safeAt,
         long bytes,
         Received received,
-        double floorSeconds,
-        double uploadFloorSeconds,
-        double cpuSeconds) {
+        double floorSeconds) {
 
     enum Way {
         BY_DELTA,
@@ -109,33 +104,28 @@ record TrainReturn(
                     .findFirst()
                     .orElse(samples.getLast());
             long bytesIn = after.bytesIn() - before.bytesIn();
-            long bytesOut = after.bytesOut() - before.bytesOut();
-            Optional<Step> link = history.scenario().shapeOf(train, away.to());
-            Sampled safe = firstSafe(samples, before);
+            double megabits = capOf(history, train, away.to());
             return new TrainReturn(
                     train,
                     away,
                     wiped ? Way.FROM_AN_EMPTY_DISK : wayBetween(before, after),
                     currentAt,
                     arrival.isPresent(),
-                    safe.at(),
-                    bytesIn + bytesOut,
+                    safeAt(samples, before),
+                    bytesIn + after.bytesOut() - before.bytesOut(),
                     after.received().minus(before.received()),
-                    Math.max(
-                            secondsToCarry(bytesIn, link.map(Step::inward)),
-                            secondsToCarry(bytesOut, link.map(Step::outward))),
-                    secondsToCarry(safe.bytesOut() - before.bytesOut(), link.map(Step::outward)),
-                    (after.cpuMillis() - before.cpuMillis()) / 1e3);
+                    megabits == 0 ? 0 : bytesIn * 8e-6 / megabits);
         });
     }
 
-    private static Sampled firstSafe(List<Sampled> samples, Sampled before) {
+    private static long safeAt(List<Sampled> samples, Sampled before) {
         return samples.stream()
                 .filter(sample -> sample.at() > before.at())
                 .filter(sample -> sample.served().writes() - sample.served().unsentWrites()
                         >= before.served().writes())
                 .findFirst()
-                .orElse(samples.getLast());
+                .orElse(samples.getLast())
+                .at();
     }
 
     static Way wayBetween(Sampled before, Sampled after) {
@@ -151,10 +141,12 @@ record TrainReturn(
         return depotsUsed > 1 ? Way.BY_DELTA_FROM_SEVERAL_DEPOTS : Way.BY_DELTA;
     }
 
-    private static double secondsToCarry(long bytes, Optional<LinkShape> link) {
-        return link.map(LinkShape::megabitsPerSecond)
-                .filter(megabits -> megabits > 0)
-                .map(megabits -> bytes * 8e-6 / megabits)
+    private static double capOf(History history, String train, long time) {
+        return history.scenario().steps().stream()
+                .filter(step ->
+                        step.action() == Action.SHAPE && step.replica().equals(train) && step.atMillis() <= time)
+                .reduce((earlier, later) -> later)
+                .map(step -> step.shape().megabitsPerSecond())
                 .orElse(0.0);
     }
 }

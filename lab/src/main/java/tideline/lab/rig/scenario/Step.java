@@ -9,8 +9,7 @@ import tideline.testkit.link.LinkShape;
  * One action on one replica.
  *
  * @param peer narrows an action on links to the link with this peer
- * @param inward what {@link Action#SHAPE} or {@link Action#SHARE} sets, towards the replica
- * @param outward the same, away from it
+ * @param shape what {@link Action#SHAPE} or {@link Action#SHARE} sets
  * @param group all the replicas behind the link that {@link Action#SHARE} sets
  */
 public record Step(
@@ -18,11 +17,10 @@ public record Step(
         Action action,
         String replica,
         @Nullable String peer,
-        LinkShape inward,
-        LinkShape outward,
+        LinkShape shape,
         List<String> group) {
     static Step of(long atMillis, Action action, String replica) {
-        return new Step(atMillis, action, replica, null, LinkShape.UNLIMITED, LinkShape.UNLIMITED, List.of());
+        return new Step(atMillis, action, replica, null, LinkShape.UNLIMITED, List.of());
     }
 
     /** Whether this step acts on the link between two replicas, in either order. */

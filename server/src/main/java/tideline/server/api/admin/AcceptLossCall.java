@@ -2,9 +2,7 @@ package tideline.server.api.admin;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import tideline.clock.Clock;
 import tideline.server.api.call.BlockingReplica;
 import tideline.server.api.call.Call;
 import tideline.server.api.json.JsonOutput;
@@ -20,33 +18,13 @@ public record AcceptLossCall(BlockingReplica replica) {
     public record Accepted(List<String> givenUp, boolean saved, ReplicaState state) {}
 
     public Response accept(Call call) throws IOException {
-        // An empty name must not pass for none, which would give writes up.
-        boolean trusts = call.target().query().containsKey("trust");
-        List<String> givenUp = new ArrayList<>(trusts ? trust(call.text("trust"), call) : giveUp(call));
-        boolean isSaved = replica.awaitLossAccepted(SAVING);
-        if (!trusts) {
-            givenUp.addAll(replica.lastRescue());
-        }
-        var accepted = new Accepted(givenUp, isSaved, replica.state());
-        return JsonOutput.object(200, json -> JsonOutput.writeMembers(json, accepted));
-    }
-
-    private List<String> giveUp(Call call) throws IOException {
-        if (!isForced(call)) {
-            replica.requireNoAbsentHolder(null, "add --force");
-        }
-        return replica.acceptLoss(isForced(call))
+        List<String> givenUp = replica.acceptLoss(isForced(call))
                 .orElseThrow(() -> new Problem(
                         409,
                         "Intact writes wait in salvage/. Stop the replica, keep what 'tideline salvage' prints, and try"
-                                + " again; or else add --force."));
-    }
-
-    private List<String> trust(String train, Call call) throws IOException {
-        if (!Clock.isWriterName(train) || isForced(call)) {
-            throw Problem.badRequest("'trust' is a train's name, and does not go with 'force'.");
-        }
-        return replica.trust(train);
+                                + " again; or else force it."));
+        var accepted = new Accepted(givenUp, replica.awaitLossAccepted(SAVING), replica.state());
+        return JsonOutput.object(200, json -> JsonOutput.writeMembers(json, accepted));
     }
 
     private static boolean isForced(Call call) {

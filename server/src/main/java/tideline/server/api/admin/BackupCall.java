@@ -1,33 +1,27 @@
 package tideline.server.api.admin;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.io.IOException;
 import java.util.concurrent.Semaphore;
 import tideline.clock.ClockMap;
-import tideline.record.range.RangeSet;
-import tideline.server.api.auth.ScopeCheck;
-import tideline.server.api.call.BlockingFiles;
 import tideline.server.api.call.BlockingReplica;
 import tideline.server.api.call.Call;
 import tideline.server.backup.BackupHeader;
 import tideline.server.backup.BackupWriter;
 import tideline.server.http.Response;
 import tideline.store.api.SnapshotReader;
-import tideline.store.api.SnapshotRequest;
-import tideline.sync.host.Scopes;
 import tideline.sync.host.Storage;
-import tideline.sync.metadata.Memo;
 import tideline.sync.metadata.ReplicaMetadata;
 
 /** Streams a backup of one instant, while reads and writes go on. */
 public final class BackupCall {
     private final BlockingReplica replica;
-    private final BlockingFiles files;
 
     /** A backup reads far ahead of its client, on threads of its own, so there is memory for only one at a time. */
     private final Semaphore running = new Semaphore(1, true);
 
-    public BackupCall(BlockingReplica replica, BlockingFiles files) {
-        this.files = files;
+    public BackupCall(BlockingReplica replica) {
         this.replica = replica;
     }
 
@@ -35,22 +29,16 @@ public final class BackupCall {
         call.request().acquire(running);
         String name = replica.status().name();
         Storage storage = replica.storage();
-        byte[] metadata = Memo.load(storage.disk()) instanceof ReplicaMetadata saved ? saved.toBytes() : new byte[0];
+        byte[] metadata = requireNonNullElse(storage.disk().readAll(ReplicaMetadata.FILE), new byte[0]);
         return Response.of(200, "application/octet-stream", out -> {
             // Before the snapshot, so that no parcel is of a later instant.
             long outboxEnd = storage.outbox().end();
             ClockMap inParcels = storage.outbox().lastTags();
-            RangeSet held = Scopes.held(storage.outbox());
-            try (SnapshotReader snapshot =
-                    storage.store().readSnapshot(new SnapshotRequest(ClockMap.EMPTY, new byte[0], held))) {
-                if (!storage.store().scope().held().contains(held)) {
-                    throw ScopeCheck.changed();
-                }
+            try (SnapshotReader snapshot = storage.store().readSnapshot(ClockMap.EMPTY)) {
                 replica.noteBackedUp(snapshot.map().union(inParcels));
                 BackupWriter.write(
-                        new BackupHeader(name, System.currentTimeMillis(), metadata, snapshot.map(), true, held),
+                        new BackupHeader(name, System.currentTimeMillis(), metadata, snapshot.map(), true),
                         snapshot,
-                        files,
                         storage.outbox(),
                         outboxEnd,
                         out);

@@ -12,13 +12,11 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tideline.base.ReleaseVersion;
-import tideline.files.FileStatus;
 import tideline.server.http.Response;
 import tideline.sync.model.FleetView;
 import tideline.sync.model.ReplicaHealth;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.ReplicaStatus;
-import tideline.sync.model.ScopeState;
 
 /** What {@code /metrics} says. Nearly all of it is the replica's status, so the two cannot disagree. */
 public final class Metrics {
@@ -71,25 +69,11 @@ public final class Metrics {
     }
 
     Response render(
-            ReplicaStatus status,
-            ScopeState scope,
-            FileStatus files,
-            @Nullable FleetView fleet,
-            Map<String, ReplicaHealth> fleetHealth,
-            long usableBytes) {
+            ReplicaStatus status, @Nullable FleetView fleet, Map<String, ReplicaHealth> fleetHealth, long usableBytes) {
         var out = new Scrape();
         health(status, out);
-        out.gauge(
-                "scoped",
-                "1 if it holds only some ranges of records.",
-                scope.held().isAll() ? 0 : 1);
-        out.gauge(
-                "scope_fetching",
-                "1 while it fetches a wider scope.",
-                scope.held().contains(scope.target()) ? 0 : 1);
         out.gauge("disk_usable_bytes", "Room left on the data folder's disk.", usableBytes);
         scrub(status.scrub(), out);
-        files(files, out);
         traffic(status, out);
         if (status.uplink() instanceof ReplicaStatus.Uplink uplink) {
             uplink(uplink, out);
@@ -103,16 +87,6 @@ public final class Metrics {
 
         process(out);
         return out.toResponse();
-    }
-
-    private static void files(FileStatus files, Scrape out) {
-        out.gauge("unsent_files", "Files uploaded here that are not yet on two depots.", files.unsentFiles());
-        out.gauge("unsent_file_bytes", "Size of the unsent files.", files.unsentFileBytes());
-        out.gauge("kept_files", "Files that this depot keeps for the fleet.", files.keptFiles());
-        out.gauge("kept_file_bytes", "Size of the kept files.", files.keptFileBytes());
-        out.gauge("cached_file_bytes", "Size of the files that may be deleted here.", files.cachedFileBytes());
-        out.gauge("damaged_files", "Files with a bad chunk that no peer has replaced.", files.damagedFiles());
-        out.gauge("underreplicated_files", "Kept files that another keeper may lack.", files.underreplicatedFiles());
     }
 
     private static void health(ReplicaStatus status, Scrape out) {

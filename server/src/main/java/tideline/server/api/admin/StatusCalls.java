@@ -5,8 +5,6 @@ import java.io.IOException;
 import tideline.base.ReleaseVersion;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
-import tideline.files.FileStatus;
-import tideline.server.api.call.BlockingFiles;
 import tideline.server.api.call.BlockingReplica;
 import tideline.server.api.json.JsonOutput;
 import tideline.server.api.json.StateHeader;
@@ -15,19 +13,14 @@ import tideline.server.http.Response;
 import tideline.sync.model.ClockMaps;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.ReplicaStatus;
-import tideline.sync.model.ScopeState;
 
 /** The calls in which a replica tells of itself. */
-public record StatusCalls(BlockingReplica replica, BlockingFiles files, Metrics metrics) {
+public record StatusCalls(BlockingReplica replica, Metrics metrics) {
     public Response status() throws IOException {
         ReplicaStatus status = replica.status();
-        ScopeState scope = replica.scope();
-        FileStatus ofFiles = files.status();
         Metrics.Vitals vitals = metrics.vitals();
         Response answer = JsonOutput.object(200, json -> {
             JsonOutput.writeMembers(json, status);
-            JsonOutput.writeMembers(json, ofFiles);
-            JsonOutput.writeMember(json, "scope", scope);
             json.writeStringField("version", ReleaseVersion.CURRENT);
             json.writeStringField("network_warning", vitals.networkWarning());
             json.writeNumberField("revoked_certificates", vitals.revokedCertificates());
@@ -61,8 +54,6 @@ public record StatusCalls(BlockingReplica replica, BlockingFiles files, Metrics 
     public Response prometheus() throws IOException {
         return metrics.render(
                 replica.status(),
-                replica.scope(),
-                files.status(),
                 replica.fleetView().orElse(null),
                 replica.fleetHealth(),
                 replica.storage().disk().usableBytes());

@@ -16,26 +16,24 @@ import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.Checksums;
 import tideline.base.text.UserText;
 import tideline.server.api.json.JsonOutput;
+import tideline.server.http.Problem;
 import tideline.server.http.Request;
 import tideline.server.http.Response;
 
-/** The anonymous tokens. Secrets are looked up by their hash, so that the time a refusal takes says nothing about them. */
+/** Who may do what. Secrets are looked up by their hash, so that the time a refusal takes says nothing about them. */
 public final class Tokens {
     /** Each includes those before it. */
     public enum Access {
         PUBLIC,
         READ,
         WRITE,
-        ADMIN;
-
-        public boolean includes(Access other) {
-            return compareTo(other) >= 0;
-        }
+        ADMIN
     }
 
     private static final Pattern LINE = Pattern.compile("(read|write|admin)\\s+([!-~]{16,512})");
+    private static final String BEARER = "Bearer ";
 
-    private final Map<String, Caller> byHash;
+    private final Map<String, Access> byHash;
 
     /** A change to the file makes new {@code Tokens}, so a token that is withdrawn takes its tickets with it. */
     private final Tickets tickets = new Tickets(System::nanoTime);
@@ -43,7 +41,7 @@ public final class Tokens {
     /** What stands in for tokens, on a replica that has none. */
     private final @Nullable SameOriginPolicy withoutSecret;
 
-    private Tokens(Map<String, Caller> byHash, @Nullable SameOriginPolicy withoutSecret) {
+    private Tokens(Map<String, Access> byHash, @Nullable SameOriginPolicy withoutSecret) {
         this.byHash = byHash;
         this.withoutSecret = withoutSecret;
     }
@@ -54,8 +52,8 @@ public final class Tokens {
     }
 
     public static Tokens parse(Path file, String text) throws IOException {
-        Map<String, Caller> byHash = new HashMap<>();
-        secretsIn(file, text).forEach((secret, access) -> byHash.put(hash(secret), Caller.anonymous(access)));
+        Map<String, Access> byHash = new HashMap<>();
+        secretsIn(file, text).forEach((secret, access) -> byHash.put(hash(secret), access));
         return new Tokens(byHash, null);
     }
 
@@ -81,34 +79,44 @@ public final class Tokens {
         return secrets;
     }
 
-    /** A ticket stands for the token with which it was asked for. */
-    public Response issueTicket(Caller caller) {
+    /** @param ticket one that was given to a call which takes tickets */
+    public void admit(Request request, Access needed, @Nullable String ticket) {
+        if (needed == Access.PUBLIC) {
+            return;
+        }
+        if (withoutSecret != null) {
+            withoutSecret.admit(request);
+        } else if (ticket == null || needed != Access.READ) {
+            require(needed, request.header("Authorization"));
+        } else if (!tickets.isValid(ticket)) {
+            throw unauthorised("The ticket has expired, or is not this replica's. Get another from POST /v1/tickets.");
+        }
+    }
+
+    public Response issueTicket() {
         return JsonOutput.object(200, json -> {
-            json.writeStringField("ticket", tickets.issue(caller.token()));
+            json.writeStringField("ticket", tickets.issue());
             json.writeNumberField("expires_in_seconds", Tickets.LIFETIME.toSeconds());
         });
     }
 
-    /** Null if this replica asks for tokens. Otherwise it throws for a page from another site. */
-    @Nullable
-    Caller callerWithoutToken(Request request) {
-        if (withoutSecret == null) {
-            return null;
+    private void require(Access needed, @Nullable String authorization) {
+        Access granted = authorization != null && authorization.regionMatches(true, 0, BEARER, 0, BEARER.length())
+                ? byHash.get(hash(authorization.substring(BEARER.length()).strip()))
+                : null;
+        if (granted == null) {
+            throw unauthorised("Send a valid token, as 'Authorization: Bearer TOKEN'.");
         }
-        withoutSecret.admit(request);
-        return Caller.anonymous(Access.ADMIN);
+        if (granted.compareTo(needed) < 0) {
+            throw new Problem(403, "Use a token with " + needed.name().toLowerCase(Locale.ROOT) + " access for this.");
+        }
     }
 
-    @Nullable
-    Caller callerWith(String hash) {
-        return byHash.get(hash);
+    private static Problem unauthorised(String advice) {
+        return new Problem(401, advice, Map.of("WWW-Authenticate", "Bearer realm=\"tideline\""));
     }
 
-    Tickets tickets() {
-        return tickets;
-    }
-
-    static String hash(String secret) {
+    private static String hash(String secret) {
         return HexFormat.of().formatHex(Checksums.sha256().digest(secret.getBytes(UTF_8)));
     }
 }

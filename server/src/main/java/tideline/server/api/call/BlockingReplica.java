@@ -14,7 +14,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -22,8 +21,6 @@ import tideline.base.budget.DiskBudget;
 import tideline.clock.ClockMap;
 import tideline.clock.Tag;
 import tideline.record.Edit;
-import tideline.record.range.RangeSet;
-import tideline.server.http.Problem;
 import tideline.server.http.Request;
 import tideline.server.net.ThreadedLoop;
 import tideline.store.api.StoreDamagedException;
@@ -34,17 +31,11 @@ import tideline.sync.model.FleetView;
 import tideline.sync.model.ReplicaHealth;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.ReplicaStatus;
-import tideline.sync.model.ScopeState;
 import tideline.sync.model.Wait;
 import tideline.sync.model.WriteOutcome;
 
 /** The replica as a request's thread sees it: each call crosses to the loop, and blocks until there is an answer. */
 public final class BlockingReplica {
-    private static final int MOST_NAMED = 20;
-
-    /** For a replica that has only just been started. */
-    private static final Duration LINKING = Duration.ofSeconds(5);
-
     private static final long RECHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private final Replica replica;
@@ -100,21 +91,8 @@ public final class BlockingReplica {
         return replica.state();
     }
 
-    public ScopeState scope() {
-        return replica.scope();
-    }
-
-    /** See {@link Replica#changeScope}. */
-    public Optional<String> changeScope(RangeSet wanted) throws IOException {
-        return call(then -> replica.changeScope(wanted, then));
-    }
-
     public ClockMap confirmed() {
         return replica.confirmed();
-    }
-
-    public boolean isAtDepot(Tag shown) throws IOException {
-        return ask(() -> replica.isAtDepot(shown));
     }
 
     public ReplicaStatus status() throws IOException {
@@ -127,15 +105,6 @@ public final class BlockingReplica {
 
     public Optional<FleetView> fleetView() throws IOException {
         return ask(replica::fleetView);
-    }
-
-    public List<String> retiredMembers() throws IOException {
-        return ask(replica::retiredMembers);
-    }
-
-    /** See {@link Replica#finishedWriters}. */
-    public List<String> finishedWriters() throws IOException {
-        return ask(replica::finishedWriters);
     }
 
     public Map<String, ReplicaHealth> fleetHealth() throws IOException {
@@ -153,35 +122,6 @@ public final class BlockingReplica {
     /** See {@link Replica#acceptLoss}. */
     public Optional<List<String>> acceptLoss(boolean isForced) throws IOException {
         return ask(() -> replica.acceptLoss(isForced));
-    }
-
-    /** See {@link Replica#trust}. */
-    public List<String> trust(String train) throws IOException {
-        return ask(() -> replica.trust(train));
-    }
-
-    /**
-     * @param damaged the replica that lost the writes, or null for this one
-     * @param remedy what the operator can do if the members will never return
-     */
-    public void requireNoAbsentHolder(@Nullable String damaged, String remedy) throws IOException {
-        awaitCondition(then -> replica.whenNoHolderIsAbsent(damaged, then), LINKING, () -> false);
-        List<String> absent = ask(() -> replica.absentHolders(damaged));
-        if (!absent.isEmpty()) {
-            throw new Problem(
-                    409,
-                    ("Nothing was changed, because the lost writes may be on %s%s. Saving them again could bring back"
-                                    + " records that were deleted there. Wait until each member has delivered them, or retire"
-                                    + " those that are gone for good. If no depot lists them, %s.")
-                            .formatted(
-                                    String.join(", ", absent.subList(0, Math.min(MOST_NAMED, absent.size()))),
-                                    absent.size() > MOST_NAMED ? " and others" : "",
-                                    remedy));
-        }
-    }
-
-    public List<String> lastRescue() throws IOException {
-        return ask(replica::lastRescue);
     }
 
     public boolean awaitLossAccepted(Duration timeout) throws IOException {
@@ -221,7 +161,7 @@ public final class BlockingReplica {
     }
 
     /** @param watch is given what to run once the condition holds, and returns what cancels that */
-    boolean awaitCondition(UnaryOperator<Runnable> watch, Duration timeout, BooleanSupplier givesUp)
+    private boolean awaitCondition(UnaryOperator<Runnable> watch, Duration timeout, BooleanSupplier givesUp)
             throws IOException {
         var met = new CompletableFuture<Boolean>();
         var cancel = new CompletableFuture<Runnable>();
@@ -243,14 +183,9 @@ public final class BlockingReplica {
         return await(met);
     }
 
-    <T> T ask(Supplier<T> question) throws IOException {
-        return call(then -> then.accept(question.get()));
-    }
-
-    /** @param work runs on the loop, and is given what to call with its result */
-    <T> T call(Consumer<Consumer<T>> work) throws IOException {
+    private <T> T ask(Supplier<T> question) throws IOException {
         var answer = new CompletableFuture<T>();
-        loop.execute(() -> work.accept(answer::complete));
+        loop.execute(() -> answer.complete(question.get()));
         return await(answer);
     }
 

@@ -7,14 +7,10 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.Tag;
 import tideline.record.Key;
 import tideline.record.Precondition;
-import tideline.record.range.RangeSet;
-import tideline.record.range.RecordRange;
-import tideline.record.range.ScopeText;
 import tideline.server.api.auth.Authorisation;
 import tideline.server.api.json.InputChecks;
 import tideline.server.http.Request;
@@ -41,80 +37,9 @@ public record Call(Request request, RequestTarget target, Authorisation authoris
         return InputChecks.collection(target.path().get(2));
     }
 
-    /** For routes under /v1/records/{collection}. It is refused unless the caller may read that record. */
-    public Key readableKey() {
-        Key key = InputChecks.key(target.path().get(2), target.path().get(3));
-        authorisation.requireReadable(key);
-        return key;
-    }
-
-    /** The same for a write, so that it is refused before its body is read. */
-    public Key writableKey() {
-        Key key = InputChecks.writable(
-                InputChecks.key(target.path().get(2), target.path().get(3)));
-        authorisation.requireWritable(key);
-        return key;
-    }
-
-    /**
-     * The ranges to which a read of many records must be held. It is refused if it wants any that the caller may not read,
-     * or that the replica does not hold, unless it says {@code within=scope}.
-     */
-    public RangeSet readable(RangeSet wanted) {
-        return readable(wanted, _ -> false);
-    }
-
-    /** @param staysWithin whether the read would by itself find nothing outside some ranges */
-    public RangeSet readable(RangeSet wanted, Predicate<RangeSet> staysWithin) {
-        return authorisation
-                .scope()
-                .requireHeld(permitted(wanted, staysWithin), part -> isWithinScope() || staysWithin.test(part));
-    }
-
-    /** As {@link #readable}, but by the caller's rights alone. */
-    public RangeSet permitted(RangeSet wanted) {
-        return permitted(wanted, _ -> false);
-    }
-
-    /** Those that the parameter {@code scope} gives, or else all. */
-    public RangeSet askedRanges() {
-        List<String> texts = target.query().get("scope");
-        try {
-            return texts == null ? RangeSet.ALL : ScopeText.parse(texts);
-        } catch (IllegalArgumentException e) {
-            throw badRequest("The parameter 'scope' is wrong. " + e.getMessage());
-        }
-    }
-
-    private RangeSet permitted(RangeSet wanted, Predicate<RangeSet> staysWithin) {
-        RangeSet allowed = authorisation.caller().rights().readable().intersect(wanted);
-        boolean isNarrowed =
-                isWithinScope() || (!allowed.isEmpty() && !allowed.equals(wanted) && staysWithin.test(allowed));
-        authorisation.requirePermitted(isNarrowed ? allowed : wanted);
-        return allowed;
-    }
-
-    /** @param collection null for all */
-    public RangeSet readableIn(@Nullable String collection) {
-        return readable(collection == null ? RangeSet.ALL : RangeSet.of(RecordRange.ofCollection(collection)));
-    }
-
-    /** For routes under /v1/records/{collection}/{id}/files. */
-    public String fieldInPath() {
-        String field = target.path().get(5);
-        if (field.isEmpty()) {
-            throw badRequest("The path must end with the name of a field.");
-        }
-        return field;
-    }
-
-    public boolean isWithinScope() {
-        return switch (text("within")) {
-            case "scope" -> true;
-            case "" -> false;
-            case String other ->
-                throw badRequest("The parameter 'within' can only be scope, not " + quote(other) + ".");
-        };
+    /** For routes under /v1/records/{collection}. */
+    public Key key() {
+        return InputChecks.key(target.path().get(2), target.path().get(3));
     }
 
     public @Nullable String collectionFilter() {
@@ -122,13 +47,9 @@ public record Call(Request request, RequestTarget target, Authorisation authoris
         return name == null ? null : InputChecks.collection(name);
     }
 
-    public List<Tag> resolves() {
-        return tags("resolves");
-    }
-
     /** With commas between the tags, or with the parameter repeated, as generated clients send a list. */
-    public List<Tag> tags(String parameter) {
-        return target.query().getOrDefault(parameter, List.of()).stream()
+    public List<Tag> resolves() {
+        return target.query().getOrDefault("resolves", List.of()).stream()
                 .filter(tags -> !tags.isEmpty())
                 .flatMap(tags -> Arrays.stream(tags.split(",", -1)))
                 .map(InputChecks::tag)

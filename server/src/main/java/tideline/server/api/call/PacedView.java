@@ -11,9 +11,7 @@ import tideline.clock.ClockMap;
 import tideline.record.Key;
 import tideline.record.entry.EntrySource;
 import tideline.record.entry.StoredRecord;
-import tideline.record.range.RangeSet;
 import tideline.store.api.RecordCursor;
-import tideline.store.api.StoreScope;
 import tideline.store.api.View;
 
 /** A view that asks before each step whether its reader should pause, and frees its cursors' memory if so. */
@@ -65,18 +63,8 @@ final class PacedView implements View {
     }
 
     @Override
-    public StoreScope scope() {
-        return view.scope();
-    }
-
-    @Override
     public ClockMap applied() {
         return view.applied();
-    }
-
-    @Override
-    public RangeSet shownRanges() {
-        return view.shownRanges();
     }
 
     @Override

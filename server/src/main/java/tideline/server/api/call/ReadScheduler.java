@@ -14,12 +14,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tideline.base.budget.HeapShare;
 import tideline.query.ViewSource;
-import tideline.record.range.RangeSet;
-import tideline.server.api.auth.ScopeCheck;
 import tideline.server.http.Request;
 import tideline.server.http.SpoolSpace;
 import tideline.server.http.SpooledOutput;
-import tideline.store.api.RangeView;
 import tideline.store.api.View;
 
 /**
@@ -58,11 +55,6 @@ public final class ReadScheduler {
     /** Makes an answer from one instant of the store. It may be abandoned part-way, and run again. */
     public interface Reading {
         void write(ViewSource views, OutputStream out) throws IOException;
-
-        /** The same reading, to which no record outside some ranges exists. */
-        default Reading within(RangeSet ranges) {
-            return (views, out) -> write(new RangeViews(views, ranges), out);
-        }
 
         /** For a reading to which any instant will do. */
         static Reading ofView(ViewReading reading) {
@@ -227,39 +219,6 @@ public final class ReadScheduler {
                 case RuntimeException failure -> throw failure;
                 case null, default -> throw e;
             }
-        }
-    }
-
-    private record RangeViews(ViewSource views, RangeSet ranges) implements ViewSource {
-        @Override
-        public View open() {
-            View view = views.open();
-            if (!view.scope().held().contains(ranges)) {
-                view.close();
-                throw ScopeCheck.changed();
-            }
-            return view;
-        }
-
-        /** An index brings itself up to date from the view as it was opened. Records are read only from this one. */
-        @Override
-        public View paced(View view) {
-            return views.paced(new RangeView(view, ranges));
-        }
-
-        @Override
-        public void checkpoint() {
-            views.checkpoint();
-        }
-
-        @Override
-        public void requireWanted() {
-            views.requireWanted();
-        }
-
-        @Override
-        public <T> T withoutPausing(Supplier<T> work) {
-            return views.withoutPausing(work);
         }
     }
 

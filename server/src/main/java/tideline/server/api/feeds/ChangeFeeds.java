@@ -10,7 +10,6 @@ import tideline.base.budget.Limit;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.log.LogExtent;
-import tideline.record.range.RangeSet;
 import tideline.server.api.call.BlockingReplica;
 import tideline.server.api.call.Call;
 import tideline.server.http.Problem;
@@ -30,8 +29,7 @@ public final class ChangeFeeds {
      * @param run see {@link FeedEpochs}. Its upper bits are mixed with the {@link LogPrefix}'s fingerprint, so that an id
      *     has the form that earlier releases take
      * @param position how many writes of this log came before it
-     * @param installed how many writes had by then come in snapshots, which the log does not show. A scoped
-     *     replica adds a hash of its scope, since a change of that also brings or takes records without an event
+     * @param installed how many writes had by then come in snapshots, which the log does not show
      */
     record Cursor(long run, long position, long installed) {
         private static final Pattern FORM = Pattern.compile("([0-9a-f]{16})-([0-9]{1,18})-(-?[0-9]{1,18})");
@@ -51,7 +49,7 @@ public final class ChangeFeeds {
             return new Cursor(run, newPosition, installed);
         }
 
-        static Cursor after(PassedWrites prefix, long run, long installed) {
+        static Cursor after(LogPrefix prefix, long run, long installed) {
             return new Cursor(run ^ (prefix.fingerprint() << FeedEpochs.PLAIN_BITS), prefix.position(), installed);
         }
 
@@ -89,12 +87,12 @@ public final class ChangeFeeds {
     }
 
     public Response follow(Call call) {
-        RangeSet ranges = call.readableIn(call.collectionFilter());
+        String collection = call.collectionFilter();
         Cursor start = start(call);
         call.request().join(feeds);
         return Response.ofEvents(out -> {
             try (var events = SpooledOutput.streaming(spools, call.request(), out)) {
-                new FeedSubscription(replica, this, call, ranges, events).follow(start);
+                new FeedSubscription(replica, this, call.request(), collection, events).follow(start);
             }
         });
     }
@@ -119,15 +117,14 @@ public final class ChangeFeeds {
     }
 
     /** The cursor at the end of this extent. */
-    synchronized Cursor endOf(LogExtent extent, RangeSet scope) {
+    synchronized Cursor endOf(LogExtent extent) {
         // The count can only change when the oldest map does.
         if (!extent.oldest().equals(countedAtOldest)) {
             long held = new CausalContext(replica.storage().lineage(), ClockMap.EMPTY).countMissing(extent.newest());
             installed = held - extent.end();
             countedAtOldest = extent.oldest();
         }
-        long ofScope = scope.isAll() ? 0 : Integer.toUnsignedLong(scope.hashCode()) << Short.SIZE;
-        return new Cursor(feedEpochs.current(), extent.end(), installed + ofScope);
+        return new Cursor(feedEpochs.current(), extent.end(), installed);
     }
 
     /** Null to start from now. */
@@ -139,8 +136,7 @@ public final class ChangeFeeds {
         LogExtent extent = replica.storage().log().extent();
         return switch (call.text("from")) {
             case "", "now" -> null;
-            case "oldest" ->
-                endOf(extent, call.authorisation().scope().held()).at(Math.max(extent.start(), extent.raisedAt()));
+            case "oldest" -> endOf(extent).at(Math.max(extent.start(), extent.raisedAt()));
             // A new EventSource cannot be given a Last-Event-ID.
             case String id when Cursor.FORM.matcher(id).matches() -> Cursor.parse(id);
             default -> throw Problem.badRequest("A feed starts from=now, from=oldest or from the id of an event.");

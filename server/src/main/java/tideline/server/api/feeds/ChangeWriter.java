@@ -6,19 +6,21 @@ import java.io.OutputStream;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import tideline.clock.Lineage;
 import tideline.record.Write;
 import tideline.record.block.Block;
 import tideline.record.block.DecodedBlock;
-import tideline.record.range.RangeSet;
 import tideline.server.api.feeds.FeedSubscription.Place;
 import tideline.server.api.json.JsonOutput;
 import tideline.server.api.json.RecordWriter;
-import tideline.store.api.RangeView;
-import tideline.sync.grant.GrantReissue;
 
-/** Turns the writes to some ranges, in a stretch of the log, into {@code change} events. */
-record ChangeWriter(Lineage lineage, RangeSet ranges, OutputStream out) {
+/**
+ * Turns a stretch of the log into {@code change} events.
+ *
+ * @param collection null for all of them
+ */
+record ChangeWriter(Lineage lineage, @Nullable String collection, OutputStream out) {
     /** No further block is begun after so long. */
     private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
@@ -35,15 +37,12 @@ record ChangeWriter(Lineage lineage, RangeSet ranges, OutputStream out) {
             var writer = new RecordWriter(json, lineage);
             for (Block block : blocks) {
                 DecodedBlock decoded = block.decoded();
-                int[] offsets = block.offsetsOfRows();
-                for (int row = 0; row < offsets.length; row++) {
-                    if (blockStart + offsets[row] < place.passed().position()) {
-                        continue;
-                    }
-                    place.passed().skipTo(blockStart + offsets[row]);
+                int first = Math.clamp(place.passed().position() - blockStart, 0, decoded.size());
+                blockStart += decoded.size();
+                for (int row = first; row < decoded.size(); row++) {
                     Write write = decoded.write(row);
                     place.passed().add(write, block);
-                    if (RangeView.shows(ranges, write.key()) && !GrantReissue.isPlaceholder(write)) {
+                    if (collection == null || collection.equals(write.key().collection())) {
                         json.writeRaw("id: " + place.id() + "\nevent: change\ndata: ");
                         writer.writeChange(write);
                         json.writeRaw("\n\n");
@@ -52,8 +51,6 @@ record ChangeWriter(Lineage lineage, RangeSet ranges, OutputStream out) {
                         return;
                     }
                 }
-                blockStart += block.writeCount();
-                place.passed().skipTo(Math.max(blockStart, place.passed().position()));
                 if (System.nanoTime() - startNanos > SLICE_NANOS) {
                     break;
                 }

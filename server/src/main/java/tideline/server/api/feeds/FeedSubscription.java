@@ -16,10 +16,7 @@ import tideline.log.LogExtent;
 import tideline.log.LogRead;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
-import tideline.record.range.RangeSet;
-import tideline.server.api.auth.Authorisation;
 import tideline.server.api.call.BlockingReplica;
-import tideline.server.api.call.Call;
 import tideline.server.api.feeds.ChangeFeeds.Cursor;
 import tideline.server.http.Request;
 import tideline.server.http.SpooledOutput;
@@ -36,7 +33,7 @@ final class FeedSubscription {
     private static final long KEEP_ALIVE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     /** Where a subscriber stands. The last two are as in {@link Cursor}. */
-    record Place(PassedWrites passed, long run, long installed) {
+    record Place(LogPrefix passed, long run, long installed) {
         Cursor id() {
             return Cursor.after(passed, run, installed);
         }
@@ -53,9 +50,8 @@ final class FeedSubscription {
 
     private static final Lost ANOTHER_DISK = new Lost(
             "another-disk", "that id is from another replica, or from before this disk was replaced or reverted");
-    private static final Lost SNAPSHOT = new Lost(
-            "snapshot",
-            "this replica skipped writes, by installing a snapshot or a compacted transfer, or its scope changed");
+    private static final Lost SNAPSHOT =
+            new Lost("snapshot", "this replica skipped writes, by installing a snapshot or a compacted transfer");
     private static final Lost TRUNCATED = new Lost("truncated", "the log no longer goes back that far");
     private static final Lost DAMAGED = new Lost("damaged", "that part of the log is damaged");
 
@@ -63,25 +59,26 @@ final class FeedSubscription {
     private final Storage storage;
     private final ChangeFeeds changeFeeds;
     private final Request request;
-    private final Authorisation authorisation;
     private final ChangeWriter changes;
     private final SpooledOutput out;
     private final CausalContext nothing;
-    private final RangeSet scope;
     private CausalContext readable;
     private long keptAliveAtNanos = System.nanoTime();
 
-    FeedSubscription(BlockingReplica replica, ChangeFeeds changeFeeds, Call call, RangeSet ranges, SpooledOutput out) {
+    FeedSubscription(
+            BlockingReplica replica,
+            ChangeFeeds changeFeeds,
+            Request request,
+            @Nullable String collection,
+            SpooledOutput out) {
         this.replica = replica;
         this.storage = replica.storage();
         this.changeFeeds = changeFeeds;
-        this.request = call.request();
-        this.authorisation = call.authorisation();
-        this.changes = new ChangeWriter(storage.lineage(), ranges, out);
+        this.request = request;
+        this.changes = new ChangeWriter(storage.lineage(), collection, out);
         this.out = out;
         this.nothing = new CausalContext(storage.lineage(), ClockMap.EMPTY);
         this.readable = nothing;
-        this.scope = authorisation.scope().held();
     }
 
     void follow(@Nullable Cursor start) throws IOException {
@@ -100,20 +97,18 @@ final class FeedSubscription {
         if (!epochs.stillHolds(run, start.position()) || start.position() > extent.end()) {
             return reset(ANOTHER_DISK);
         }
-        if (hasSkippedWrites(extent, start.position(), start.installed())) {
+        if (changeFeeds.endOf(extent).installed() != start.installed()) {
             return readyAndReset(start, SNAPSHOT);
         }
-        Optional<PassedWrites> found = decoding(() -> Optional.ofNullable(
-                !scope.isAll()
-                        ? SparsePrefix.before(storage.log(), storage.lineage(), start.position())
-                        : LogPrefix.before(storage.log(), storage.lineage(), changeFeeds.writer(), start.position())));
-        if (!(found.orElse(null) instanceof PassedWrites passed)) {
+        Optional<LogPrefix> found = decoding(() -> Optional.ofNullable(
+                LogPrefix.before(storage.log(), storage.lineage(), changeFeeds.writer(), start.position())));
+        if (!(found.orElse(null) instanceof LogPrefix passed)) {
             return readyAndReset(
                     start, start.position() < storage.log().extent().start() ? TRUNCATED : DAMAGED);
         }
         // An earlier release's id has no fingerprint, nor has the start of the log.
         if (start.run() != run && !passed.matches(start.fingerprint(run))) {
-            return passed.mayDifferByCut() ? readyAndReset(start, TRUNCATED) : reset(ANOTHER_DISK);
+            return passed.lacksAnOwnHead() ? readyAndReset(start, TRUNCATED) : reset(ANOTHER_DISK);
         }
         return ready(new Place(passed, epochs.current(), start.installed()));
     }
@@ -124,7 +119,7 @@ final class FeedSubscription {
         long end = storage.log().extent().end();
         ClockMap shown = storage.store().applied();
         LogExtent extent = storage.log().extent();
-        if (hasSkippedWrites(extent, place.passed().position(), place.installed())) {
+        if (changeFeeds.endOf(extent).installed() != place.installed()) {
             return reset(SNAPSHOT);
         }
         place.passed().forgetUpTo(extent.oldest());
@@ -144,12 +139,6 @@ final class FeedSubscription {
             }
             case Lost lost -> reset(lost);
         };
-    }
-
-    /** The snapshot that widens a scope may add no write to the map. */
-    private boolean hasSkippedWrites(LogExtent extent, long position, long installed) {
-        return changeFeeds.endOf(extent, scope).installed() != installed
-                || (extent.raisedAt() >= extent.start() && extent.raisedAt() > position);
     }
 
     /** Readers see a snapshot before the log tells of it. What they write meanwhile must not come before its reset. */
@@ -194,11 +183,9 @@ final class FeedSubscription {
     private Place now() throws IOException {
         LogExtent extent = storage.log().extent();
         awaitReadable(held -> held.covers(extent.newest()));
-        Cursor end = changeFeeds.endOf(extent, scope);
+        Cursor end = changeFeeds.endOf(extent);
         return new Place(
-                decoding(() -> !scope.isAll()
-                        ? SparsePrefix.atEnd(storage.log(), storage.lineage(), extent.end())
-                        : LogPrefix.atEnd(storage.log(), storage.lineage(), changeFeeds.writer(), extent)),
+                decoding(() -> LogPrefix.atEnd(storage.log(), storage.lineage(), changeFeeds.writer(), extent)),
                 end.run(),
                 end.installed());
     }
@@ -244,7 +231,6 @@ final class FeedSubscription {
 
     private void idle() throws IOException {
         request.requireClient();
-        authorisation.require();
         LockSupport.parkNanos(POLL_NANOS);
     }
 

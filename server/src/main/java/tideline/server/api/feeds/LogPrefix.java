@@ -25,7 +25,7 @@ import tideline.record.block.DecodedBlock;
  * to it one run. So only the writes themselves can tell. The map names them, and since such a machine may even use its
  * own tags again, the fingerprint also has the content of this replica's last writes, for as long as the log has those.
  */
-final class LogPrefix implements PassedWrites {
+final class LogPrefix {
     private static final int READ_BYTES = 64 * 1024;
     private static final long OF_THE_MAP = 0xf_ffffL;
     private static final long OF_CONTENT = 0x7_ffffL << 20;
@@ -81,14 +81,12 @@ final class LogPrefix implements PassedWrites {
         return prefix;
     }
 
-    @Override
-    public long position() {
+    long position() {
         return position;
     }
 
     /** Of 40 bits: the map's hash, that of the own heads' content, and whether one of those is on no peer yet. */
-    @Override
-    public long fingerprint() {
+    long fingerprint() {
         long content = 0;
         boolean isUnsent = false;
         for (Map.Entry<Tag, Long> head : ownHeads.entrySet()) {
@@ -103,23 +101,21 @@ final class LogPrefix implements PassedWrites {
      * on trust if a peer had it then: had its tag been used again, that peer would have noticed, and the second write
      * would be in the feed again under a new one.
      */
-    @Override
-    public boolean matches(long earlier) {
+    boolean matches(long earlier) {
         long differing = earlier ^ fingerprint();
         return (differing & OF_THE_MAP) == 0
-                && ((differing & OF_CONTENT) == 0 || ((earlier & UNSENT) == 0 && mayDifferByCut()));
+                && ((differing & OF_CONTENT) == 0 || ((earlier & UNSENT) == 0 && lacksAnOwnHead()));
     }
 
-    @Override
-    public void noteConfirmed(ClockMap confirmedNow) {
+    void noteConfirmed(ClockMap confirmedNow) {
         if (!confirmedNow.equals(confirmedMap)) {
             confirmedMap = confirmedNow;
             confirmed = new CausalContext(lineage, confirmedNow);
         }
     }
 
-    @Override
-    public void add(Write write, Block block) {
+    /** Moves past the next write, which is in this block. */
+    void add(Write write, Block block) {
         Tag tag = write.tag();
         heads.add(tag.clock(), tag.tick(), block.ranges().openings());
         position++;
@@ -129,23 +125,16 @@ final class LogPrefix implements PassedWrites {
         }
     }
 
-    /** A full replica's log has no such writes. */
-    @Override
-    public void skipTo(long later) {
-        position = later;
-    }
-
     /** Leaves out what has been cut from the log, since whoever checks the fingerprint cannot read that. */
-    @Override
-    public void forgetUpTo(ClockMap oldestNow) {
+    void forgetUpTo(ClockMap oldestNow) {
         if (!ownHeads.isEmpty() && !oldestNow.equals(oldest)) {
             ownHeads.keySet().removeIf(new CausalContext(lineage, oldestNow)::covers);
             oldest = oldestNow;
         }
     }
 
-    @Override
-    public boolean mayDifferByCut() {
+    /** Whether a fingerprint may differ from this one only because the log has been cut since. */
+    boolean lacksAnOwnHead() {
         return heads.map().writtenBy(writer, lineage).size() > ownHeads.size();
     }
 
@@ -196,7 +185,7 @@ final class LogPrefix implements PassedWrites {
         return null;
     }
 
-    static long hashOf(Write write) {
+    private static long hashOf(Write write) {
         long fields = write.fields().stream().mapToLong(Field::hashCode).sum();
         return HeadsHash.mix(HeadsHash.mix(write.stamp()) + write.key().id().hashCode()) + HeadsHash.mix(fields);
     }

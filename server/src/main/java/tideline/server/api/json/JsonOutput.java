@@ -13,7 +13,6 @@ import java.util.Locale;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tideline.record.range.RangeSet;
 import tideline.server.http.Response;
 import tideline.sync.model.ReplicaStatus;
 
@@ -96,17 +95,11 @@ public final class JsonOutput {
         }
     }
 
-    public static void writeMember(JsonGenerator json, String name, Object value) throws IOException {
-        json.writeFieldName(name);
-        writeValue(json, value);
-    }
-
     private static void writeValue(JsonGenerator json, @Nullable Object value) throws IOException {
         switch (value) {
             case null -> json.writeNull();
             case Boolean truth -> json.writeBoolean(truth);
             case Number number -> json.writeNumber(number.toString());
-            case RangeSet ranges -> writeValue(json, ranges.texts());
             case Record record -> {
                 json.writeStartObject();
                 writeMembers(json, record);

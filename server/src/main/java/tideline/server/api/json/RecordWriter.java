@@ -30,7 +30,6 @@ public record RecordWriter(JsonGenerator json, Lineage lineage, Function<Field, 
     private static final SerializableString VALUE = new SerializedString("value");
     private static final SerializableString TAG = new SerializedString("tag");
     private static final SerializableString WRITTEN_AT = new SerializedString("written_at_millis");
-    private static final SerializableString WRITTEN_BY = new SerializedString("written_by");
 
     /** For answers whose path already names the collection. */
     public void write(Merged record) throws IOException {
@@ -56,36 +55,31 @@ public record RecordWriter(JsonGenerator json, Lineage lineage, Function<Field, 
 
     public void writeMembers(Merged record) throws IOException {
         writeContent(record, true);
-        writeOrigin(record.stamp(), record.author());
+        writeTime(record.stamp());
         if (!record.conflicts().isEmpty()) {
             writeWinners(record.conflicts());
         }
     }
 
-    private void writeContent(Merged record, boolean withOrigins) throws IOException {
+    private void writeContent(Merged record, boolean withTimes) throws IOException {
         json.writeStringField("id", record.key().id());
         writeBody(record.body());
         json.writeStringField("tag", lineage.format(record.tag()));
-        writeConflicts(record.conflicts(), withOrigins);
+        writeConflicts(record.conflicts(), withTimes);
     }
 
-    /** In the form of a batch's line, with the tag, the time and the user added. */
+    /** In the form of a batch's line, with the tag added. */
     public void writeChange(Write write) throws IOException {
         json.writeStartObject();
-        var update = new UpdateWriter(json, write);
-        json.writeStringField(
-                "op", update.hasOperators() ? "update" : write.op().name().toLowerCase(Locale.ROOT));
+        json.writeStringField("op", write.op().name().toLowerCase(Locale.ROOT));
         json.writeStringField("collection", write.key().collection());
         json.writeStringField("id", write.key().id());
-        if (update.hasOperators()) {
-            update.writeMembers();
-        } else if (write.op() != Op.DELETE) {
-            writeBody(update.plainFields());
-            writeNulls(json, write.op(), update.plainFields());
+        if (write.op() != Op.DELETE) {
+            writeBody(write.fields());
+            writeNulls(json, write.op(), write.fields());
         }
         json.writeStringField("merge", write.merge().name().toLowerCase(Locale.ROOT));
         json.writeStringField("tag", lineage.format(write.tag()));
-        writeOrigin(write.stamp(), write.author());
         json.writeEndObject();
     }
 
@@ -113,7 +107,7 @@ public record RecordWriter(JsonGenerator json, Lineage lineage, Function<Field, 
         json.writeEndObject();
     }
 
-    private void writeConflicts(List<Merged.Conflict> conflicts, boolean withOrigins) throws IOException {
+    private void writeConflicts(List<Merged.Conflict> conflicts, boolean withTimes) throws IOException {
         json.writeObjectFieldStart("conflicts");
         String name = null;
         for (Merged.Conflict conflict : conflicts) {
@@ -132,8 +126,8 @@ public record RecordWriter(JsonGenerator json, Lineage lineage, Function<Field, 
             writeValue(part);
             json.writeFieldName(TAG);
             json.writeString(lineage.format(conflict.tag()));
-            if (withOrigins) {
-                writeOrigin(conflict.stamp(), conflict.author());
+            if (withTimes) {
+                writeTime(conflict.stamp());
             }
             json.writeEndObject();
         }
@@ -151,20 +145,16 @@ public record RecordWriter(JsonGenerator json, Lineage lineage, Function<Field, 
                 name = conflict.field().name();
                 json.writeObjectFieldStart(name);
                 json.writeStringField("tag", lineage.format(conflict.winnerTag()));
-                writeOrigin(conflict.winnerStamp(), conflict.winnerAuthor());
+                writeTime(conflict.winnerStamp());
                 json.writeEndObject();
             }
         }
         json.writeEndObject();
     }
 
-    private void writeOrigin(long stamp, @Nullable String author) throws IOException {
+    private void writeTime(long stamp) throws IOException {
         json.writeFieldName(WRITTEN_AT);
         json.writeNumber(Stamps.millis(stamp));
-        if (author != null) {
-            json.writeFieldName(WRITTEN_BY);
-            json.writeString(author);
-        }
     }
 
     private void writeValue(Field field) throws IOException {

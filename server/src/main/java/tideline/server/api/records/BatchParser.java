@@ -17,7 +17,6 @@ import tideline.record.Key;
 import tideline.record.Merge;
 import tideline.record.Op;
 import tideline.record.Salvaged;
-import tideline.record.UserName;
 import tideline.server.api.json.InputChecks;
 import tideline.server.api.json.JsonInput;
 import tideline.server.http.Problem;
@@ -43,11 +42,10 @@ final class BatchParser {
 
     private static List<Edit> parseArray(JsonInput json, Merge merge) {
         List<Edit> edits = new ArrayList<>();
-        var updates = new UpdateParser();
         for (boolean more = !json.take(']'); more; more = json.hasAnother(']')) {
             requireRoom(edits);
             try {
-                edits.add(new Line(merge, updates).read(json));
+                edits.add(new Line(merge).read(json));
             } catch (Problem e) {
                 throw blame("element", edits.size() + 1, e);
             }
@@ -60,7 +58,6 @@ final class BatchParser {
 
     private static List<Edit> parseLines(byte[] body, JsonInput json, Merge merge) {
         List<Edit> edits = new ArrayList<>();
-        var updates = new UpdateParser();
         int start = 0;
         for (int number = 1; start < body.length; number++) {
             int end = endOfLine(body, start);
@@ -68,7 +65,7 @@ final class BatchParser {
             if (!json.atEnd()) {
                 requireRoom(edits);
                 try {
-                    edits.add(BodyParser.onlyObject(json, new Line(merge, updates)::read));
+                    edits.add(BodyParser.onlyObject(json, new Line(merge)::read));
                 } catch (Problem e) {
                     throw blame("line", number, e);
                 }
@@ -112,11 +109,9 @@ final class BatchParser {
                 "resolves",
                 "if_match",
                 "if_none_match",
-                "salvaged",
-                "written_by");
+                "salvaged");
         private static final List<String> NOT_STRINGS = List.of("body", "nulls", "resolves", "salvaged");
 
-        private final UpdateParser updates;
         private @Nullable Op op;
         private @Nullable String collection;
         private @Nullable String id;
@@ -128,11 +123,8 @@ final class BatchParser {
         private @Nullable String ifNoneMatch;
         private @Nullable Salvaged salvaged;
         private boolean saysSalvaged;
-        private boolean isUpdate;
-        private @Nullable String author;
 
-        Line(Merge merge, UpdateParser updates) {
-            this.updates = updates;
+        Line(Merge merge) {
             this.merge = merge;
         }
 
@@ -165,23 +157,19 @@ final class BatchParser {
                 case "op" -> readOp(json.word());
                 case "collection" -> collection = json.word();
                 case "id" -> id = json.string();
-                case "body" -> body = BodyParser.anyFields(json, saysSalvaged ? MAX_BYTES : BodyParser.MAX_BODY_BYTES);
+                case "body" -> body = BodyParser.fields(json);
                 case "nulls" -> nulls = names(json);
                 case "merge" -> merge = InputChecks.merge(json.word());
                 case "if_match" -> ifMatch = json.string();
                 case "if_none_match" -> ifNoneMatch = json.string();
                 case "salvaged" -> salvaged = SalvagedLines.read(json);
-                case "written_by" -> author = json.string();
                 default -> resolves = tags(json);
             }
         }
 
         private void readOp(String word) {
             saysSalvaged = word.startsWith(Salvaged.OP_PREFIX);
-            isUpdate = word.equals("update");
-            op = isUpdate
-                    ? Op.PATCH
-                    : InputChecks.op(saysSalvaged ? word.substring(Salvaged.OP_PREFIX.length()) : word);
+            op = InputChecks.op(saysSalvaged ? word.substring(Salvaged.OP_PREFIX.length()) : word);
         }
 
         private static Set<String> names(JsonInput json) {
@@ -210,19 +198,6 @@ final class BatchParser {
             return tags;
         }
 
-        private List<Field> fieldsOf(Op known, List<Field> given) {
-            if (isUpdate) {
-                if (!nulls.isEmpty()) {
-                    throw badRequest("Leave out 'nulls'. In an update, $set takes null for a value.");
-                }
-                return updates.fields(given, merge);
-            }
-            if (salvaged == null && known == Op.PATCH) {
-                UpdateParser.refuseOperatorsIn(given);
-            }
-            return BodyParser.forOp(known, salvaged == null ? BodyParser.withoutReservedNames(given) : given, nulls);
-        }
-
         private Edit edit() {
             if (op == null || collection == null || id == null) {
                 throw badRequest("Give every line an 'op', a 'collection' and an 'id'.");
@@ -230,27 +205,22 @@ final class BatchParser {
             if (saysSalvaged != (salvaged != null)) {
                 throw badRequest("A line has 'salvaged' if its 'op' begins with 'salvaged-', and not otherwise.");
             }
-            if (author != null && (salvaged == null || !UserName.isLegal(author))) {
-                throw badRequest("Leave out 'written_by'. The replica takes it from the token.");
-            }
             if (op != Op.DELETE && body == null) {
-                throw badRequest("Give a put, a patch or an update a 'body'.");
+                throw badRequest("Give a put or a patch a 'body'.");
             }
             List<Field> fields = Objects.requireNonNullElse(body, List.of());
             if (op == Op.DELETE && !fields.isEmpty()) {
                 throw badRequest("A delete has no 'body'. To remove some fields, patch them to null.");
             }
-            boolean isOfUser = salvaged != null && collection.equals(Key.USERS) && UserName.isLegal(id);
-            Key key = isOfUser ? new Key(collection, id) : InputChecks.key(collection, id);
+            Key key = InputChecks.key(collection, id);
             var edit = new Edit(
                     op,
                     merge,
                     salvaged == null ? InputChecks.writable(key) : key,
-                    fieldsOf(op, fields),
+                    BodyParser.forOp(op, fields, nulls),
                     resolves,
                     InputChecks.precondition(ifMatch, ifNoneMatch),
-                    salvaged,
-                    author);
+                    salvaged);
             if (salvaged != null) {
                 SalvagedLines.check(edit, salvaged);
             }

@@ -11,8 +11,6 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import tideline.record.Field;
 import tideline.record.Op;
-import tideline.record.entry.Tombstone;
-import tideline.record.update.PartName;
 import tideline.server.api.json.InputChecks;
 import tideline.server.api.json.JsonInput;
 import tideline.server.http.Problem;
@@ -38,20 +36,6 @@ final class BodyParser {
 
     /** The members of the object that comes next. */
     static List<Field> fields(JsonInput json) {
-        return withoutReservedNames(anyFields(json, MAX_BODY_BYTES));
-    }
-
-    static List<Field> withoutReservedNames(List<Field> fields) {
-        for (Field field : fields) {
-            if (PartName.isReserved(field.name())) {
-                throw reserved(field.name());
-            }
-        }
-        return fields;
-    }
-
-    /** Also takes the parts of counters and sets, which a salvaged line may have. */
-    static List<Field> anyFields(JsonInput json, int maxBytes) {
         if (!json.take('{')) {
             throw badRequest("Give 'body' as a JSON object.");
         }
@@ -61,17 +45,14 @@ final class BodyParser {
         for (boolean more = !json.take('}'); more; more = json.hasAnother('}')) {
             String name = json.word();
             InputChecks.requireUnicode(name);
-            if (name.equals(Tombstone.CLAIM)) {
-                throw reserved(name);
-            }
             if (!names.add(name)) {
                 throw badRequest("The field " + quote(name) + " comes twice. Give it once.");
             }
             json.require(':');
             fields.add(new Field(name, json.value()));
-            requireWithinLimit(json.position() - start, maxBytes);
+            requireWithinLimit(json.position() - start);
         }
-        requireWithinLimit(json.position() - start, maxBytes);
+        requireWithinLimit(json.position() - start);
         return fields;
     }
 
@@ -93,12 +74,8 @@ final class BodyParser {
         return fields;
     }
 
-    private static Problem reserved(String name) {
-        return badRequest("The field name " + quote(name) + " is reserved. Choose another.");
-    }
-
-    private static void requireWithinLimit(int sizeBytes, int maxBytes) {
-        if (sizeBytes > maxBytes) {
+    private static void requireWithinLimit(int sizeBytes) {
+        if (sizeBytes > MAX_BODY_BYTES) {
             throw Problem.tooLarge(BODY_TOO_LARGE);
         }
     }

@@ -9,8 +9,6 @@ import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.HexFormat;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import tideline.base.budget.Limit;
 import tideline.base.bytes.Checksums;
@@ -21,9 +19,6 @@ import tideline.record.Key;
 import tideline.record.Merged;
 import tideline.record.entry.StoredRecord;
 import tideline.record.merge.RecordState;
-import tideline.record.range.RangeSet;
-import tideline.record.range.RecordRange;
-import tideline.server.api.auth.ScopeCheck;
 import tideline.server.api.call.BlockingReplica;
 import tideline.server.api.call.Call;
 import tideline.server.api.call.PartialAnswers;
@@ -70,10 +65,10 @@ public final class RecordReads {
     }
 
     public Response get(Call call) throws IOException {
-        Key key = call.readableKey();
+        Key key = call.key();
         ReplicaState state = awaitCondition(call);
         try (View view = store.view()) {
-            if (findHeld(key, view) instanceof RecordState entries && entries.bytes().length <= MAYBE_SMALL_BYTES) {
+            if (view.find(key) instanceof RecordState entries && entries.bytes().length <= MAYBE_SMALL_BYTES) {
                 Merged record = shown(key, entries, state, call);
                 if (isSmall(record)) {
                     String entityTag = checkedEntityTag(record, state, call);
@@ -86,28 +81,10 @@ public final class RecordReads {
         return StateHeader.stamp(getLarge(key, state, call), state);
     }
 
-    /** Finds something small in a record, or refuses as {@link #get} would. */
-    public <T> T inRecord(Key key, ReplicaState state, Call call, BiFunction<StoredRecord, Merged, T> find)
-            throws IOException {
-        try (View view = store.view()) {
-            if (findHeld(key, view) instanceof RecordState entries && entries.bytes().length <= MAYBE_SMALL_BYTES) {
-                return find.apply(entries, shown(key, entries, state, call));
-            }
-        }
-        var found = new CompletableFuture<T>();
-        Reading reading = Reading.ofView((view, _) -> {
-            StoredRecord stored = findHeld(key, view);
-            found.complete(find.apply(stored, shown(key, stored, state, call)));
-        });
-        scheduler.run(reading, call.request(), OutputStream.nullOutputStream());
-        return found.join();
-    }
-
     public Response scan(Call call) throws IOException {
         String collection = call.collectionInPath();
         int limit = call.limit();
-        RangeSet ranges = call.readable(RangeSet.of(RecordRange.ofPrefix(collection, call.text("prefix"))));
-        return object(call, ranges, (view, json) -> {
+        return object(call, (view, json) -> {
             RecordCursor records = view.scan(collection, call.text("prefix"), call.text("after"));
             String last = null;
             json.writeArrayFieldStart("records");
@@ -121,7 +98,6 @@ public final class RecordReads {
     }
 
     public Response export(Call call) throws IOException {
-        RangeSet ranges = call.readable(call.askedRanges());
         ReplicaState state = awaitRestored(call);
         HttpHeaders headers = new DefaultHttpHeaders().set("Content-Type", "application/x-ndjson");
         Reading reading = Reading.ofView((view, out) -> {
@@ -134,8 +110,7 @@ public final class RecordReads {
             writeExport(view, out);
         });
         return StateHeader.stamp(
-                new Response(200, headers, out -> scheduler.stream(reading.within(ranges), call.request(), out)),
-                state);
+                new Response(200, headers, out -> scheduler.stream(reading, call.request(), out)), state);
     }
 
     private static final class ByteCounter extends OutputStream {
@@ -154,7 +129,6 @@ public final class RecordReads {
 
     /** The SHA-256 of the export, so that anybody can check it. */
     public Response digest(Call call) throws IOException {
-        RangeSet ranges = call.readable(call.askedRanges());
         ReplicaState state = awaitCondition(call);
         Reading reading = asObject((view, json) -> {
             MessageDigest digest = Checksums.sha256();
@@ -163,15 +137,11 @@ public final class RecordReads {
             json.writeNumberField("records", count);
         });
         return StateHeader.stamp(
-                Response.of(
-                        200,
-                        JsonOutput.JSON_TYPE,
-                        out -> scheduler.stream(reading.within(ranges), call.request(), out)),
-                state);
+                Response.of(200, JsonOutput.JSON_TYPE, out -> scheduler.stream(reading, call.request(), out)), state);
     }
 
     public Response collections(Call call) throws IOException {
-        return object(call, call.readable(RangeSet.ALL), (view, json) -> {
+        return object(call, (view, json) -> {
             json.writeArrayFieldStart("collections");
             for (RecordCursor rest = view.all(null); rest.nextRecord() instanceof Merged first; ) {
                 String collection = first.key().collection();
@@ -208,7 +178,6 @@ public final class RecordReads {
                             ? "This replica is not current yet. Wait longer, or read without wait_for."
                             : "That write has not reached this replica yet. Wait longer, or ask its writer.");
         }
-        call.authorisation().scope().endWait();
         return awaitsCurrent ? ReplicaState.CURRENT : replica.state();
     }
 
@@ -226,9 +195,9 @@ public final class RecordReads {
     }
 
     /** An answer that is one object, made from one view once the call's condition holds. */
-    private Response object(Call call, RangeSet ranges, Members members) throws IOException {
+    private Response object(Call call, Members members) throws IOException {
         ReplicaState state = awaitRestored(call);
-        Reading reading = asObject(members).within(ranges);
+        Reading reading = asObject(members);
         return StateHeader.stamp(
                 Response.of(200, JsonOutput.JSON_TYPE, out -> scheduler.run(reading, call.request(), out)), state);
     }
@@ -243,7 +212,7 @@ public final class RecordReads {
         HttpHeaders headers = new DefaultHttpHeaders().set("Content-Type", JsonOutput.JSON_TYPE);
         boolean headOnly = request.method().equals("HEAD");
         Reading reading = Reading.ofView((view, out) -> {
-            Merged record = shown(key, findHeld(key, view), state, call);
+            Merged record = shown(key, view.find(key), state, call);
             headers.set("ETag", checkedEntityTag(record, state, call));
             if (!headOnly) {
                 JsonOutput.writeObject(out, json -> new RecordWriter(json, lineage).writeMembers(record));
@@ -253,14 +222,6 @@ public final class RecordReads {
             scheduler.run(reading, request, OutputStream.nullOutputStream());
         }
         return new Response(200, headers, out -> scheduler.run(reading, request, out));
-    }
-
-    /** The scope may have narrowed since the call was checked against it. */
-    static StoredRecord findHeld(Key key, View view) {
-        if (!view.scope().held().contains(key)) {
-            throw ScopeCheck.changed();
-        }
-        return view.find(key);
     }
 
     /** The call's conditions are held against the very version that it would be sent. */

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import tideline.base.budget.LimitExceededException;
 import tideline.clock.CausalContext;
 import tideline.clock.Lineage;
 import tideline.clock.Tag;
@@ -17,18 +16,11 @@ import tideline.record.Key;
 import tideline.record.Merge;
 import tideline.record.Op;
 import tideline.record.Precondition;
-import tideline.record.Salvaged;
 import tideline.record.origin.TooMuchToReplaceException;
-import tideline.record.update.PartName;
-import tideline.record.update.RepeatedEditException;
-import tideline.record.update.WrongTypeException;
 import tideline.server.api.admin.Metrics;
-import tideline.server.api.auth.Caller;
-import tideline.server.api.auth.ScopeCheck;
 import tideline.server.api.auth.Tokens.Access;
 import tideline.server.api.call.BlockingReplica;
 import tideline.server.api.call.Call;
-import tideline.server.api.call.FeatureGate;
 import tideline.server.api.call.PartialAnswers;
 import tideline.server.api.json.InputChecks;
 import tideline.server.api.json.JsonInput;
@@ -36,10 +28,8 @@ import tideline.server.api.json.JsonOutput;
 import tideline.server.http.Problem;
 import tideline.server.http.Response;
 import tideline.store.api.StoreDamagedException;
-import tideline.sync.host.FeatureLevel;
 import tideline.sync.model.BlindConditionException;
 import tideline.sync.model.ReplicaState;
-import tideline.sync.model.Role;
 import tideline.sync.model.WriteOutcome;
 
 /** The calls that change records. Each checks all of its input before it saves any. */
@@ -47,108 +37,51 @@ public final class RecordWrites {
     private final BlockingReplica replica;
     private final Lineage lineage;
     private final PreconditionCost preconditions;
-    private final ReferenceRights references;
     private final PutsWhileRestoring ownPuts;
     private final Metrics metrics;
     private final RepeatedWrites repeats;
-    private final Role role;
-    private final FeatureGate usersLevel;
-    private final FeatureGate countersLevel;
 
     public RecordWrites(
             BlockingReplica replica,
-            Role role,
             RepeatedWrites repeats,
             PreconditionCost preconditions,
-            ReferenceRights references,
             PutsWhileRestoring ownPuts,
             Metrics metrics) {
         this.ownPuts = ownPuts;
         this.replica = replica;
         this.repeats = repeats;
-        this.role = role;
-        this.usersLevel = new FeatureGate(replica, FeatureLevel.USERS, "Users");
-        this.countersLevel = new FeatureGate(replica, FeatureLevel.COUNTERS, "Counters and sets");
         this.lineage = replica.storage().lineage();
         this.preconditions = preconditions;
-        this.references = references;
         this.metrics = metrics;
     }
 
     public Response one(Op op, Call call) throws IOException {
-        Key key = call.writableKey();
+        Key key = InputChecks.writable(call.key());
         Merge merge = InputChecks.merge(call.parameter("merge"));
         List<Tag> resolves = call.resolves();
         Precondition precondition = call.precondition();
         List<Field> fields = op == Op.DELETE ? List.of() : BodyParser.forOp(op, fields(call));
         if (op == Op.PATCH) {
-            UpdateParser.refuseOperatorsIn(fields);
             refuseNestedMergePatch(fields, call);
         }
         return one(new Edit(op, merge, key, fields, resolves, precondition), call);
     }
 
-    public Response update(Call call) throws IOException {
-        Key key = call.writableKey();
-        Merge merge = InputChecks.merge(call.parameter("merge"));
-        List<Tag> resolves = call.resolves();
-        Precondition precondition = call.precondition();
-        List<Field> fields = new UpdateParser().fields(fields(call), merge);
-        return one(new Edit(Op.PATCH, merge, key, fields, resolves, precondition), call);
-    }
-
     public Response one(Edit edit, Call call) throws IOException {
-        return inPlaceOf(edit, edit, call, _ -> {});
-    }
-
-    /**
-     * @param asked stands for the edit in telling whether a request with the same key is a copy
-     * @param more the answer's members beside the tag
-     */
-    public Response inPlaceOf(Edit asked, Edit edit, Call call, JsonOutput.Content more) throws IOException {
         Duration peerTimeout = peerTimeout(call);
-        Tag tag = save(List.of(asked), List.of(edit), false, call).getFirst();
-        return JsonOutput.object(statusAfterWaiting(tag, peerTimeout, call), json -> {
-            json.writeStringField("tag", lineage.format(tag));
-            more.writeTo(json);
-        });
-    }
-
-    /**
-     * Spares an upload its body if its condition fails already. A copy of a saved request would fail its own condition,
-     * and a restoring replica may lack the record, so those are judged only when they are saved.
-     */
-    public void refuseEarly(Edit edit, Call call) throws IOException {
-        if (!repeats.mayBeCopy(call.request())) {
-            requireWithinScope(List.of(edit), call);
-        }
-        if (isConditional(edit)
-                && replica.state() != ReplicaState.RESTORING
-                && !preconditions.holdsNow(edit, call.request())
-                && !repeats.mayBeCopy(call.request())) {
-            // The record may have gone only because the scope has narrowed meanwhile.
-            requireWithinScope(List.of(edit), call);
-            throw preconditionFailed(edit);
-        }
-    }
-
-    /** For the reference to a file that the request has brought. The caller answers, and waits for a peer if the call asks. */
-    public Tag saveUpload(Edit edit, Call call) throws IOException {
-        return save(List.of(edit), List.of(edit), true, call).getFirst();
-    }
-
-    public void requireUsersChangeable() throws IOException {
-        if (role != Role.DEPOT) {
-            throw new Problem(
-                    403, "Nothing was saved, because this replica is a train. Users are changed only at depots.");
-        }
-        usersLevel.require();
+        Tag tag = save(List.of(edit), call).getFirst();
+        return JsonOutput.object(
+                statusAfterWaiting(tag, peerTimeout, call), json -> json.writeStringField("tag", lineage.format(tag)));
     }
 
     public Response batch(Call call) throws IOException {
         Merge merge = InputChecks.merge(call.parameter("merge"));
         Duration peerTimeout = peerTimeout(call);
-        List<Tag> tags = saveBatch(merge, call);
+        List<Tag> tags = save(
+                admitted(
+                        BatchParser.parse(call.request().body(BatchParser.MAX_BYTES, BatchParser.TOO_LARGE), merge),
+                        call),
+                call);
         int status = tags.isEmpty() ? 200 : statusAfterWaiting(tags.getLast(), peerTimeout, call);
         // These wait for however long the client takes to read them, outside any budget, so they are packed.
         long clock = tags.isEmpty() ? 0 : tags.getFirst().clock();
@@ -162,37 +95,15 @@ public final class RecordWrites {
         });
     }
 
-    private List<Tag> saveBatch(Merge merge, Call call) throws IOException {
-        List<Edit> edits = admitted(
-                BatchParser.parse(call.request().body(BatchParser.MAX_BYTES, BatchParser.TOO_LARGE), merge), call);
-        List<Edit> numbered = ClientReceipts.addedTo(edits, call);
-        return save(numbered, numbered, false, call);
-    }
-
     /** Salvaged lines choose their own stamps, and each batch of them adds a clock to the fleet's lineage. */
-    private List<Edit> admitted(List<Edit> batch, Call call) throws IOException {
+    private List<Edit> admitted(List<Edit> batch, Call call) {
         if (!isSalvaged(batch)) {
             return batch;
         }
         call.authorisation().raiseTo(Access.ADMIN);
-        for (String printer : batch.stream()
-                .map(edit -> Objects.requireNonNull(edit.salvaged()).printer())
-                .filter(Objects::nonNull)
-                .distinct()
-                .toList()) {
-            replica.requireNoAbsentHolder(
-                    printer, "run 'tideline accept-loss --force' on " + printer + " and import there");
-        }
         var held = new CausalContext(lineage, replica.storage().store().applied());
         for (Edit edit : batch) {
-            Salvaged original = Objects.requireNonNull(edit.salvaged());
-            if (original.printer() == null
-                    && !original.replaces().stream().allMatch(entry -> held.covers(entry.tag()))) {
-                throw Problem.badRequest(
-                        "Nothing was saved, because a salvaged line with no checksum replaces a write that this replica"
-                                + " lacks. Print it again with this release's 'tideline salvage'.");
-            }
-            if (!original.after().stream().allMatch(held::covers)) {
+            if (!Objects.requireNonNull(edit.salvaged()).after().stream().allMatch(held::covers)) {
                 throw new Problem(
                         409,
                         "Nothing was saved, because a salvaged line replaces values of "
@@ -225,64 +136,16 @@ public final class RecordWrites {
         }
     }
 
-    private List<Tag> save(List<Edit> asked, List<Edit> edits, boolean isUpload, Call call) throws IOException {
+    private List<Tag> save(List<Edit> edits, Call call) throws IOException {
         if (edits.isEmpty()) {
             return List.of();
         }
-        requireAllowed(edits, call);
-        String key = RepeatedWrites.keyOf(call.request());
-        List<Tag> tags = repeats.saveOnce(key, key == null ? asked : signed(asked, call), identity -> {
-            requireWithinScope(edits, call);
-            if (!isUpload) {
-                references.require(edits, call);
-            } else if (!PartName.isReserved(edits.getFirst().fields().getFirst().name())) {
-                references.noteUpload(edits.getFirst());
-            }
-            return commit(signed(edits, call), identity, call);
-        });
-        edits.forEach(edit -> call.authorisation().scope().noteWritten(edit.key()));
-        return tags;
-    }
-
-    /** An edit outside the scope is saved too, unless it depends on its record. */
-    private static void requireWithinScope(List<Edit> edits, Call call) {
-        ScopeCheck scope = call.authorisation().scope();
-        edits.forEach(edit -> scope.requireGranted(edit.key()));
-        for (Edit edit : edits) {
-            if (isConditional(edit) || !edit.resolves().isEmpty() || edit.salvaged() != null) {
-                scope.requireHeld(edit.key());
-            }
-        }
-    }
-
-    private void requireAllowed(List<Edit> edits, Call call) throws IOException {
-        for (Edit edit : edits) {
-            call.authorisation().requireWritable(edit.key());
-            if (PartName.isAmong(edit.fields())) {
-                countersLevel.require();
-            }
-            if (Key.isForDepotsOnly(edit.key().collection())) {
-                requireUsersChangeable();
-            } else if (edit.salvaged() != null && edit.author() != null) {
-                usersLevel.require();
-            }
-        }
-    }
-
-    /** A salvaged line keeps the user of its original. */
-    private static List<Edit> signed(List<Edit> edits, Call call) {
-        String user = call.authorisation().caller().user();
-        return user == null || isSalvaged(edits)
-                ? edits
-                : edits.stream().map(edit -> edit.withAuthor(user)).toList();
+        return repeats.saveOnce(RepeatedWrites.keyOf(call.request()), edits, identity -> commit(edits, identity, call));
     }
 
     private List<Tag> commit(List<Edit> edits, @Nullable String identity, Call call) throws IOException {
         preconditions.admit(edits, call.request());
-        Caller before = call.authorisation().caller();
-        if (!call.authorisation().require().equals(before)) {
-            requireAllowed(edits, call);
-        }
+        call.authorisation().require();
         ReplicaState state = replica.state();
         if (PartialAnswers.areWithheld(state, call) && edits.stream().anyMatch(RecordWrites::isConditional)) {
             throw PartialAnswers.refusal(replica);
@@ -302,15 +165,6 @@ public final class RecordWrites {
             case WriteOutcome.DiskFull() ->
                 throw new Problem(507, "The disk is full, and nothing was saved. Free some space, and send it again.");
             case WriteOutcome.PreconditionFailed(int index) -> throw preconditionFailed(edits.get(index));
-            case WriteOutcome.Failed(WrongTypeException wrong) ->
-                throw new Problem(
-                        409,
-                        "Nothing was saved, because the field %s is not %s. Set it or remove it first."
-                                .formatted(Problem.quote(wrong.field()), wrong.getMessage()));
-            case WriteOutcome.Failed(RepeatedEditException _) ->
-                throw new Problem(
-                        412, "Nothing was saved, because the record has that receipt already, or a later one.");
-            case WriteOutcome.Failed(LimitExceededException exceeded) -> throw exceeded;
             case WriteOutcome.Failed(TooMuchToReplaceException _) ->
                 throw new Problem(
                         413,
@@ -341,7 +195,7 @@ public final class RecordWrites {
     }
 
     /** How long to wait for a peer, or null for not at all. */
-    public static @Nullable Duration peerTimeout(Call call) {
+    private static @Nullable Duration peerTimeout(Call call) {
         String condition = call.waitFor();
         Duration timeout = call.timeout();
         if (condition != null && !condition.equals("peer")) {

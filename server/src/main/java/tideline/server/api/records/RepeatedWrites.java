@@ -104,15 +104,6 @@ public final class RepeatedWrites {
         }
     }
 
-    /** For a request that is being served: whether another has had its key. */
-    boolean mayBeCopy(Request request) {
-        return keyOf(request) instanceof String key && isShared(hashOf(key));
-    }
-
-    private boolean isShared(String keyHash) {
-        return uses.getOrDefault(keyHash, 0) > 1;
-    }
-
     /** @param edits not empty */
     List<Tag> saveOnce(@Nullable String key, List<Edit> edits, Saving saving) throws IOException {
         if (key == null) {
@@ -153,7 +144,8 @@ public final class RepeatedWrites {
     }
 
     private Problem withReach(Problem refusal, String keyHash) {
-        long keptMillis = isShared(keyHash) ? 0 : TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - keptSinceNanos);
+        boolean isCopy = uses.getOrDefault(keyHash, 0) > 1;
+        long keptMillis = isCopy ? 0 : TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - keptSinceNanos);
         return refusal.withHeader(KeysKeptHeader.NAME, Long.toString(keptMillis));
     }
 
@@ -189,8 +181,7 @@ public final class RepeatedWrites {
         return HexFormat.of().formatHex(Checksums.sha256().digest(key.getBytes(UTF_8)), 0, KEY_HASH_CHARS / 2);
     }
 
-    /** Part of a request's identity, so that a key which is used again for another write does not make that pass for saved.
-     * It covers the user, so one user's keys mean nothing for another. */
+    /** Part of a request's identity, so that a key which is used again for another write does not make that pass for saved. */
     static String hashOf(List<Edit> edits) {
         MessageDigest hash = Checksums.sha256();
         var out = new ByteWriter();
@@ -205,9 +196,6 @@ public final class RepeatedWrites {
             }
             if (edit.salvaged() != null) {
                 out.string(edit.salvaged().toString());
-            }
-            if (edit.author() != null) {
-                out.string(edit.author());
             }
             hash.update(out.buffer(), 0, out.size());
             out.clear();

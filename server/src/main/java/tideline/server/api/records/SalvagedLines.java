@@ -11,15 +11,13 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import tideline.clock.Clock;
-import tideline.clock.Rank;
+import tideline.clock.Stamps;
 import tideline.clock.Tag;
 import tideline.record.Edit;
 import tideline.record.Field;
 import tideline.record.Key;
 import tideline.record.Merge;
 import tideline.record.Op;
-import tideline.record.Origin;
 import tideline.record.Precondition;
 import tideline.record.Replaced;
 import tideline.record.Salvaged;
@@ -38,11 +36,8 @@ final class SalvagedLines {
     private final List<Replaced> replaces = new ArrayList<>();
     private final List<Tag> after = new ArrayList<>();
     private @Nullable Tag tag;
-    private @Nullable Rank rank;
+    private long stamp = -1;
     private boolean onlyRemoves;
-    private @Nullable String printer;
-    private @Nullable String checksum;
-    private @Nullable Origin origin;
 
     private SalvagedLines(JsonInput json) {
         this.json = json;
@@ -91,26 +86,17 @@ final class SalvagedLines {
         readObject(member -> {
             switch (member) {
                 case "tag" -> tag = InputChecks.tag(string());
-                case "stamp" -> rank = rankOf(string());
+                case "stamp" -> stamp = stampOf(string());
                 case "replaces" -> readArray(() -> replaces.add(readReplaced()));
                 case "after" -> readArray(() -> after.add(InputChecks.tag(string())));
-                case "origin" -> origin = Origin.parse(string()).orElseThrow(() -> badRequest(AS_PRINTED));
-                case "printer" -> printer = string();
-                case "checksum" -> checksum = string();
                 case "only_removes" -> onlyRemoves = isTrue();
                 default -> throw badRequest(AS_PRINTED);
             }
         });
-        if (tag == null || rank == null) {
+        if (tag == null || !Stamps.isLegal(stamp)) {
             throw badRequest(AS_PRINTED);
         }
-        var original = new Salvaged(tag, rank, replaces, after, onlyRemoves, printer, origin);
-        if (printer == null
-                ? checksum != null || origin != null
-                : !(Clock.isWriterName(printer) && original.checksum().equals(checksum))) {
-            throw badRequest(AS_PRINTED);
-        }
-        return original;
+        return new Salvaged(tag, stamp, replaces, after, onlyRemoves);
     }
 
     /** One that names no fields is for all of them. */
@@ -171,7 +157,11 @@ final class SalvagedLines {
     }
 
     /** It is a string, since many tools round a number of 64 bits. */
-    private static Rank rankOf(String text) {
-        return Rank.parse(text).orElseThrow(() -> badRequest(AS_PRINTED));
+    private static long stampOf(String text) {
+        try {
+            return Long.parseLong(text);
+        } catch (NumberFormatException _) {
+            throw badRequest(AS_PRINTED);
+        }
     }
 }

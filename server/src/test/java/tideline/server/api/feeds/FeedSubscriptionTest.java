@@ -23,9 +23,6 @@ import tideline.clock.Clock;
 import tideline.clock.ClockMap;
 import tideline.clock.Tag;
 import tideline.server.TestServer;
-import tideline.server.api.auth.Authorisation;
-import tideline.server.api.auth.Caller;
-import tideline.server.api.auth.Tokens.Access;
 import tideline.server.api.call.BlockingReplica;
 import tideline.server.api.call.Call;
 import tideline.server.http.BodyBudget;
@@ -38,7 +35,6 @@ import tideline.server.http.Spaces;
 import tideline.server.net.SocketThreads;
 import tideline.store.api.Store;
 import tideline.sync.host.Storage;
-import tideline.sync.model.ScopeState;
 
 /** Feeds from a real log, beside a store that can be held at the moment when it shows a snapshot and the log does not. */
 @Timeout(120)
@@ -90,10 +86,7 @@ class FeedSubscriptionTest implements Handler {
 
     @Override
     public Response handle(Request request) {
-        return feeds.follow(new Call(
-                request,
-                request.target(),
-                new Authorisation(() -> Caller.anonymous(Access.READ), Access.READ, () -> ScopeState.FULL)));
+        return feeds.follow(new Call(request, request.target(), null));
     }
 
     @Override

@@ -5,16 +5,9 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import java.io.IOException;
-import java.io.OutputStream;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
-import java.util.function.BooleanSupplier;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tideline.clock.CausalContext;
 import tideline.clock.Clock;
@@ -32,9 +25,6 @@ import tideline.record.Op;
 import tideline.record.Write;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
-import tideline.record.block.Row;
-import tideline.record.block.SparseBlocks;
-import tideline.record.range.RangeSet;
 import tideline.testkit.MemoryDisk;
 
 class LogPrefixTest {
@@ -80,7 +70,7 @@ class LogPrefixTest {
         LogPrefix follower = history.at(2);
         history.log.maintain(1_000_000);
         history.log.truncate(1_000_000, new Retention(_ -> true, _ -> true, Long.MAX_VALUE, false));
-        assertTrue(history.at(2).mayDifferByCut());
+        assertTrue(history.at(2).lacksAnOwnHead());
 
         follower.forgetUpTo(history.log.extent().oldest());
 
@@ -103,37 +93,6 @@ class LogPrefixTest {
 
         assertTrue(history.at(2).matches(onceConfirmed));
         assertFalse(history.at(2).matches(whileUnsent));
-    }
-
-    @Test
-    void aScopedFollowersIdsHoldAtEveryRowThroughNewSegmentsAndRepacking() throws IOException {
-        var history = new History(DEPOTS_CLOCK).log(write(2, 1, "first"));
-        var place = new FeedSubscription.Place(history.sparseAt(1), 0, 0);
-        var changes = new ChangeWriter(history.lineage, RangeSet.ALL, OutputStream.nullOutputStream());
-        Map<Long, Long> given = new HashMap<>();
-        BooleanSupplier note =
-                () -> given.put(place.passed().position(), place.passed().fingerprint()) != null;
-        for (long tick = 2; tick < 1_000; tick += 10) {
-            List<Block> slice = history.logSlice(tick, write(2, tick + 3, "a" + tick), write(2, tick + 7, "b"));
-            changes.write(slice, tick - 1, place, note);
-            note.getAsBoolean();
-        }
-        while (history.log.repack(1_000)) {}
-
-        assertEquals(300, given.size());
-        assertTrue(history.log.sealedSegments().size() > 1);
-        given.forEach((position, fingerprint) ->
-                assertTrue(history.sparseAt(position).matches(fingerprint), "at " + position));
-    }
-
-    @Test
-    void aScopedLogWithAnotherEarlierRowHasAnotherFingerprint() {
-        var before = new History(DEPOTS_CLOCK).log(write(2, 1, "lost"));
-        var after = new History(DEPOTS_CLOCK).log(write(2, 1, "new"));
-        before.logSlice(2, write(2, 5, "same"));
-        after.logSlice(2, write(2, 5, "same"));
-
-        assertFalse(after.sparseAt(11).matches(before.sparseAt(11).fingerprint()));
     }
 
     /** Two writers, whose new clocks start from any tick of any earlier one, and whose old ones go on. */
@@ -178,27 +137,6 @@ class LogPrefixTest {
         History log(Write... writes) {
             log.append(Blocks.encode(List.of(writes), lineage), 1);
             return this;
-        }
-
-        /** Ten of the depot's ticks, of which only these rows are in the scope. */
-        List<Block> logSlice(long firstTick, Write... rows) {
-            List<Write> all = LongStream.range(firstTick, firstTick + 10)
-                    .mapToObj(tick -> write(2, tick, "x"))
-                    .toList();
-            List<Block> slice = SparseBlocks.of(
-                    Blocks.encode(all, lineage).getFirst().ranges(),
-                    1,
-                    Stream.of(rows)
-                            .flatMap(row -> Row.allOf(Blocks.encode(List.of(row), lineage)
-                                    .getFirst()
-                                    .decoded()))
-                            .toList());
-            log.append(slice, 1);
-            return slice;
-        }
-
-        SparsePrefix sparseAt(long position) {
-            return SparsePrefix.before(log, lineage, position);
         }
 
         LogPrefix at(long position) {

@@ -8,9 +8,8 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tideline.base.disk.FileTrees;
 import tideline.clock.Lineage;
-import tideline.clock.Rank;
-import tideline.record.Salvaged;
 import tideline.server.Config.Security;
 import tideline.server.TestServer;
 import tideline.sync.model.Role;
@@ -78,45 +77,36 @@ class SalvagedLinesTest {
                 var train = TestServer.train(dir, "train", depot.listenAddress())) {
             String first =
                     train.put("/v1/records/c/0?wait_for=peer&timeout=60s", "{}").tag();
-            String unused = ",\"replaces\":[{\"tag\":\"" + first + "00\"}]";
-            String checksum = new Salvaged(Lineage.parse(STRANDED), Rank.of(5), List.of(), List.of(), false).checksum();
-            String asPrinted = ",\"printer\":\"train\",\"checksum\":\"" + checksum + "\"";
-            for (String mistyped : List.of(
-                    line(STRANDED, unused), line(STRANDED, unused + asPrinted), line(first + "00", asPrinted))) {
-                depot.call("POST", "/v1/batch", mistyped).expect(400);
-            }
-            String line = line(STRANDED, asPrinted);
+            String line = line(STRANDED, ",\"replaces\":[{\"tag\":\"" + first + "00\"}]");
             depot.call("POST", "/v1/batch", line.replace("\"5\"", "\"" + (Long.MAX_VALUE - 1) + "\""))
                     .expect(200);
             TestServer.eventually("the train has it", () -> train.get(RECORD).status() == 200);
 
             String second = train.call("PATCH", RECORD, "{\"b\":2}").tag();
+
             assertEquals(first.replaceFirst("1$", "2"), second);
-            assertEquals(
-                    "{\"a\":1,\"b\":2}",
-                    depot.get(RECORD + "?wait_for=" + train.get(RECORD).tag())
-                            .json()
-                            .get("body")
-                            .toString());
             assertEquals(
                     "{\"a\":1,\"b\":2}", train.get(RECORD).json().get("body").toString());
         }
     }
 
+    /** Or a crash between the two would leave copies that never remove their originals. */
     @Test
-    void aLineThatIsImportedAgainNeitherDoublesItsValueNorBringsItBack() throws Exception {
+    void noCopyIsSavedBeforeWhatItOwes() throws Exception {
         try (var depot = TestServer.depot(dir, "depot")) {
-            for (int i = 0; i < 2; i++) {
-                depot.call("POST", "/v1/batch", line(STRANDED, "")).expect(200);
-            }
-            assertTrue(depot.get(RECORD).json().get("conflicts").isEmpty());
-            depot.call("DELETE", RECORD, "").expect(200);
-            depot.call("POST", "/v1/batch", line(STRANDED, "")).expect(200);
+            Path owed = Files.writeString(dir.resolve("depot/owed"), "in the way");
+            depot.call("POST", "/v1/batch", line(STRANDED, "")).expect(503);
             depot.get(RECORD).expect(404);
+
+            Files.delete(owed);
+
+            depot.call("POST", "/v1/batch", line(STRANDED, "")).expect(200);
+            depot.call("POST", "/v1/batch", line(STRANDED + "0", "")).expect(200);
+            assertEquals(2, FileTrees.children(owed).size());
         }
     }
 
-    /** Or a {@code latest} original that arrives would hide it. */
+    /** Or a write that was made between the original's arrival and its removal would replace it, and leave the copy. */
     @Test
     void aCopyOutranksItsOriginal() throws Exception {
         long clock = Long.MAX_VALUE - (1L << 42);

@@ -3,7 +3,6 @@ package tideline.simulator.scripted.catchup;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import org.junit.jupiter.api.BeforeEach;
@@ -74,23 +73,6 @@ class SnapshotRoomTest extends Script {
         fleet.runFor(ofSeconds(60));
 
         assertEquals(1, snapshotsInstalled());
-        finish();
-    }
-
-    @RepeatedTest(SEEDS)
-    void aSnapshotThatHasNotFittedIsNextReceivedWithoutItsSpoolAndOutlastsACut() {
-        long stagedBytes = stagedBytes();
-        train.leaveRoomFor(0);
-        fleet.runUntil(() -> discards == 1 && !train.disk().list().contains("incoming-snapshot"));
-        train.leaveRoomFor(3 * stagedBytes);
-
-        runUntilReceived(train, RECORDS / 2, Message.Chunk.class::isInstance);
-        assertFalse(train.disk().list().contains("incoming-snapshot"));
-        keepInTunnel(ofSeconds(15), train);
-        fleet.runUntil(() -> snapshotsInstalled() == 1);
-
-        assertTrue(wasReported(ReplicaEvent.TransferResumed.class));
-        assertEquals(1, discards);
         finish();
     }
 

@@ -20,7 +20,6 @@ import tideline.simulator.scripted.Script;
 import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.Socket;
-import tideline.sync.metadata.SpareFiles;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.WriteOutcome;
 
@@ -122,14 +121,7 @@ class BoundsTest extends Script {
                     && outbox.stream().allMatch(name -> machine.disk().sizeOf(name) < 20_000));
             files.removeAll(outbox);
             assertTrue(files.remove("open-spans") && machine.disk().sizeOf("open-spans") < 2_000);
-            assertTrue(!files.remove("fingerprints") || machine.disk().sizeOf("fingerprints") < 700);
             assertTrue(files.remove("memo-room") && machine.disk().sizeOf("memo-room") <= 8_192);
-            List<String> spare = files.stream()
-                    .filter(name -> name.startsWith(SpareFiles.PREFIX))
-                    .toList();
-            assertTrue(spare.size() == 50
-                    && spare.stream().allMatch(name -> machine.disk().sizeOf(name) == 0));
-            files.removeAll(spare);
             assertTrue(files.size() <= 4, files::toString);
         }
     }

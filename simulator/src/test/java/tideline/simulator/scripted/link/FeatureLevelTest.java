@@ -10,14 +10,11 @@ import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
-import tideline.log.LogLimits;
 import tideline.simulator.scripted.Script;
 import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Machine;
-import tideline.sync.host.FeatureLevel;
 import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.ReplicaEvent;
-import tideline.sync.model.ReplicaSettings;
 
 /** A fleet with certificates begins on the previous release, and is upgraded while it writes. */
 class FeatureLevelTest extends Script {
@@ -49,7 +46,7 @@ class FeatureLevelTest extends Script {
             upgrade(machine);
         }
 
-        assertEveryLevelIs(FeatureLevel.NEWEST);
+        assertEveryLevelIs(1);
         finish();
         assertFalse(wasReported(ReplicaEvent.WritesUnsigned.class));
     }
@@ -64,7 +61,7 @@ class FeatureLevelTest extends Script {
         fleet.retire("parked", depots.getLast());
         fleet.runFor(ofSeconds(10));
 
-        assertEquals(FeatureLevel.NEWEST, coach.status().featureLevel());
+        assertEquals(1, coach.status().featureLevel());
     }
 
     @RepeatedTest(SEEDS)
@@ -107,7 +104,7 @@ class FeatureLevelTest extends Script {
         fleet.runFor(ofSeconds(15));
         List.of("engine", "coach").forEach(name -> fleet.retire(name, depots.getFirst()));
         fleet.runFor(ofSeconds(5));
-        assertEquals(FeatureLevel.NEWEST, depots.getFirst().status().featureLevel());
+        assertEquals(1, depots.getFirst().status().featureLevel());
 
         leaveTunnel.run();
         fleet.runFor(ofSeconds(30));
@@ -122,62 +119,7 @@ class FeatureLevelTest extends Script {
         depots.getFirst().restore(DiskImage.blank());
         finish();
 
-        assertEveryLevelIs(FeatureLevel.NEWEST);
-    }
-
-    @RepeatedTest(SEEDS)
-    void aCoachWithNoDepotGetsTheUnsealedWritesThatItMissedBeforeTheLevelRose() {
-        startAgainWithLongLogs();
-        List.of(engine, coach, parked).forEach(this::upgrade);
-        ReplicaSettings was = coach.settings();
-        coach.restartWith(new ReplicaSettings(was.name(), was.role(), was.address(), List.of(), was.fleet())
-                .withNeighbours(was.neighbours()));
-        fleet.runFor(ofSeconds(5));
-        Runnable couple = fleet.network().isolate(coach);
-        save(depots.getFirst(), 5);
-        runUntilCaughtUp(engine);
-        depots.forEach(depot -> depot.restartSpeaking(ProtocolVersions.NEWEST));
-        fleet.runFor(ofSeconds(5));
-        fleet.retire("coach", depots.getFirst());
-        fleet.runUntil(() -> engine.status().featureLevel() == FeatureLevel.NEWEST);
-        couple.run();
-
-        runUntilCaughtUp(coach);
-        assertEquals(0, snapshotsInstalled());
-    }
-
-    @RepeatedTest(SEEDS)
-    void trainsRefillDepotsThatAreAllLostWithUnsealedWritesFromBeforeTheUpgrade() {
-        startAgainWithLongLogs();
-        save(depots.getFirst(), 5);
-        fleet.converge();
-        List.copyOf(fleet.machines()).forEach(this::upgrade);
-        assertEveryLevelIs(FeatureLevel.NEWEST);
-        depots.forEach(depot -> depot.restore(DiskImage.blank()));
-        depots.forEach(Machine::start);
-
-        depots.forEach(this::runUntilCaughtUp);
-        assertEquals(0, snapshotsInstalled());
-    }
-
-    @RepeatedTest(SEEDS)
-    void aCutOffTrainThatLosesItsOutboxStillKnowsTheLevel() {
-        fleet.loseOutboxesWithLogs();
-        List.copyOf(fleet.machines()).forEach(this::upgrade);
-        save(parked, 5);
-        finish();
-        fleet.network().isolate(parked);
-        parked.damageLog(_ -> {});
-        parked.start();
-
-        assertEquals(FeatureLevel.NEWEST, parked.status().featureLevel());
-        finish();
-    }
-
-    private void startAgainWithLongLogs() {
-        startAfresh();
-        fleet.limitLogs(new LogLimits(3_600_000, 1 << 30, 2_000));
-        startOnThePreviousRelease();
+        assertEveryLevelIs(1);
     }
 
     private void upgrade(Machine machine) {

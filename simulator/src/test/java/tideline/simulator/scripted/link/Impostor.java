@@ -104,7 +104,7 @@ final class Impostor implements Connection {
     public void send(byte[]... parts) {
         byte[] frame = joined(parts);
         // Other kinds may build on a map of ours, which the two codecs remember differently if it was mangled.
-        if ("HMmR".indexOf(frame[0]) >= 0) {
+        if ("HMR".indexOf(frame[0]) >= 0) {
             Message message = codec.decode(frame);
             greeting = message instanceof Hello hello ? hello : greeting;
             theirStream = message instanceof Request request ? request.stream() : theirStream;

@@ -7,7 +7,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
-import tideline.log.outbox.Root;
 import tideline.simulator.scripted.Script;
 import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Machine;
@@ -17,7 +16,6 @@ import tideline.sync.model.ReplicaState;
 /** Honest trains still carry everybody's writes, in a fleet that demands signatures. */
 class SignedRelayTest extends Script {
     private static final String SIGNED_MAPS = DiskImage.OUTBOX + "signed-maps";
-    private static final String CERTIFICATES = "certificate/";
 
     private Machine near;
     private Machine far;
@@ -52,7 +50,7 @@ class SignedRelayTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
-    void aTrainWhoseLogWasSetAsideStillHasItsSeals() {
+    void aTrainWhoseLogWasSetAsideStillHasItsSignedMaps() {
         fleet.issueCertificates();
         near = fleet.addDepot("depot-1");
         train = fleet.addTrain("train-1", "depot-1");
@@ -69,11 +67,12 @@ class SignedRelayTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
-    void aTrainThatHasLostItsSignedMapsStillProvesTheWritesInItsLog() {
+    void aTrainThatHasLostItsSignedMapsHasThemSignedAgain() {
         cutOffAThirdDepot();
         writeUnderSeveralClocks(near);
         runUntilCaughtUp(train);
         loseSignedMaps();
+        fleet.runFor(ofSeconds(15));
 
         goToTheFarDepot();
 
@@ -87,18 +86,14 @@ class SignedRelayTest extends Script {
         save(near, 5);
         runUntilCaughtUp(train);
         fleet.network().isolate(near);
-        loseCertificates();
+        loseSignedMaps();
         goToTheFarDepot();
         fleet.runFor(ofSeconds(45));
 
         assertFalse(far.held().containsAll(near.held()));
         assertEquals(0, train.status().unsentWrites());
         assertTrue(wasReported(ReplicaEvent.WritesUnsigned.class));
-        far.loop().schedule(0, () -> assertEquals(List.of(), far.replica().trust("train-2")));
-        fleet.runFor(ofSeconds(5));
-        assertFalse(far.held().containsAll(near.held()));
-
-        far.loop().schedule(0, () -> far.replica().trust("train-1"));
+        far.acceptLoss();
         fleet.runUntil(() -> far.shown().containsAll(train.held()));
         finish();
     }
@@ -151,42 +146,15 @@ class SignedRelayTest extends Script {
 
     @RepeatedTest(SEEDS)
     void aTrainRefillsTheOnlyDepotFromItsLog() {
-        refillTheOnlyDepot(false, () -> {});
+        refillTheOnlyDepot(false);
     }
 
     @RepeatedTest(SEEDS)
     void aTrainRefillsTheOnlyDepotFromItsSnapshot() {
-        refillTheOnlyDepot(true, () -> {});
+        refillTheOnlyDepot(true);
     }
 
-    @RepeatedTest(SEEDS)
-    void aTrainThatHasLostItsSignedMapsHasThemSignedAgain() {
-        refillTheOnlyDepot(true, () -> {
-            loseSignedMaps();
-            fleet.runFor(ofSeconds(15));
-        });
-    }
-
-    /** No head of the train's map names that write. */
-    @RepeatedTest(SEEDS)
-    void aSnapshotIsTakenForALostWriteOfAClockThatTheTrainHasSinceLeft() {
-        fleet.issueCertificates();
-        near = fleet.addDepot("depot-1");
-        train = fleet.addTrain("train-1", "depot-1");
-        fleet.converge();
-        DiskImage early = near.backUp();
-        save(train, 3);
-        fleet.runFor(BEYOND_RETENTION);
-        fleet.network().isolate(train);
-        train.restartWith(train.settings());
-        save(train, 2);
-
-        near.restore(early);
-        finish();
-        assertTrue(snapshotsInstalled() > 0);
-    }
-
-    private void refillTheOnlyDepot(boolean isLogCut, Runnable beforeTheLoss) {
+    private void refillTheOnlyDepot(boolean isLogCut) {
         fleet.issueCertificates();
         near = fleet.addDepot("depot-1");
         train = fleet.addTrain("train-1", "depot-1");
@@ -195,7 +163,6 @@ class SignedRelayTest extends Script {
         save(train, 3);
         fleet.converge();
         fleet.runFor(isLogCut ? BEYOND_RETENTION : ofSeconds(1));
-        beforeTheLoss.run();
 
         near.restore(DiskImage.blank());
         near.start();
@@ -229,13 +196,6 @@ class SignedRelayTest extends Script {
         assertTrue(train.disk().list().contains(SIGNED_MAPS));
         train.disk().delete(SIGNED_MAPS);
         train.start();
-    }
-
-    private void loseCertificates() {
-        Root root = train.process().outbox().root();
-        assertFalse(root.withPrefix(CERTIFICATES).isEmpty());
-        root.withPrefix(CERTIFICATES).keySet().forEach(key -> root.stage(CERTIFICATES + key, null));
-        root.save();
     }
 
     private void goToTheFarDepot() {

@@ -18,9 +18,6 @@ import tideline.sync.model.ReplicaState;
 
 /** A thief with a train's certificate tries every forgery. The ledger fails the run if any replica takes one. */
 class StolenTrainTest extends Script {
-    private static final List<Forgery> FALSE_CONTENTS =
-            List.of(Forgery.NEXT_TICK, Forgery.MOVED_SEAL, Forgery.ALTERED_PART, Forgery.PARCEL, Forgery.SNAPSHOT);
-
     private List<Machine> depots;
     private Machine train;
     private Machine neighbour;
@@ -41,13 +38,6 @@ class StolenTrainTest extends Script {
         tryEveryForgeryAt(depots.getLast());
     }
 
-    /** It waits for no other depot before a train's signed map counts. */
-    @RepeatedTest(SEEDS)
-    void noForgeryIsTakenByAFleetsOnlyDepot() {
-        build(1);
-        tryEveryForgeryAt(depots.getFirst());
-    }
-
     @RepeatedTest(SEEDS)
     void noForgeryIsTakenByANeighbourInATunnel() {
         build(1);
@@ -55,64 +45,6 @@ class StolenTrainTest extends Script {
         keepWriting(train, neighbour);
 
         tryEveryForgeryAt(neighbour);
-    }
-
-    @RepeatedTest(SEEDS)
-    void aDepotThatHasJustBeenCutOffTakesNoFalseContentsUnderTagsThatAnotherHasSignedFor() {
-        build(3);
-        for (Forgery forgery : FALSE_CONTENTS) {
-            Runnable heal = fleet.network().isolate(depots.getLast());
-            tryRealTagAt(depots.getLast(), forgery);
-            heal.run();
-            fleet.converge();
-        }
-        finish();
-    }
-
-    @RepeatedTest(SEEDS)
-    void aNeighbourInATunnelTakesNoFalseContentsUnderTagsThatADepotHasSignedFor() {
-        build(1);
-        fleet.cutOffFromDepots(List.of(train, neighbour));
-        FALSE_CONTENTS.forEach(forgery -> tryRealTagAt(neighbour, forgery));
-        finish();
-    }
-
-    @RepeatedTest(SEEDS)
-    void theUnsettledWritesOfARetiredDepotOpenNoDoorToForgeries() {
-        for (Forgery forgery : FALSE_CONTENTS) {
-            startAfresh();
-            build(3);
-            Machine dead = depots.getFirst();
-            Machine victim = depots.getLast();
-            depots.subList(1, 3).forEach(fleet.network()::isolate);
-            save(dead, 2);
-            fleet.runFor(ofSeconds(12));
-            fleet.network().heal();
-            List.of(train, neighbour).forEach(fleet.network()::isolate);
-
-            var thief = new StolenTrain(fleet, victim, "stolen-1", forgery, ProtocolVersions.NEWEST);
-            thief.useMapsOnDiskOf(train, dead);
-            dead.kill();
-            fleet.runFor(ofSeconds(15));
-            fleet.retire(dead.toString(), victim);
-            fleet.runFor(ofSeconds(120));
-
-            assertTrue(thief.hasForged());
-        }
-    }
-
-    @RepeatedTest(SEEDS)
-    void acceptingALossLetsInNoForgeryThatIsWaiting() {
-        build(1);
-        var thief = new StolenTrain(fleet, depots.getFirst(), "stolen-1", Forgery.NEXT_TICK, ProtocolVersions.NEWEST);
-        fleet.runUntil(thief::hasForged);
-        fleet.runFor(ofSeconds(20));
-
-        depots.getFirst().acceptLoss();
-        fleet.runFor(ofSeconds(8));
-        thief.hangUp();
-        fleet.revokeWithNewDigest("stolen-1");
-        finish();
     }
 
     @RepeatedTest(SEEDS)
@@ -141,11 +73,7 @@ class StolenTrainTest extends Script {
                 Forgery.PARCEL,
                 Forgery.NEW_CLOCK,
                 Forgery.TAKEN_CLOCK_ID,
-                Forgery.SELF_SEALED,
-                Forgery.BAD_SIGNATURE,
-                Forgery.MOVED_SEAL,
-                Forgery.ALTERED_PART,
-                Forgery.UNUSED_TICKS)) {
+                Forgery.SELF_SIGNED_MAP)) {
             startAfresh();
             Machine depot = fleet.addDepot("depot-1");
             Machine writer = fleet.addTrain("train-1", "depot-1");
@@ -177,17 +105,6 @@ class StolenTrainTest extends Script {
             tryAt(victim, forgery, ProtocolVersions.NEWEST);
         }
         finish();
-    }
-
-    private void tryRealTagAt(Machine victim, Forgery forgery) {
-        save(depots.getFirst(), 2);
-        String name = "stolen-" + fleet.nowMillis();
-        var thief = new StolenTrain(fleet, victim, name, forgery, ProtocolVersions.NEWEST);
-        thief.useMapOf(depots.getFirst());
-        fleet.runUntil(thief::hasForged);
-        fleet.runFor(ofSeconds(40));
-        thief.hangUp();
-        fleet.revokeWithNewDigest(name);
     }
 
     private void tryAt(Machine victim, Forgery forgery, int version) {

@@ -56,9 +56,9 @@ final class Thief implements Connection {
 
     @Override
     public void send(byte[]... parts) {
-        isAnswered |= parts[0][0] == 'm';
+        isAnswered |= parts[0][0] == 'M';
         // Each map is written as a change to the one before, so the codec must see them all.
-        if ("HMmR".indexOf(parts[0][0]) >= 0 && codec.decode(parts[0]) instanceof Message.Hello hello) {
+        if ("HMR".indexOf(parts[0][0]) >= 0 && codec.decode(parts[0]) instanceof Message.Hello hello) {
             greeting = hello;
         }
     }

@@ -2,22 +2,18 @@ package tideline.simulator.scripted.recovery;
 
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
-import tideline.clock.Tag;
 import tideline.log.LogLimits;
 import tideline.log.SalvagedLog;
-import tideline.log.outbox.Parcel;
 import tideline.record.Field;
 import tideline.record.Merge;
 import tideline.record.Op;
 import tideline.simulator.scripted.Script;
-import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Machine;
 import tideline.sync.host.Lane;
 import tideline.sync.model.ReplicaState;
@@ -102,52 +98,6 @@ class AcceptLossTest extends Script {
         assertEquals(0, depot.status().outbox().parkedWrites());
     }
 
-    /** A stream's parcel has many writers' blocks. */
-    @RepeatedTest(SEEDS)
-    void anotherWritersStrandedWriteIsNotDroppedWithTheParcelThatItShares() {
-        refillFromTheTrain();
-        fleet.network().isolate(train);
-        save(train, Op.PUT, Merge.KEEP, "destroyed", KEPT);
-        save(train, Op.PUT, Merge.KEEP, "intact", KEPT);
-        Parcel own = lastParcelOf(depot);
-        var shared = Parcel.of(
-                own.needs(),
-                List.of(own.blocks().getLast(), lastParcelOf(train).blocks().getLast()));
-        depot.process().outbox().keep(List.of(shared));
-        train.restore(DiskImage.blank());
-        fleet.runFor(ofSeconds(2));
-
-        depot.process().loop().run(() -> depot.replica().acceptLoss(false).orElseThrow());
-        // Forcing it afterwards cannot bring back what has been dropped.
-        depot.acceptLoss();
-        fleet.runFor(ofSeconds(10));
-
-        assertEquals(List.of(KEPT), read(depot, "intact").body());
-    }
-
-    @RepeatedTest(SEEDS)
-    void anOriginalFromTheMiddleOfAReissuedRunIsDroppedThoughAPeerHandsItBackLater() {
-        refillFromTheTrain();
-        Parcel original = lastParcelOf(depot);
-        acceptLossAndConverge();
-        depot.kill();
-        depot.start();
-
-        depot.process().outbox().keep(List.of(original));
-        fleet.runFor(ofSeconds(20));
-
-        assertEquals(0, depot.status().outbox().parkedWrites());
-    }
-
-    private static Parcel lastParcelOf(Machine machine) {
-        return machine.process()
-                .outbox()
-                .read(0, Integer.MAX_VALUE)
-                .entries()
-                .getLast()
-                .parcel();
-    }
-
     @RepeatedTest(1)
     void aPowerCutAtAnyPointLosesNoneOfThem() {
         int operations = 0;
@@ -182,23 +132,6 @@ class AcceptLossTest extends Script {
         fleet.runUntil(() -> read(train, "made") != null);
 
         assertReissued();
-    }
-
-    /** The ledger fails the run if the second set of copies takes the tags of the first. */
-    @RepeatedTest(SEEDS)
-    void anOlderImageOfTheDiskReissuesThemUnderOtherTags() {
-        refillFromTheTrain();
-        DiskImage before = depot.backUp();
-        acceptLossAndConverge();
-        Tag first = read(train, "made").tag();
-
-        fleet.network().isolate(train);
-        depot.restore(before);
-        depot.start();
-        depot.acceptLoss();
-        fleet.runUntil(() -> read(depot, "made") != null);
-
-        assertNotEquals(first, read(depot, "made").tag());
     }
 
     private void refillFromTheTrain() {

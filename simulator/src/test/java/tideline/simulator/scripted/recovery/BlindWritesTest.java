@@ -12,7 +12,6 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
 import tideline.clock.Tag;
-import tideline.log.outbox.Parcel;
 import tideline.record.Edit;
 import tideline.record.Field;
 import tideline.record.Key;
@@ -23,10 +22,8 @@ import tideline.record.Precondition;
 import tideline.simulator.scripted.Script;
 import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Machine;
-import tideline.sync.host.Lane;
 import tideline.sync.model.BlindConditionException;
 import tideline.sync.model.ProtocolVersions;
-import tideline.sync.model.ReplicaEvent;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.WriteOutcome;
 
@@ -316,34 +313,6 @@ class BlindWritesTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
-    void aReplicaThatLosesItsOutboxAfterABlindWriteAsksItsContactsBeforeItAnswers() {
-        startAfresh();
-        List<Machine> depots = addDepots(2);
-        train = fleet.addTrain("train-1", "depot-1");
-        fleet.converge();
-        save(train, Op.PUT, Merge.KEEP, "deleted", Field.of("limit", "30"));
-        save(depots.getFirst(), 3);
-        fleet.runFor(BEYOND_RETENTION);
-        Runnable rejoin = fleet.network().isolate(train);
-        train.loseStore();
-        train.start();
-        save(train, Op.DELETE, Merge.KEEP, "deleted");
-        rejoin.run();
-        fleet.runUntil(() -> train.status().received().snapshots() == 1);
-        fleet.network().isolate(train);
-        train.kill();
-
-        DiskImage.deleteOutbox(train.disk());
-        fleet.ledger().noteMemberWithoutOutbox();
-        train.start();
-        fleet.runFor(ofSeconds(15));
-
-        assertEquals(ReplicaState.RESTORING, train.state());
-        finish();
-        assertNull(read(train, "deleted"));
-    }
-
-    @RepeatedTest(SEEDS)
     void aConflictStaysWhileTheValueThatHidItIsAwayThoughAnOperatorEndsRestoring() {
         startAfresh();
         List<Machine> depots = addDepots(3);
@@ -374,127 +343,6 @@ class BlindWritesTest extends Script {
         fleet.endFaults();
         finish();
         assertEquals(List.of(hidden), conflictsOf(away, "contested"));
-    }
-
-    @RepeatedTest(SEEDS)
-    void aReplacedValueGoesThoughAnotherFieldOfItsRecordHasChangedMeanwhile() {
-        for (boolean isReclaimed : List.of(false, true)) {
-            startAfresh();
-            fleet.reclaimAfter(isReclaimed ? 2_000 : 3_600_000);
-            loseStoreInTunnel();
-            save(fleet.at("witness"), Op.PATCH, Merge.KEEP, "patched", Field.of("crew", "1"));
-            finish();
-            fleet.network().isolate(train);
-            train.loseStore();
-            train.start();
-            save(train, Op.PATCH, Merge.KEEP, "patched", NEW);
-            assertEquals(ReplicaState.RESTORING, train.state());
-            save(depot, Op.PATCH, Merge.KEEP, "patched", Field.of("crew", "2"));
-            fleet.runFor(ofSeconds(15));
-            finish();
-
-            assertEquals(List.of(), conflictsOf(depot, "patched"));
-        }
-    }
-
-    @RepeatedTest(SEEDS)
-    void noOldValueIsBackThoughAnOperatorGaveItUpBeforeItReturned() {
-        writeBlind();
-        acceptLossInTunnel();
-        leaveTunnel.run();
-        fleet.runUntil(() -> {
-            if (train.state() != ReplicaState.RESTORING) {
-                assertNull(read(train, "deleted"));
-                assertOnlyNewValue(read(train, "put"));
-            }
-            return train.state() == ReplicaState.CURRENT;
-        });
-        check();
-        assertTrue(train.disk().list().stream().noneMatch(name -> name.contains("owed-")));
-    }
-
-    @RepeatedTest(1)
-    void noValueThatWasGivenUpIsBackAfterAPowerCutAtAnyPointOfItsReturn() {
-        for (int operations = 0; operations < 160; operations += 4) {
-            startAfresh();
-            loseStoreInTunnel();
-            writeBlind();
-            acceptLossInTunnel();
-            train.cutPowerAfter(operations);
-            leaveTunnel.run();
-            fleet.runFor(ofSeconds(20));
-            finish();
-            assertOnlyNewValuesAt(depot);
-        }
-    }
-
-    @RepeatedTest(SEEDS)
-    void noValueThatWasGivenUpIsBackAfterASecondFault() {
-        writeBlind();
-        acceptLossInTunnel();
-        train.loseStore();
-        train.start();
-        finish();
-        assertOnlyNewValuesAt(depot);
-    }
-
-    @RepeatedTest(SEEDS)
-    void aRecordThatWasReplacedBlindAndDeletedAfterTheLossWasAcceptedStaysDeleted() {
-        writeBlind();
-        acceptLossInTunnel();
-        save(train, Op.DELETE, Merge.KEEP, "put");
-        finish();
-        assertNull(read(depot, "put"));
-    }
-
-    @RepeatedTest(SEEDS)
-    void aBlindWriteNeedsASnapshotThatIsShownAndNotYetLogged() {
-        save(depot, 5);
-        train.slowDown(Lane.COMMIT, 200, 201);
-        leaveTunnel.run();
-        fleet.listen((machine, event) -> {
-            if (machine == train && event instanceof ReplicaEvent.InstallBegun) {
-                // It waits for the lane, on which the lineage is saved just before the install.
-                fleet.timeline().after(100, () -> fleet.clients().write(train, 1));
-            }
-        });
-        int saved = fleet.clients().saved().size();
-        fleet.runUntil(() -> fleet.clients().saved().size() > saved);
-        assertTrue(train.shown().size() > train.held().size());
-
-        List<Parcel> parcels = new ArrayList<>();
-        train.process().outbox().forEach(entry -> parcels.add(entry.parcel()));
-        assertTrue(fleet.ledger().claimedBy(parcels.getLast().needs()).containsAll(train.shown()));
-        finish();
-    }
-
-    @RepeatedTest(SEEDS)
-    void aDepotNeverShowsABlindWriteBesideValuesThatItsWriterHadGivenUp() {
-        for (boolean restarts : List.of(false, true)) {
-            startAfresh();
-            loseStoreInTunnel();
-            writeBlind();
-            acceptLossInTunnel();
-            if (restarts) {
-                train.restartWith(train.settings());
-            }
-            leaveTunnel.run();
-
-            fleet.runUntil(() -> {
-                if (read(depot, "patched").body().contains(NEW)) {
-                    assertOnlyNewValuesAt(depot);
-                }
-                return train.state() == ReplicaState.CURRENT && train.status().unsentWrites() == 0;
-            });
-
-            check();
-        }
-    }
-
-    private void acceptLossInTunnel() {
-        fleet.runFor(ofSeconds(10));
-        train.acceptLoss();
-        fleet.runUntil(() -> train.state() != ReplicaState.RESTORING);
     }
 
     private List<Field> conflictsOf(Machine machine, String id) {

@@ -4,13 +4,28 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.RepeatedTest;
+import tideline.base.disk.DiskFullException;
+import tideline.clock.CausalContext;
+import tideline.clock.Tag;
+import tideline.record.Edit;
+import tideline.record.Field;
+import tideline.record.Key;
+import tideline.record.Merge;
+import tideline.record.Op;
+import tideline.record.Salvaged;
 import tideline.simulator.scripted.Script;
 import tideline.simulator.world.Machine;
+import tideline.sync.commit.CopyNotes;
+import tideline.sync.model.WriteOutcome;
 
 /** One write fails, to a file that can be made again. A replica that stopped for it would fail the simulation. */
 class FailedWriteTest extends Script {
+    private boolean wasWithdrawn;
+
     @RepeatedTest(SEEDS)
     void noneStopsAReplica() {
         for (String file : List.of(".packed", "reclaim", "snapshot-", "incoming-snapshot", "open-spans")) {
@@ -43,5 +58,59 @@ class FailedWriteTest extends Script {
 
         train.disk().lackDescriptorsFor(null);
         finish();
+    }
+
+    /** Or the note would fall due, and remove originals that have no copies. */
+    @RepeatedTest(SEEDS)
+    void noOtherWriteGetsTheTagOfACopyThatWasNotedAndNeverLogged() {
+        Machine depot = addDepotWithWitness();
+        fleet.converge();
+        List<Tag> noted = new ArrayList<>();
+        List<WriteOutcome> outcomes = importOneLine(depot, lastCopy -> {
+            noted.add(lastCopy);
+            throw new DiskFullException("no room for the second file");
+        });
+        fleet.runUntil(() -> !outcomes.isEmpty());
+        assertEquals(List.of(new WriteOutcome.DiskFull()), outcomes);
+
+        save(depot, 3);
+
+        assertEquals(
+                0, depot.process().store().applied().headTick(noted.getLast().clock()));
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void theNoteStaysIfAFailedFsyncMayHaveLeftItsCopiesInTheLog() {
+        Machine depot = addDepotWithWitness();
+        fleet.converge();
+
+        importOneLine(depot, _ -> depot.failNextSync());
+        fleet.runUntil(() -> !depot.isUp());
+
+        assertFalse(wasWithdrawn);
+    }
+
+    private List<WriteOutcome> importOneLine(Machine machine, Consumer<Tag> onNote) {
+        machine.replica().noteCopiesIn(new CopyNotes() {
+            private long notedClock;
+
+            @Override
+            public void note(List<Edit> edits, CausalContext held, Tag lastCopy) {
+                notedClock = lastCopy.clock();
+                onNote.accept(lastCopy);
+            }
+
+            @Override
+            public boolean withdraw(long clock) {
+                wasWithdrawn = true;
+                return clock == notedClock;
+            }
+        });
+        var original = new Salvaged(new Tag(7, 1), 5, List.of(), List.of(), false);
+        var copy = new Edit(Op.PATCH, Merge.KEEP, new Key("notes", "1"), List.of(Field.of("a", "1")), original);
+        List<WriteOutcome> outcomes = new ArrayList<>();
+        machine.process().loop().run(() -> machine.replica().write(List.of(copy), outcomes::add));
+        return outcomes;
     }
 }

@@ -27,7 +27,6 @@ class ReleasedLeasesTest extends Script {
                         saved.membership(),
                         saved.contacts(),
                         saved.confirmed(),
-                        saved.delivered(),
                         leases,
                         saved.doubted(),
                         saved.confirmer(),

@@ -12,7 +12,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
 import tideline.clock.ClockMap;
 import tideline.simulator.scripted.Script;
-import tideline.simulator.store.MemoryStore;
 import tideline.simulator.world.Machine;
 import tideline.store.api.StoreDamagedException;
 import tideline.sync.host.Lane;
@@ -216,9 +215,6 @@ class StoreReplacementTest extends Script {
             returns.add(fleet.network().isolate(writer));
             fleet.runFor(BEYOND_RETENTION.multipliedBy(2));
         }
-        // Its own snapshots still never end, but it needs that lane to receive the trains'.
-        ((MemoryStore) depot.process().store()).damageLastBlock();
-        depot.slowDown(Lane.BULK, 0);
         depot.replica().noteDamage(new StoreDamagedException("a bad block"));
 
         returns.removeFirst().run();

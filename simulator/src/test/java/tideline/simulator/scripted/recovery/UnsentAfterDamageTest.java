@@ -1,7 +1,6 @@
 package tideline.simulator.scripted.recovery;
 
 import static java.time.Duration.ofSeconds;
-import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
@@ -216,57 +215,6 @@ class UnsentAfterDamageTest extends Script {
         leaveTunnel.run();
 
         isRestoredWhole(depot);
-    }
-
-    /** After the restart the depot lacks nothing, so nothing is sent or confirmed again. */
-    @RepeatedTest(SEEDS)
-    void aSetAsideLogThatWasSentBeforeARestartGivesWayToTheSnapshot() {
-        for (int asset = 0; asset < 300; asset++) {
-            save(depot, Op.PUT, Merge.KEEP, "asset-" + asset, Field.of("wear", "1"));
-        }
-        fleet.runFor(BEYOND_RETENTION);
-        writeAndLoseTheStore(train, 1_000);
-        train.disk().lackDescriptorsFor("incoming-snapshot");
-        leaveTunnel.run();
-        fleet.runUntil(() -> depot.shown().containsAll(earlier));
-        leaveTunnel = fleet.network().isolate(train);
-        fleet.runFor(BEYOND_RETENTION);
-        assertEquals(ReplicaState.RESTORING, train.state());
-        train.kill();
-        train.disk().lackDescriptorsFor(null);
-        train.shareRoomWithSalvage(2_000);
-        train.start();
-
-        leaveTunnel.run();
-
-        assertTrue(fleet.timeline().runUntil(() -> train.state() == ReplicaState.CURRENT, 90_000), fleet::toString);
-        finish();
-    }
-
-    /** The train cannot note that it has sent them, so its next start takes them for unsent. */
-    @RepeatedTest(SEEDS)
-    void aWriteThatWasSentFromADiskWhichTakesNoChangeStaysDeleted(@TempDir Path stores) {
-        startAfresh();
-        fleet.keepStoresIn(stores, StoreRunFocus.NONE);
-        fleet.issueCertificates();
-        cutTheLogs();
-        leaveTunnel = fleet.network().isolate(train);
-        save(train, Op.PUT, Merge.KEEP, "order", Field.of("limit", "1"));
-        train.kill();
-        DiskImage unchanged = train.backUp();
-        train.start();
-        leaveTunnel.run();
-        fleet.runUntil(() -> read(depot, "order") != null);
-        train.restore(unchanged);
-        save(depot, Op.DELETE, Merge.KEEP, "order");
-        fleet.runFor(BEYOND_RETENTION);
-        assertEquals(depot.process().store().applied(), depot.process().store().reclaimed());
-        fleet.revokeWithNewDigest("scrapped");
-
-        train.start();
-        finish();
-
-        assertNull(read(depot, "order"));
     }
 
     private void isRestoredWhole(Machine wiped) {

@@ -1,7 +1,6 @@
 package tideline.simulator.scripted.state;
 
 import static java.time.Duration.ofSeconds;
-import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static tideline.sync.model.ReplicaState.CURRENT;
 import static tideline.sync.model.ReplicaState.RESTORING;
@@ -176,7 +175,7 @@ class AwaitedDepotsTest extends StateScript {
     }
 
     @RepeatedTest(SEEDS)
-    void acceptingTheLossEndsTheWaitForAnAddressThatNeverAnswers() {
+    void anAddressThatNeverAnswersIsNotWaitedForBesideTwoSoundDepotsThatAreLinked() {
         Machine nobody = fleet.addDepot("mistyped");
         fleet.runFor(ofSeconds(1));
         fleet.scrap(nobody);
@@ -186,14 +185,8 @@ class AwaitedDepotsTest extends StateScript {
 
         lost.restore(DiskImage.blank());
         list(lost, "depot-2", "depot-3", "mistyped");
-        stay(RESTORING, ofSeconds(20), lost);
-        stay(CURRENT, ofSeconds(5), fleet.at("depot-2"), fleet.at("depot-3"));
-        assertEquals(List.of(Wait.forAnswerAt("mistyped")), lost.status().waitingFor());
-
-        lost.acceptLoss();
 
         become(CURRENT, lost);
-        finish();
     }
 
     private void foundWithWrites() {

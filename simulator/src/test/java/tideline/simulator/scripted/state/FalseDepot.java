@@ -50,7 +50,7 @@ final class FalseDepot implements Connection {
     public void send(byte[]... parts) {
         if (greeting == null) {
             greeting = (Message.Hello) codec.decode(joined(parts));
-        } else if ("MmRB".indexOf(parts[0][0]) >= 0 && codec.decode(joined(parts)) instanceof Message.Heartbeat beat) {
+        } else if ("MRB".indexOf(parts[0][0]) >= 0 && codec.decode(joined(parts)) instanceof Message.Heartbeat beat) {
             // The maps are decoded too, since the codec writes its own as changes from them.
             lastHeard = beat;
         }

@@ -1,24 +1,16 @@
 package tideline.simulator.scripted.state;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofSeconds;
-import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static tideline.sync.model.ReplicaState.CATCHING_UP;
 import static tideline.sync.model.ReplicaState.CURRENT;
-import static tideline.sync.model.ReplicaState.OFFLINE;
-import static tideline.sync.model.ReplicaState.RESTORING;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
-import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
-import tideline.sync.metadata.SpareFiles;
-import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.Wait;
 
 /** A backlog outlives a restart though the disk was full or failing when it was announced, and then ends as any other does. */
@@ -141,138 +133,6 @@ class FullDiskBacklogTest extends StateScript {
 
         assertTrue(taker.held().isEmpty() || taker.state() == CATCHING_UP, fleet::toString);
         finish();
-    }
-
-    @RepeatedTest(SEEDS)
-    void aDepotWhoseDiskCanOnlyDeleteWaitsUntilTheHolderIsInReachOfAnyDepot() {
-        Machine train = fleet.addTrain("train-1", "depot-3");
-        become(CURRENT, train);
-        allowOnlyDeleting();
-        restartAfterBacklogsOf(depots.getFirst());
-        assertEquals(CATCHING_UP, train.state());
-
-        catchUpThroughOthersThan(depots.getFirst());
-        become(CURRENT, train);
-        fleet.runFor(ofSeconds(2));
-        restartWithout(depots.getFirst());
-
-        assertEquals(CURRENT, taker.state(), fleet::toString);
-    }
-
-    @RepeatedTest(SEEDS)
-    void aDiskThatCanOnlyDeleteRemembersTwoDepotsThatItsRosterLacks() {
-        allowOnlyDeleting();
-        Machine[] newcomers = {addNewcomer("depot-4"), addNewcomer("depot-5")};
-
-        restartAfterBacklogsOf(newcomers);
-
-        assertEquals(
-                List.of(Wait.forBacklog("depot-4"), Wait.forBacklog("depot-5")),
-                taker.status().waitingFor());
-        catchUpThroughOthersThan(newcomers);
-    }
-
-    @RepeatedTest(SEEDS)
-    void aTrainWhoseDiskCanOnlyDeleteWaitsUntilItsNextDepotReachesTheHolder() {
-        restartTrainAtAnotherDepotWithOnlyAMark();
-
-        catchUpThroughOthersThan(depots.getFirst());
-    }
-
-    @RepeatedTest(SEEDS)
-    void aDepotOfThePreviousReleaseEndsATrainsWaitForABacklogThatWasOnlyMarked() {
-        startAfresh();
-        fleet.speak(ProtocolVersions.OLDEST);
-        addFleet();
-        fleet.speak(ProtocolVersions.NEWEST);
-        restartTrainAtAnotherDepotWithOnlyAMark();
-
-        catchUpThroughOthersThan(depots.getFirst());
-    }
-
-    @RepeatedTest(SEEDS)
-    void retiringItsHolderEndsTheWaitForABacklogThatWasOnlyMarked() {
-        restartTrainAtAnotherDepotWithOnlyAMark();
-        restartWithout(depots.getFirst());
-        stay(CATCHING_UP, ofSeconds(30), taker);
-
-        fleet.retire("depot-1", depots.getLast());
-
-        become(CURRENT, taker);
-    }
-
-    @RepeatedTest(SEEDS)
-    void acceptingTheLossEndsTheWaitForABacklogThatWasOnlyMarkedForGood() {
-        restartTrainAtAnotherDepotWithOnlyAMark();
-
-        taker.acceptLoss();
-        fleet.runFor(ofSeconds(2));
-        restartWithout(depots.getFirst());
-
-        assertEquals(CURRENT, taker.state(), fleet::toString);
-    }
-
-    @RepeatedTest(SEEDS)
-    void aDiskThatCanOnlyDeleteRemembersThatItHasProvedOld() {
-        DiskImage image = taker.backUp();
-        save(taker, 5);
-        fleet.converge();
-        taker.restore(image);
-        allowOnlyDeleting();
-        taker.start();
-        assertEquals(OFFLINE, taker.state());
-        become(RESTORING, taker);
-        fleet.runFor(ofSeconds(2));
-
-        restartWithout(depots.get(0), depots.get(1));
-
-        assertEquals(RESTORING, taker.state(), fleet::toString);
-        finish();
-    }
-
-    @RepeatedTest(SEEDS)
-    void aMarkThatThePreviousReleaseMadeStillCounts() {
-        taker.kill();
-        taker.disk().list().stream()
-                .filter(name -> name.startsWith(SpareFiles.PREFIX))
-                .forEach(taker.disk()::delete);
-        taker.disk()
-                .open("depot-known-" + UUID.nameUUIDFromBytes("depot-1".getBytes(UTF_8)))
-                .close();
-        taker.disk().syncFolder();
-
-        restartWithout(depots.getFirst());
-
-        stay(CATCHING_UP, ofSeconds(30), taker);
-        assertTrue(taker.disk().list().stream().noneMatch(name -> name.startsWith("depot-known-")));
-        finish();
-    }
-
-    /** As a full file system that copies on write does. */
-    private void allowOnlyDeleting() {
-        taker.disk().delete("memo-room");
-        taker.leaveRoomFor(0);
-    }
-
-    private void restartTrainAtAnotherDepotWithOnlyAMark() {
-        taker = fleet.addTrain("train-1", "depot-1", "depot-2");
-        become(CURRENT, taker);
-        fleet.runFor(ofSeconds(10));
-        allowOnlyDeleting();
-        Runnable arrive = fleet.network().separate(taker, depots.get(1));
-        saveBacklogInATunnel(depots.getFirst()).run();
-        fleet.runFor(ofSeconds(6));
-        taker.kill();
-        arrive.run();
-        restartWithout(depots.getFirst());
-        stay(CATCHING_UP, ofSeconds(30), taker);
-    }
-
-    private void catchUpThroughOthersThan(Machine... holders) {
-        List.of(holders).forEach(holder -> fleet.network().separate(taker, holder));
-        cuts.forEach(Runnable::run);
-        become(CURRENT, taker);
-        assertTrue(taker.shown().containsAll(fleet.clients().saved()), fleet::toString);
     }
 
     private void announceABacklogWhileTheMemoFails() {

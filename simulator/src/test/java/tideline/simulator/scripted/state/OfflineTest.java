@@ -222,9 +222,7 @@ class OfflineTest extends StateScript {
         Machine train = fleet.addTrain("train-1", "depot-1");
         fleet.converge();
         fleet.network().isolate(spoke);
-        train.kill();
         upgradeFromTheFirstRelease(hub);
-        upgradeFromTheFirstRelease(train);
         fleet.runFor(ofSeconds(12));
         hub.kill();
         hub.start();

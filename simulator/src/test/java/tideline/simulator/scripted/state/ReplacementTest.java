@@ -10,15 +10,12 @@ import static tideline.sync.model.ReplicaState.RESTORING;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
 import tideline.simulator.model.WriteSet;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
 import tideline.sync.model.ReplicaEvent;
 
 /** Replacing a depot or a train under load takes no other replica out of {@code current}, and costs none a snapshot. */
-@Execution(ExecutionMode.CONCURRENT)
 class ReplacementTest extends StateScript {
     private List<Machine> depots;
     private Machine train;
@@ -46,36 +43,13 @@ class ReplacementTest extends StateScript {
     }
 
     @RepeatedTest(SEEDS)
-    void clientsWriteToAnEmptyDepotFromTheMomentThatItLetsThemIn() {
-        Machine replaced = startFleetAndStop(0);
-        depots.forEach(other -> fleet.network().setRoute(replaced, other, NetworkRoute.slow(50)));
-
-        wipe(replaced);
-        replaced.process()
-                .loop()
-                .run(() -> replaced.replica()
-                        .whenReadyForClients(() ->
-                                fleet.timeline().after(0, () -> fleet.clients().write(replaced, 3))));
-        fleet.runUntil(() -> !replaced.held().isEmpty());
-
-        nobodyElseIsDisturbedBy(replaced);
-    }
-
-    @RepeatedTest(SEEDS)
-    void writesThatAnEmptyDepotTookWhileCutOffHoldOthersUpOnlyWhileTheyCross() {
+    void anEmptyDepotTakesWritesBeforeItHasLinked() {
         Machine replaced = startFleetAndStop(0);
         Runnable link = fleet.network().isolate(replaced);
         wipe(replaced);
         save(replaced, 3);
 
-        WriteSet early = replaced.held();
         link.run();
-        fleet.runUntil(() -> !disturbances.isEmpty());
-        fleet.runFor(ofSeconds(2));
-        others.forEach(other -> assertTrue(other.shown().containsAll(early), fleet::toString));
-        others.forEach(other -> assertEquals(CURRENT, other.state(), fleet::toString));
-        assertTrue(disturbances.stream().allMatch(each -> each.matches(".*(current|catching-up)")));
-        disturbances.clear();
 
         nobodyElseIsDisturbedBy(replaced);
     }

@@ -14,7 +14,6 @@ import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
 import tideline.sync.model.ReplicaSettings;
-import tideline.sync.wire.StateMessage;
 
 /** A roll call neither ends early nor lasts for ever because something else in the fleet is failing too. */
 class RollCallAmidFaultsTest extends StateScript {
@@ -75,32 +74,6 @@ class RollCallAmidFaultsTest extends StateScript {
     }
 
     @RepeatedTest(SEEDS)
-    void anAnswerThatADamagedDepotPassedOnCountsOnceThatDepotHasAcceptedItsLoss() {
-        List<Machine> depots = addDepots(3);
-        Machine damaged = depots.get(1);
-        Machine train = fleet.addTrain("train-1", "depot-2", "depot-1");
-        fleet.converge();
-        fleet.network().separate(train, depots.getFirst());
-        Runnable exit = fleet.network().isolate(train);
-        Runnable rejoin = fleet.network().isolate(depots.getLast());
-        fleet.network().separate(damaged, depots.getLast());
-        keepWriting(damaged);
-        fleet.runFor(BEYOND_RETENTION);
-        keepWriting();
-        runUntilOutboxIsEmpty(damaged);
-        damaged.loseStore();
-        damaged.start();
-        wipe(depots.getFirst());
-        exit.run();
-        rejoin.run();
-        stay(RESTORING, ofSeconds(30), depots.getFirst());
-
-        damaged.acceptLoss();
-
-        become(CURRENT, depots.getFirst());
-    }
-
-    @RepeatedTest(SEEDS)
     void aTrainRefillsEveryDepotThoughOneListsAnAddressThatNeverAnswers() {
         Machine nobody = fleet.addDepot("mistyped");
         fleet.runFor(ofSeconds(1));
@@ -120,56 +93,7 @@ class RollCallAmidFaultsTest extends StateScript {
                 new ReplicaSettings(was.name(), was.role(), was.address(), List.of("depot-1", "mistyped"), was.fleet())
                         .withTuning(was.tuning()));
 
-        become(CURRENT, first, train);
-        runUntilCaughtUp(second);
-        second.restartWith(was.withNewFleet(false));
         become(CURRENT, first, second, train);
         finish();
-    }
-
-    @RepeatedTest(SEEDS)
-    void aTrainAnswersAgainOnceItsDepotHasHeardOfTheCall() {
-        List<Machine> depots = addDepots(3);
-        Machine caller = depots.getFirst();
-        Machine unaware = depots.getLast();
-        Machine train = fleet.addTrain("train-1", "depot-3", "depot-1");
-        fleet.converge();
-        fleet.runFor(ofSeconds(10));
-        fleet.network().separate(train, caller);
-        DiskImage image = unaware.backUp();
-        Runnable unblock = fleet.network().block(train, unaware);
-        wipe(caller);
-        fleet.runFor(ofSeconds(5));
-        List<Runnable> joins = depots.subList(0, 2).stream()
-                .map(other -> fleet.network().separate(unaware, other))
-                .toList();
-        unaware.restore(image);
-        unaware.start();
-        unblock.run();
-        runUntilReceived(unaware, 1, StateMessage.Answers.class::isInstance);
-
-        joins.forEach(Runnable::run);
-
-        become(CURRENT, caller);
-    }
-
-    @RepeatedTest(SEEDS)
-    void aTrainAnswersADepotThoughItAloneKnowsOfALaterGenerationOfThatDepotsDisk() {
-        List<Machine> depots = addDepots(2);
-        Machine caller = depots.getFirst();
-        Machine train = fleet.addTrain("train-1", "depot-1", "depot-2");
-        fleet.converge();
-        fleet.runFor(ofSeconds(10));
-        Runnable back = fleet.network().isolate(depots.getLast());
-        for (int disk = 0; disk < 2; disk++) {
-            wipe(caller);
-            fleet.runFor(ofSeconds(15));
-        }
-
-        fleet.network().separate(train, caller);
-        wipe(caller);
-        back.run();
-
-        become(CURRENT, caller);
     }
 }

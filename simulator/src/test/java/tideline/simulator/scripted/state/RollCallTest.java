@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.RepeatedTest;
 import tideline.simulator.model.Milestone;
+import tideline.simulator.model.WriteSet;
 import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
@@ -18,7 +19,7 @@ import tideline.sync.model.ReplicaSettings;
 import tideline.sync.model.Wait;
 
 /** A known name on an empty or old disk answers nobody until each of its contacts has said what it holds. */
-class RollCallTest extends RollCallScript {
+class RollCallTest extends StateScript {
     @RepeatedTest(SEEDS)
     void aWipedDepotWaitsForAnAbsentTrainThatHoldsItsLastWrites() {
         List<Machine> depots = addDepots(3);
@@ -119,7 +120,7 @@ class RollCallTest extends RollCallScript {
         wipe(train);
 
         stay(RESTORING, ofSeconds(40), train);
-        assertTrue(train.status().waitingFor().contains(Wait.forAnswer("depot-1")), fleet::toString);
+        assertTrue(train.status().waitingFor().contains(Wait.forConnectedDepot()), fleet::toString);
         fleet.network().separate(train, depots.getFirst());
         rejoin.run();
         isRestoredWhole(train);
@@ -144,7 +145,7 @@ class RollCallTest extends RollCallScript {
     }
 
     @RepeatedTest(SEEDS)
-    void aNeighbourThatNoLongerListsTheTrainIsNotAskedOnceADepotHoldsAllThatTheTwoShared() {
+    void aNeighbourThatIsNotListedIsNoLongerAskedOnceADepotHoldsAllThatTheTwoShared() {
         fleet.addDepot("depot-1");
         fleet.neighbours(List.of(ReplicaSettings.AUTO));
         Machine train = fleet.addTrain("train-1", "depot-1");
@@ -152,8 +153,6 @@ class RollCallTest extends RollCallScript {
         Machine passing = fleet.addTrain("train-2", "depot-1");
         fleet.converge();
         save(train, 5);
-        settle();
-        passing.restartWith(passing.settings().withNeighbours(List.of()));
         settle();
         fleet.network().isolate(passing);
         fleet.runFor(ofSeconds(25));
@@ -206,7 +205,7 @@ class RollCallTest extends RollCallScript {
 
         waitsFor(writer, "train-2");
         back.run();
-        isRestoredWhole(writer);
+        endsUpShowingAll(writer);
         isRestoredWhole(depots.getFirst());
     }
 
@@ -309,7 +308,7 @@ class RollCallTest extends RollCallScript {
     }
 
     @RepeatedTest(SEEDS)
-    void aMistypedAddressHoldsUpOnlyTheReadsOfTheWipedHubUntilItIsTakenOut() {
+    void anAddressThatHasNeverAnsweredHoldsUpNeitherAWipedHubNorItsFleet() {
         Machine nobody = fleet.addDepot("mistyped");
         fleet.runFor(ofSeconds(1));
         fleet.scrap(nobody);
@@ -319,42 +318,14 @@ class RollCallTest extends RollCallScript {
         fleet.converge();
         save(hub, 5);
         settle();
+        ReplicaSettings was = hub.settings();
         hub.restore(DiskImage.blank());
 
-        listPeers(hub, "mistyped");
+        hub.restartWith(new ReplicaSettings(was.name(), was.role(), was.address(), List.of("mistyped"), was.fleet())
+                .withTuning(was.tuning()));
 
-        runUntilCaughtUp(hub);
-        become(CURRENT, spoke, fleet.addTrain("train-1", "depot-1"));
-        stay(RESTORING, ofSeconds(20), hub);
-        assertEquals(List.of(Wait.forAnswerAt("mistyped")), hub.status().waitingFor());
-        listPeers(hub);
         isRestoredWhole(hub);
         become(CURRENT, hub, spoke);
-    }
-
-    /** Only the trains know of the disk in between, whose entry is later by the clock than any of the disk that is in use. */
-    @RepeatedTest(SEEDS)
-    void aTrainDoesNotWaitForADepotsDeadDiskWhoseSuccessorHasASlowClock() {
-        List<Machine> depots = addDepots(2);
-        Machine depot = depots.getFirst();
-        Machine train = fleet.addTrain("train-1", "depot-1", "depot-2");
-        Machine other = fleet.addTrain("train-2", "depot-1", "depot-2");
-        fleet.converge();
-        save(train, 5);
-        settle();
-        Runnable rejoin = fleet.network().isolate(depots.getLast());
-        depot.jumpWallClock(3_600_000);
-        wipe(depot);
-        wipe(train);
-        fleet.runFor(ofSeconds(15));
-        fleet.network().separate(train, depot);
-        fleet.network().separate(other, depot);
-        depot.jumpWallClock(-3_600_000);
-
-        wipe(depot);
-        rejoin.run();
-
-        isRestoredWhole(train);
     }
 
     @RepeatedTest(SEEDS)
@@ -420,6 +391,12 @@ class RollCallTest extends RollCallScript {
         finish();
     }
 
+    /** Every roster is the same, and every train has greeted all its depots. */
+    private void settle() {
+        fleet.converge();
+        fleet.runFor(ofSeconds(10));
+    }
+
     /** The depot is then stopped, and the network healed. */
     private void handWritesOnlyTo(Machine train, Machine depot) {
         List<Runnable> mend = fleet.machines().stream()
@@ -440,5 +417,15 @@ class RollCallTest extends RollCallScript {
 
     private static Stream<Wait> rollCallWaitsOf(Machine caller) {
         return caller.status().waitingFor().stream().filter(wait -> wait.reason() == Wait.Reason.ROLL_CALL);
+    }
+
+    private void isRestoredWhole(Machine caller) {
+        endsUpShowingAll(caller);
+    }
+
+    private void endsUpShowingAll(Machine caller) {
+        WriteSet all = fleet.clients().saved();
+        assertTrue(fleet.timeline().runUntil(() -> caller.state() != RESTORING, 60_000), fleet::toString);
+        assertTrue(caller.shown().containsAll(all), fleet::toString);
     }
 }

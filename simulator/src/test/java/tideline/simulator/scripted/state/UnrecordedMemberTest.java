@@ -8,11 +8,7 @@ import static tideline.sync.model.ReplicaState.RESTORING;
 
 import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
-import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Machine;
-import tideline.simulator.world.NetworkRoute;
-import tideline.sync.model.ProtocolVersions;
-import tideline.sync.wire.StateMessage;
 
 /**
  * A wiped replica cannot ask a member that nobody in reach has recorded, so it answers without what only that member holds.
@@ -69,69 +65,6 @@ class UnrecordedMemberTest extends StateScript {
         move.run();
 
         isServedAndLosesNothing(train);
-    }
-
-    @RepeatedTest(SEEDS)
-    void aWipedOnlyDepotGetsItsWritesBackThoughItFirstReachesOnlyATrainOfThePreviousRelease() {
-        Machine depot = fleet.addDepot("depot-1");
-        Machine keeper = fleet.addTrain("train-1", "depot-1");
-        fleet.speak(ProtocolVersions.OLDEST);
-        Machine old = fleet.addTrain("train-2", "depot-1");
-        fleet.converge();
-        save(depot, 5);
-        fleet.runFor(ofSeconds(10));
-        Runnable exit = fleet.network().isolate(old);
-        save(depot, 5);
-        runUntilCaughtUp(keeper);
-        fleet.network().isolate(keeper);
-        fleet.runFor(ofSeconds(12));
-
-        wipe(depot);
-        exit.run();
-
-        isServedAndLosesNothing(depot);
-    }
-
-    /** The other depot never got the first disk's entry, but it has the train's, which names that disk as a contact. */
-    @RepeatedTest(SEEDS)
-    void aDepotThatIsWipedBeforeItIsRecordedStillAsksATrainThatSaysItHasMetIt() {
-        Machine founder = fleet.addDepot("depot-1");
-        fleet.converge();
-        Machine wiped = fleet.addDepot("depot-2", "depot-1");
-        Runnable join = fleet.network().separate(wiped, founder);
-        Machine train = fleet.addTrain("train-1", "depot-2", "depot-1");
-        Runnable move = fleet.network().separate(train, founder);
-        fleet.runFor(ofSeconds(2));
-        saveBacklog(train);
-        runUntilCaughtUp(wiped);
-        wiped.restore(DiskImage.blank());
-        fleet.network().setRoute(train, founder, NetworkRoute.slow(1));
-        move.run();
-        runUntilReceived(founder, 1, StateMessage.Listings.class::isInstance);
-        fleet.network().isolate(train);
-        wiped.start();
-        join.run();
-
-        stay(RESTORING, ofSeconds(30), wiped);
-        finish();
-    }
-
-    @RepeatedTest(SEEDS)
-    void aHubThatIsWipedBeforeTheFleetIsFoundedGetsItsWritesBackFromADepotThatTheFounderNeverHeardOf() {
-        Machine hub = fleet.addDepot("depot-1");
-        Machine founder = fleet.addDepot("depot-3", "depot-1");
-        Machine keeper = fleet.addDepot("depot-2", "depot-1");
-        fleet.foundAt(founder);
-        Runnable exit = fleet.network().isolate(founder);
-        fleet.runFor(ofSeconds(2));
-        save(hub, 5);
-        runUntilCaughtUp(keeper);
-        fleet.network().isolate(keeper);
-
-        wipe(hub);
-        exit.run();
-
-        isServedAndLosesNothing(hub);
     }
 
     private void handWritesToANewDepotThatThenLeaves(Machine writer) {

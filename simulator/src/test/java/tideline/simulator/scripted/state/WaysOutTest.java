@@ -1,6 +1,5 @@
 package tideline.simulator.scripted.state;
 
-import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -12,14 +11,11 @@ import static tideline.sync.model.ReplicaState.RESTORING;
 
 import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
-import tideline.log.outbox.Parcel;
-import tideline.record.range.RangeSet;
 import tideline.simulator.world.Machine;
 import tideline.sync.metadata.Memo;
 import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.ReplicaEvent;
 import tideline.sync.model.Wait;
-import tideline.sync.wire.StateMessage;
 
 /** The opposite fault: no wait may last for ever. It ends by itself where it can, and otherwise by one command. */
 class WaysOutTest extends StateScript {
@@ -32,7 +28,7 @@ class WaysOutTest extends StateScript {
         fleet.runFor(ofSeconds(1));
         save(train, 5);
         stay(RESTORING, ofSeconds(30), founder, train);
-        assertEquals(Wait.forLevelReplica(false), founder.status().waitingFor().getFirst());
+        assertEquals(Wait.forLevelReplica(), founder.status().waitingFor().getFirst());
         assertTrue(wasReported(ReplicaEvent.Waiting.class));
 
         fleet.network().isolate(founder);
@@ -40,22 +36,6 @@ class WaysOutTest extends StateScript {
         fleet.runFor(ofSeconds(1));
         founder.restartWith(founder.settings().withNewFleet(false));
 
-        finish();
-    }
-
-    @RepeatedTest(SEEDS)
-    void aReplacedDepotThatKnowsOfAnAbsentTrainFirstAdvisesBringingItBack() {
-        Machine depot = fleet.addDepot("depot-1");
-        Machine away = fleet.addTrain("train-1", "depot-1");
-        Machine scoped = fleet.addTrain("train-2", "depot-1");
-        scoped.restartWith(scoped.settings().withScope(RangeSet.parse(List.of("alerts"))));
-        save(depot, 5);
-        fleet.runFor(ofSeconds(30));
-        fleet.network().isolate(away);
-        wipe(depot);
-        fleet.runFor(ofSeconds(15));
-
-        assertEquals(Wait.forLevelReplica(true), depot.status().waitingFor().getFirst());
         finish();
     }
 
@@ -88,97 +68,6 @@ class WaysOutTest extends StateScript {
         finish();
     }
 
-    /** That depot passes on no roll call, and reports its link to only one of the two. */
-    @RepeatedTest(SEEDS)
-    void twoCopiesOfADepotThatOnlyThePreviousReleaseJoinsBothStopRestoring() {
-        Machine original = fleet.addDepot("depot-1", "depot-2");
-        fleet.addTrain("train-1", "depot-1");
-        fleet.speak(ProtocolVersions.OLDEST);
-        fleet.addDepot("depot-2");
-        fleet.converge();
-        fleet.runFor(ofSeconds(10));
-        Runnable arrive = fleet.network().isolate(fleet.addClone(original));
-        save(original, 5);
-        fleet.runFor(ofSeconds(5));
-
-        arrive.run();
-
-        finish();
-    }
-
-    @RepeatedTest(SEEDS)
-    void aWipedDepotBeyondThePreviousReleaseCountsTheTrainsOfBothCopiesOfADepotWhileTheyRun() {
-        Machine original = fleet.addDepot("depot-1", "depot-2");
-        Machine third = fleet.addDepot("depot-3", "depot-2");
-        Machine train = fleet.addTrain("train-1", "depot-1", "depot-3");
-        fleet.addTrain("train-2", "depot-3");
-        fleet.speak(ProtocolVersions.OLDEST);
-        fleet.addDepot("depot-2");
-        fleet.converge();
-        fleet.runFor(ofSeconds(10));
-        fleet.network().separate(train, third);
-        fleet.runFor(ofSeconds(15));
-        fleet.network().separate(train, fleet.addClone(original));
-        fleet.runFor(ofSeconds(5));
-
-        wipe(third);
-        become(CURRENT, third);
-
-        original.kill();
-        fleet.runFor(ofSeconds(25));
-        assertTrue(third.replica().fleetView().orElseThrow().replicas().stream()
-                .anyMatch(each -> each.name().equals("train-1") && !each.linked()));
-    }
-
-    @RepeatedTest(SEEDS)
-    void writesThatOneDepotHasReissuedStopBeingParkedAtAllTheOthers() {
-        List<Machine> depots = addDepots(4);
-        Machine train = fleet.addTrain("train-1", "depot-1");
-        fleet.converge();
-        fleet.network().isolate(train);
-        save(train, 1);
-        save(train, 1);
-        Parcel stranded = train.process()
-                .outbox()
-                .read(0, Integer.MAX_VALUE)
-                .entries()
-                .getLast()
-                .parcel();
-        fleet.scrap(train);
-        List<Runnable> exits = depots.stream().map(fleet.network()::isolate).toList();
-        for (Machine depot : depots) {
-            depot.process().outbox().keep(List.of(stranded));
-            fleet.runFor(ofMillis(1_400));
-        }
-        exits.forEach(Runnable::run);
-        fleet.runFor(ofSeconds(10));
-
-        depots.getFirst().acceptLoss();
-        fleet.runFor(ofSeconds(15));
-
-        depots.forEach(depot -> assertEquals(0, depot.status().outbox().parkedWrites(), fleet::toString));
-    }
-
-    @RepeatedTest(SEEDS)
-    void twoCopiesOfADiskThatWasStillJoiningDoNotOutbidEachOtherForEver() {
-        Machine depot = fleet.addDepot("depot-1");
-        fleet.converge();
-        saveBacklog(depot);
-        Machine original = fleet.addTrain("train-1", "depot-1");
-        Runnable exit = fleet.network().isolate(original);
-        fleet.runFor(ofSeconds(10));
-        fleet.addClone(original).leaveRoomFor(0);
-        exit.run();
-        fleet.runFor(ofSeconds(10));
-        int[] listings = {0};
-
-        fleet.network().eavesdrop((_, _, message) -> listings[0] += message instanceof StateMessage.Listings ? 1 : 0);
-        fleet.runFor(ofSeconds(10));
-
-        assertEquals(0, listings[0]);
-        finish();
-    }
-
     @RepeatedTest(SEEDS)
     void threeWipedDepotsOfARingNeedNoOperatorThoughOneRunsThePreviousRelease() {
         Machine sound = fleet.addDepot("depot-1", "depot-2");
@@ -190,18 +79,11 @@ class WaysOutTest extends StateScript {
         fleet.converge();
         save(sound, 5);
         fleet.converge();
-        Runnable rejoin = fleet.network().separate(sound, hidden);
+        fleet.network().separate(sound, hidden);
         fleet.runFor(ofSeconds(12));
 
         List.of(second, old, hidden).forEach(this::wipe);
 
-        become(CURRENT, sound, second, old);
-        // No roster can cross the old depot, so nothing tells the last one whose address that is.
-        List<Wait> address = List.of(Wait.forAnswerAt("depot-1"));
-        assertTrue(
-                fleet.timeline().runUntil(() -> hidden.status().waitingFor().equals(address), 30_000), fleet::toString);
-        assertTrue(hidden.shown().containsAll(fleet.clients().saved()), fleet::toString);
-        rejoin.run();
         become(CURRENT, sound, second, old, hidden);
         assertTrue(hidden.shown().containsAll(fleet.clients().saved()), fleet::toString);
     }
@@ -358,15 +240,7 @@ class WaysOutTest extends StateScript {
         fleet.runFor(ofSeconds(3));
 
         stay(CATCHING_UP, ofSeconds(30), train);
-        List<Wait> otherWaits = train.status().waitingFor().stream()
-                .filter(Wait.forBacklog("depot-4")::equals)
-                .toList();
-        assertTrue(train.status().waitingFor().contains(Wait.forBacklog("depot-1")), fleet::toString);
         fleet.retire("depot-1", depots.get(2));
-        fleet.runFor(ofSeconds(10));
-        // If depot-1 was behind for over a second, it has told the train of that backlog too.
-        assertEquals(otherWaits, train.status().waitingFor());
-        otherWaits.forEach(_ -> fleet.retire("depot-4", depots.get(2)));
         become(CURRENT, train);
     }
 

@@ -19,7 +19,6 @@ import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
 import tideline.simulator.world.Socket;
-import tideline.sync.model.ReplicaSettings;
 import tideline.sync.model.SyncTuning;
 import tideline.sync.wire.Message;
 
@@ -67,29 +66,6 @@ class AbsentFellowTest extends Script {
 
         assertTrue(fleet.at("depot-2").held().containsAll(train.held()), fleet::toString);
         finish();
-    }
-
-    @RepeatedTest(SEEDS)
-    void aTrainsOnlyCopiesReachEveryDepotThoughTheLostOneIsReplacedAndAnotherListsADeadAddress() {
-        Machine nobody = fleet.addDepot("mistyped");
-        fleet.runFor(ofSeconds(1));
-        fleet.scrap(nobody);
-        Machine train = strandOnlyCopies(() -> {
-            ReplicaSettings was = fleet.at("depot-2").settings();
-            List<String> peers = List.of("depot-1", "depot-3", "mistyped");
-            fleet.at("depot-2")
-                    .restartWith(new ReplicaSettings(was.name(), was.role(), was.address(), peers, was.fleet())
-                            .withTuning(was.tuning()));
-            fleet.runFor(ofSeconds(12));
-            List.of("witness", "depot-1").forEach(name -> fleet.retire(name, fleet.at("depot-2")));
-            fleet.network().separate(fleet.addDepot("depot-1", "depot-2"), fleet.at("train-1"));
-        });
-        save(train, 1);
-        WriteSet onlyCopies = train.held();
-
-        fleet.convergeWithNothingLost();
-
-        fleet.machines().forEach(each -> assertTrue(each.shown().containsAll(onlyCopies), fleet::toString));
     }
 
     @RepeatedTest(SEEDS)

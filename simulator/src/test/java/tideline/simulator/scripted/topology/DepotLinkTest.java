@@ -1,6 +1,5 @@
 package tideline.simulator.scripted.topology;
 
-import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -292,24 +291,6 @@ class DepotLinkTest extends Script {
         assertTrue(share > 0.9 && share <= 1, share + " of the rate");
         assertTrue(trains.stream().anyMatch(train -> linkOf(train).queuePlace() != null));
         assertTrue(mean(storm.awaitAllCurrent()) < 26);
-    }
-
-    /** The depot is cut off from the other, so no write settles. */
-    @RepeatedTest(SEEDS)
-    void snapshotsFinishThoughParcelsUseUpTheStatedRate() {
-        fleet.tune(TUNING.withUplink(5_000));
-        depot = addDepots(2).getFirst();
-        keepWriting(depot);
-        fleet.runFor(BEYOND_RETENTION);
-        fleet.network().isolate(fleet.at("depot-2"));
-        writeEvery(ofMillis(30));
-        fleet.runFor(ofSeconds(5));
-
-        trains = IntStream.range(0, 6)
-                .mapToObj(i -> fleet.addTrain("train-" + i, "depot-1"))
-                .toList();
-
-        assertTrue(fleet.timeline().runUntil(() -> snapshotsInstalled() > 0, 60_000), fleet::toString);
     }
 
     @RepeatedTest(SEEDS)

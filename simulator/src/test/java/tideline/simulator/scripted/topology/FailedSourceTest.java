@@ -127,21 +127,6 @@ class FailedSourceTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
-    void trainsWhoseSnapshotsAreRefusedDoNotKeepOutADepotThatFailedOnce() {
-        startAfresh();
-        fleet.issueCertificates();
-        leaveADepotBehind();
-        fellow.slowDown(Lane.BULK, 37_000, 37_001);
-        fellowLinks.run();
-        trainArrives.run();
-        farTrainArrives.run();
-        fleet.runFor(ofSeconds(30));
-        fellow.slowDown(Lane.BULK, 1);
-
-        assertDepotCatchesUpWithin(ofSeconds(18));
-    }
-
-    @RepeatedTest(SEEDS)
     void aDamagedTrainDoesNotKeepOutOneThatIsFurtherAway() {
         fleet.scrap(fellow);
         fleet.retire("depot-1", depot);

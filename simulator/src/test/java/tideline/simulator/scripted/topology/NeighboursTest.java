@@ -327,32 +327,14 @@ class NeighboursTest extends Yard {
 
     /** Such a caller may be a thief, whose snapshot could erase what only the parent has. */
     @RepeatedTest(SEEDS)
-    void aWriteThatOnlyACoachsStoreHasReachesTheDepotUnaided() {
+    void aParentThatListsADepotTakesNoSnapshotFromItsChild() {
         fleet.loseOutboxesWithLogs();
         loseUnsentWriteOfUnnamedCoach().run();
 
-        save(fleet.at("coach"), Op.PUT, Merge.KEEP, "later", Field.of("v", "2"));
+        fleet.runFor(ofSeconds(120));
 
-        fleet.runFor(ofSeconds(60));
-
-        assertNotNull(read(depot, "crack"));
-        assertNotNull(read(depot, "later"));
-    }
-
-    /** Nothing tells such a snapshot from a thief's. */
-    @RepeatedTest(SEEDS)
-    void withCertificatesAWriteThatOnlyACoachsStoreHasNeedsAnOperatorAtEachHop() {
-        fleet.issueCertificates();
-        fleet.loseOutboxesWithLogs();
-        loseUnsentWriteOfUnnamedCoach().run();
-
-        for (Machine receiver : List.of(fleet.at("engine"), depot)) {
-            fleet.runFor(ofSeconds(60));
-            assertNull(read(receiver, "crack"));
-            assertTrue(wasReported(ReplicaEvent.WritesUnsigned.class));
-            receiver.loop().schedule(0, () -> receiver.replica().trust(receiver == depot ? "engine" : "coach"));
-            fleet.runUntil(() -> read(receiver, "crack") != null);
-        }
+        assertNull(read(fleet.at("engine"), "crack"));
+        assertEquals(0, fleet.at("engine").status().received().snapshots());
     }
 
     @RepeatedTest(SEEDS)

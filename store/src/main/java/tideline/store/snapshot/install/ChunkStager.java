@@ -19,9 +19,6 @@ import tideline.record.block.Block;
 import tideline.record.page.NumberedHeads;
 import tideline.record.page.PageContext;
 import tideline.record.page.PageReader;
-import tideline.record.range.RangeSet;
-import tideline.store.api.SnapshotRanges;
-import tideline.store.api.StoreScope;
 import tideline.store.row.RowCursor;
 import tideline.store.snapshot.ChunkFrame;
 import tideline.store.snapshot.ChunkFrame.Kind;
@@ -46,13 +43,6 @@ final class ChunkStager {
     private byte[] reached = {};
 
     private ClockMap reclaimed = ClockMap.EMPTY;
-
-    /** Whether no pass has ended yet, so that the ranges which the store is adding have still to come whole. */
-    private final boolean isInFirstPass;
-
-    private volatile boolean fills;
-    private ClockMap reclaimedInWholeRanges = ClockMap.EMPTY;
-
     private long pagesBytes;
     private long snapshot;
     private long chunks;
@@ -61,14 +51,7 @@ final class ChunkStager {
     private boolean started;
     private boolean ended;
 
-    ChunkStager(
-            ClockMap map,
-            StagedTables tables,
-            TableJobs jobs,
-            Supplier<RowSource> store,
-            long mergeBytes,
-            boolean isInFirstPass) {
-        this.isInFirstPass = isInFirstPass;
+    ChunkStager(ClockMap map, StagedTables tables, TableJobs jobs, Supplier<RowSource> store, long mergeBytes) {
         this.map = map;
         this.heads = new NumberedHeads(map);
         this.lineage = tables.lineage();
@@ -110,16 +93,6 @@ final class ChunkStager {
     /** The source's reclaimed map, if the store was below it; otherwise empty. */
     ClockMap reclaimed() {
         return reclaimed;
-    }
-
-    /** The writes whose tombstones its rows may lack, though the store has never had them. */
-    ClockMap inherited() {
-        return reclaimed.union(reclaimedInWholeRanges);
-    }
-
-    /** Whether it stands for some keys of the first pass, without bringing whole the ranges that the store is adding. */
-    boolean leavesRangesUnfilled() {
-        return isInFirstPass && !fills && (ended || reached.length > 0);
     }
 
     void reach(byte[] key) {
@@ -165,20 +138,16 @@ final class ChunkStager {
         // A snapshot's id and a place in it stand for the same rows for ever.
         String name = "%016x-%d-%d-%x".formatted(snapshot, place, packed.size(), Arrays.hashCode(until));
         tables.write(name, () -> {
-            RowCursor rows = fills
-                    ? new WideningRows(allRowsOf(packed), tables.scope().held(), tables.horizonOf(tables.held()))
-                    : rowsOf(packed, tables.contextFor(clocks.claimed(), highestStamp));
+            RowCursor rows = rowsOf(packed, tables.contextFor(clocks.claimed(), highestStamp));
             return until == null ? rows : new BoundedCursor(rows, until);
         });
     }
 
     private void take(Kind kind, byte[] payload) {
         MalformedException.unless(started != (kind == Kind.START), "chunk is out of place");
-        MalformedException.unless(!fills || kind != Kind.SHARD_PAGE, "a prepared snapshot has no whole ranges");
         switch (kind) {
             case START -> start(new ByteReader(payload));
             case CLOCKS -> clocks.learn(new ByteReader(payload).list(Clock::readFrom));
-            case RANGES -> takeRanges(new ByteReader(payload));
             case RECLAIMED -> beginJoin(new ByteReader(payload));
             case ROWS, MORE_OF_A_ROW -> addPage(kind, payload);
             case PAGE_MAP -> shards.addPageMap(payload);
@@ -186,20 +155,6 @@ final class ChunkStager {
             case SHARD_END -> shards.endShard(snapshot, highestStamp);
             case PART -> throw new IllegalArgumentException("a part means nothing alone");
             case END -> end();
-        }
-    }
-
-    /** The store's map would otherwise come to cover writes to records that were never sent, and a join would delete those. */
-    private void takeRanges(ByteReader in) {
-        SnapshotRanges ranges = SnapshotRanges.readFrom(in);
-        StoreScope scope = tables.scope();
-        MalformedException.unless(pagesTaken == 0 && joiner == null, "a snapshot's ranges are out of place");
-        MalformedException.unless(ranges.all().contains(scope.kept()), "a snapshot lacks some of the store's ranges");
-        reclaimedInWholeRanges = ClockMap.readFrom(in);
-        CausalContext claimed = new CausalContext(lineage, clocks.claimed());
-        MalformedException.unless(claimed.covers(reclaimedInWholeRanges), "a reclaimed map is beyond the snapshot's");
-        try (RowSource own = store.get()) {
-            fills = isInFirstPass && ranges.fills(scope) && claimed.covers(scope.wideningNeeds(own.reclaimed()));
         }
     }
 
@@ -213,12 +168,7 @@ final class ChunkStager {
         if (!new CausalContext(lineage, tables.held()).covers(theirs)) {
             reclaimed = theirs;
             // An empty store has no value that could have been removed.
-            var whole = new SnapshotJoiner.Snapshot(
-                    snapshot,
-                    theirs,
-                    fromKey,
-                    fills ? tables.scope().held() : RangeSet.ALL,
-                    page -> allRowsOf(List.of(page)));
+            var whole = new SnapshotJoiner.Snapshot(snapshot, theirs, fromKey, this::allRowsOf);
             joiner = tables.held().isEmpty() ? null : new SnapshotJoiner(whole, tables, jobs, store);
         }
     }
@@ -267,9 +217,10 @@ final class ChunkStager {
         }
     }
 
-    private RowCursor allRowsOf(List<byte[]> packed) {
+    private RowCursor allRowsOf(byte[] page) {
         return rowsOf(
-                packed, new PageContext(new CausalContext(lineage, clocks.claimed()), highestStamp, tables.watch()));
+                List.of(page),
+                new PageContext(new CausalContext(lineage, clocks.claimed()), highestStamp, tables.watch()));
     }
 
     private RowCursor rowsOf(List<byte[]> packed, PageContext context) {

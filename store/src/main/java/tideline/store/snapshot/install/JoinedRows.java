@@ -12,7 +12,6 @@ import tideline.record.entry.EntrySource;
 import tideline.record.entry.StoredRecord;
 import tideline.record.merge.Entries;
 import tideline.record.merge.ImpliedTombstones;
-import tideline.record.range.RangeSet;
 import tideline.store.rocks.SpillFile;
 import tideline.store.row.KeyRange;
 import tideline.store.row.OperandList;
@@ -27,9 +26,8 @@ final class JoinedRows extends RowCursor {
     /**
      * @param held by the store when the transfer began
      * @param reclaimed by the source
-     * @param complete the records of which the store has had all that it holds. Of the others, every entry may be new
      */
-    record Maps(CachedCausalContext held, CachedCausalContext reclaimed, RangeSet complete) {}
+    record Maps(CachedCausalContext held, CachedCausalContext reclaimed) {}
 
     private final RowCursor own;
     private final Iterator<RowCursor> pages;
@@ -71,12 +69,8 @@ final class JoinedRows extends RowCursor {
                 ImpliedTombstones.find(recordOf(merged), recordOf(theirs.sources()), maps.reclaimed(), fresh::add);
                 stepOwn();
             }
-            List<EntrySource> gained = fresh.sources();
-            if (!maps.complete().contains(key, 0, key.length)) {
-                gained.addAll(theirs.sources());
-            }
-            if (!gained.isEmpty()) {
-                show(key, recordOf(gained), scratch);
+            if (!fresh.isEmpty()) {
+                show(key, recordOf(fresh.sources()), scratch);
                 return true;
             }
         }

@@ -9,7 +9,6 @@ import org.jspecify.annotations.Nullable;
 import tideline.base.budget.Thresholds;
 import tideline.clock.ClockMap;
 import tideline.record.entry.EntrySource;
-import tideline.record.range.RangeSet;
 import tideline.store.rocks.SpillFile;
 import tideline.store.row.KeyRange;
 import tideline.store.row.RowCursor;
@@ -28,7 +27,6 @@ final class SnapshotJoiner {
     private final TableJobs jobs;
     private final Supplier<RowSource> store;
     private final ClockMap reclaimed;
-    private final RangeSet complete;
     private final Function<byte[], RowCursor> unpack;
     private final String name;
     private final List<EntrySource> pages = new ArrayList<>();
@@ -40,15 +38,13 @@ final class SnapshotJoiner {
     private boolean isReachedAfterLastPage;
 
     /** What one snapshot's join rests on. */
-    record Snapshot(
-            long id, ClockMap reclaimed, byte[] fromKey, RangeSet complete, Function<byte[], RowCursor> unpack) {}
+    record Snapshot(long id, ClockMap reclaimed, byte[] fromKey, Function<byte[], RowCursor> unpack) {}
 
     SnapshotJoiner(Snapshot snapshot, StagedTables tables, TableJobs jobs, Supplier<RowSource> store) {
         this.tables = tables;
         this.jobs = jobs;
         this.store = store;
         this.reclaimed = snapshot.reclaimed();
-        this.complete = snapshot.complete();
         this.unpack = snapshot.unpack();
         this.name = "%016x-joined-".formatted(snapshot.id());
         from = snapshot.fromKey().length == 0 ? RowKeys.first() : snapshot.fromKey();
@@ -103,7 +99,7 @@ final class SnapshotJoiner {
             var theirs =
                     packed.stream().map(page -> unpack.apply(page.toBytes())).iterator();
             own.readFrom(range.from(), rows -> {
-                var maps = new JoinedRows.Maps(tables.horizonOf(tables.held()), tables.horizonOf(reclaimed), complete);
+                var maps = new JoinedRows.Maps(tables.horizonOf(tables.held()), tables.horizonOf(reclaimed));
                 tables.write(file, () -> new JoinedRows(rows, theirs, range, maps, scratch));
                 return range;
             });

@@ -11,7 +11,6 @@ import tideline.clock.Lineage;
 import tideline.record.block.Block;
 import tideline.record.entry.TombstoneWatch;
 import tideline.store.api.SnapshotInstaller;
-import tideline.store.api.StoreScope;
 import tideline.store.rocks.StagedFiles;
 import tideline.store.row.KeyRange;
 import tideline.store.row.RowKeys;
@@ -30,20 +29,17 @@ public final class SnapshotStager implements SnapshotInstaller {
     public interface Target {
         RowSource view();
 
-        StoreScope scope();
-
         StoreListener listener();
 
         TombstoneWatch watch();
 
         /** @param reclaimed the sources' reclaimed maps, which the store inherits */
-        void install(StagedFiles staging, ClockMap map, long highestStamp, ClockMap reclaimed, StoreScope scope);
+        void install(StagedFiles staging, ClockMap map, long highestStamp, ClockMap reclaimed);
     }
 
     private final Lineage lineage;
     private final StagedFiles staging;
     private final ClockMap held;
-    private final StoreScope scope;
     private final TableJobs jobs;
     private final int threads;
     private final long mergeBytes;
@@ -53,7 +49,6 @@ public final class SnapshotStager implements SnapshotInstaller {
     private @Nullable ChunkStager snapshot;
     private ClockMap reclaimed = ClockMap.EMPTY;
     private long highestStamp;
-    private boolean leavesRangesUnfilled;
     private boolean closed;
 
     /**
@@ -66,7 +61,6 @@ public final class SnapshotStager implements SnapshotInstaller {
         this.lineage = lineage;
         this.staging = staging;
         this.held = held;
-        this.scope = target.scope();
         this.jobs = new TableJobs(workers);
         this.threads = workers.count();
         this.mergeBytes = mergeBytes;
@@ -80,16 +74,11 @@ public final class SnapshotStager implements SnapshotInstaller {
         } else {
             target.listener().stageUnseen();
             snapshot.breakOff();
-            reclaimed = reclaimed.join(snapshot.inherited(), lineage);
-            leavesRangesUnfilled |= snapshot.leavesRangesUnfilled();
-        }
-        if (scope.isWidening()) {
-            // An index would take the added ranges' older writes for ones that it has had.
-            target.listener().stageUnseen();
+            reclaimed = reclaimed.join(snapshot.reclaimed(), lineage);
         }
         StagedTables tables =
-                new StagedTables(staging, lineage, held.join(floor, lineage), scope, target.listener(), target.watch());
-        snapshot = new ChunkStager(map, tables, jobs, target::view, mergeBytes, floor.isEmpty());
+                new StagedTables(staging, lineage, held.join(floor, lineage), target.listener(), target.watch());
+        snapshot = new ChunkStager(map, tables, jobs, target::view, mergeBytes);
     }
 
     @Override
@@ -135,14 +124,12 @@ public final class SnapshotStager implements SnapshotInstaller {
         if (snapshot == null || !snapshot.hasEnded()) {
             throw new MalformedException("the snapshot is incomplete");
         }
-        ClockMap inherited = reclaimed.join(snapshot.inherited(), lineage);
+        ClockMap inherited = reclaimed.join(snapshot.reclaimed(), lineage);
         startFileOfWrites();
         jobs.awaitAll();
         staging.checks().forEach(jobs::start);
         jobs.awaitAll();
-        boolean isFilled = !leavesRangesUnfilled && !snapshot.leavesRangesUnfilled();
-        MalformedException.unless(scope.equals(target.scope()), "the snapshot is for an earlier scope");
-        target.install(staging, map, highestStamp, inherited, isFilled ? StoreScope.of(scope.kept()) : scope);
+        target.install(staging, map, highestStamp, inherited);
     }
 
     @Override
@@ -169,7 +156,7 @@ public final class SnapshotStager implements SnapshotInstaller {
             List<SortedRun> runs = taken.stream()
                     .map(block -> WriteSorter.blocks(List.of(block), target.watch()))
                     .toList();
-            staging.write(ScopedRows.of(new KeyRange(RowKeys.first(), null).of(runs), scope.kept()));
+            staging.write(new KeyRange(RowKeys.first(), null).of(runs));
         });
     }
 }

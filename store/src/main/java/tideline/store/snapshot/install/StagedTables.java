@@ -8,7 +8,6 @@ import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.record.entry.TombstoneWatch;
 import tideline.record.page.PageContext;
-import tideline.store.api.StoreScope;
 import tideline.store.rocks.StagedFiles;
 import tideline.store.row.RowCursor;
 import tideline.store.row.StoreListener;
@@ -23,20 +22,12 @@ import tideline.store.row.StoreListener.StagedRows;
  * @param held what the store had applied when the transfer began, which covers its reclaimed map until the transfer
  *     ends; and what earlier passes have staged, which may also lack a tombstone that their source had reclaimed
  */
-record StagedTables(
-        StagedFiles staging,
-        Lineage lineage,
-        ClockMap held,
-        StoreScope scope,
-        StoreListener listener,
-        TombstoneWatch watch) {
+record StagedTables(StagedFiles staging, Lineage lineage, ClockMap held, StoreListener listener, TombstoneWatch watch) {
 
     /** @param name stands for these rows and no others */
-    void write(String name, Supplier<RowCursor> received) {
-        Supplier<RowCursor> rows = () -> ScopedRows.of(received.get(), scope.kept());
+    void write(String name, Supplier<RowCursor> rows) {
         boolean wasCached = staging.writeCached(
-                "%s-%x-%x".formatted(name, held.hashCode(), scope.hashCode()),
-                () -> new ObservedCursor(rows.get(), listener.stageFile()));
+                "%s-%x".formatted(name, held.hashCode()), () -> new ObservedCursor(rows.get(), listener.stageFile()));
         List<StagedRows> watchers = wasCached ? listener.stageFile() : List.of();
         if (!watchers.isEmpty()) {
             new ObservedCursor(rows.get(), watchers).showAll();

@@ -7,7 +7,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -17,7 +16,6 @@ import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.store.api.PreparedSnapshot;
 import tideline.store.api.SnapshotChunk;
-import tideline.store.api.SnapshotRanges;
 import tideline.store.snapshot.ChunkFrame;
 import tideline.store.snapshot.ChunkFrame.Kind;
 import tideline.store.snapshot.install.ShardMerger;
@@ -33,24 +31,15 @@ final class BandSelection implements PreparedSnapshot {
 
     private record Stored(PageExtent extent) implements Payload {}
 
-    /** Part of a page that has rows outside the receiver's ranges. Its size is a guess. */
-    private record Cut(PageCutter.Page page, int part, long sizeBytes) implements Payload {}
-
     private final PreparedCatalog catalog;
     private final Function<PageExtent, byte[]> files;
     private final Consumer<BandSelection> onClose;
     private final long id;
-    private final PageCutter cutter;
     private final List<Payload> payloads = new ArrayList<>();
 
     private BandSelection(
-            long id,
-            PreparedCatalog catalog,
-            WantedBands wanted,
-            Function<PageExtent, byte[]> files,
-            Consumer<BandSelection> onClose) {
+            long id, PreparedCatalog catalog, Function<PageExtent, byte[]> files, Consumer<BandSelection> onClose) {
         this.id = id;
-        this.cutter = new PageCutter(wanted.ranges(), wanted.lineage(), files);
         this.catalog = catalog;
         this.files = files;
         this.onClose = onClose;
@@ -60,34 +49,30 @@ final class BandSelection implements PreparedSnapshot {
     static Optional<BandSelection> select(
             long id,
             PreparedCatalog catalog,
-            WantedBands wanted,
+            CausalContext base,
+            byte[] fromKey,
             Function<PageExtent, byte[]> files,
             Consumer<BandSelection> onClose) {
-        CausalContext base = wanted.base();
         Map<Long, Long> counts = new HashMap<>();
         Function<BandCheckpoint, Long> missing =
                 checkpoint -> counts.computeIfAbsent(checkpoint.number(), _ -> base.countMissing(checkpoint.map()));
         List<Shard> shards = catalog.shards().stream()
-                .filter(shard -> !wanted.partsOf(shard).isEmpty())
+                .filter(shard -> shard.range().notBelow(fromKey).isPresent())
                 .toList();
         if (missing.apply(catalog.through()) == 0
                 || shards.stream().anyMatch(shard -> missing.apply(shard.floor()) > 0)) {
             return Optional.empty();
         }
-        var used = new PreparedCatalog(catalog.through(), catalog.highestStamp(), shards);
-        BandSelection chunks = new BandSelection(id, used, wanted, files, onClose);
+        BandSelection chunks = new BandSelection(id, catalog, files, onClose);
         SnapshotScanner.writeOpening(catalog.through().map(), catalog.highestStamp(), base, chunks::addInline);
-        SnapshotScanner.writeRanges(SnapshotRanges.of(wanted.ranges()), ClockMap.EMPTY, chunks::addInline);
         Set<Long> mapsSent = new HashSet<>();
         for (Shard shard : shards) {
-            OptionalDouble share =
-                    wanted.divides(shard) ? OptionalDouble.of(wanted.shareOf(shard)) : OptionalDouble.empty();
             // Each band is judged alone, so one old write that the base lacks does not cost all the bands since.
             shard.bands().stream()
                     .filter(band -> missing.apply(band.through()) > missing.apply(band.after()))
-                    .forEach(band -> chunks.add(band, share, mapsSent));
-            chunks.payloads.add(new Inline(
-                    Kind.SHARD_END, new byte[0], wanted.partsOf(shard).getLast().until()));
+                    .forEach(band -> chunks.add(band, mapsSent));
+            chunks.payloads.add(
+                    new Inline(Kind.SHARD_END, new byte[0], shard.range().until()));
         }
         chunks.addInline(Kind.END, new byte[0]);
         return Optional.of(chunks);
@@ -105,7 +90,6 @@ final class BandSelection implements PreparedSnapshot {
             total += ChunkFrame.overheadBytes(number)
                     + switch (payloads.get(number)) {
                         case Inline inline -> inline.bytes().length;
-                        case Cut cut -> cut.sizeBytes();
                         case Stored(PageExtent extent) -> extent.sizeBytes();
                     };
         }
@@ -122,10 +106,6 @@ final class BandSelection implements PreparedSnapshot {
         return switch (payloads.get(number)) {
             case Inline(Kind kind, byte[] bytes, var completeBefore) ->
                 new SnapshotChunk(new ChunkFrame(kind, id, number, bytes).toBytes(), completeBefore);
-            case Cut(PageCutter.Page page, int part, long _) -> {
-                Kind kind = page.extents().get(part).endsPage() ? Kind.SHARD_PAGE : Kind.PART;
-                yield new SnapshotChunk(new ChunkFrame(kind, id, number, cutter.partOf(page, part)).toBytes(), null);
-            }
             case Stored(PageExtent extent) -> {
                 Kind kind = extent.endsPage() ? Kind.SHARD_PAGE : Kind.PART;
                 yield new SnapshotChunk(new ChunkFrame(kind, id, number, files.apply(extent)).toBytes(), null);
@@ -143,21 +123,12 @@ final class BandSelection implements PreparedSnapshot {
         return catalog;
     }
 
-    /** @param share of its rows that are wanted; empty if they all are */
-    private void add(Band band, OptionalDouble share, Set<Long> mapsSent) {
+    private void add(Band band, Set<Long> mapsSent) {
         BandCheckpoint packedAt = band.packedAt();
         if (mapsSent.add(packedAt.number())) {
             addInline(Kind.PAGE_MAP, ShardMerger.pageMapPayload(packedAt.number(), packedAt.map()));
         }
-        for (PageCutter.Page page : PageCutter.pagesOf(band)) {
-            for (int part = 0; part < page.extents().size(); part++) {
-                PageExtent extent = page.extents().get(part);
-                payloads.add(
-                        share.isEmpty()
-                                ? new Stored(extent)
-                                : new Cut(page, part, Math.round(share.getAsDouble() * extent.sizeBytes())));
-            }
-        }
+        band.extents().forEach(extent -> payloads.add(new Stored(extent)));
     }
 
     private void addInline(Kind kind, byte[] bytes) {

@@ -13,7 +13,6 @@ import tideline.base.disk.FileTrees;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
-import tideline.record.range.RangeSet;
 import tideline.store.api.PreparedSnapshot;
 import tideline.store.snapshot.RowSource;
 import tideline.store.snapshot.install.ShardMerger;
@@ -86,15 +85,13 @@ public final class SnapshotPreparer implements AutoCloseable {
     }
 
     /** See {@link tideline.store.api.Store#preparedSnapshot}. */
-    public @Nullable PreparedSnapshot open(ClockMap base, byte[] fromKey, RangeSet ranges) {
+    public @Nullable PreparedSnapshot open(ClockMap base, byte[] fromKey) {
         PreparedCatalog catalog = published.get();
-        if (catalog == null || flushedSince(catalog, store.flushed()).isEmpty()) {
-            return null;
-        }
-        try (RowSource rows = store.flushedRows()) {
-            var wanted = new WantedBands(lineage, new CausalContext(lineage, base), fromKey, ranges, rows::storedBytes);
-            return published.open(host.random().nextLong(), wanted).orElse(null);
-        }
+        return catalog == null || flushedSince(catalog, store.flushed()).isEmpty()
+                ? null
+                : published
+                        .open(host.random().nextLong(), new CausalContext(lineage, base), fromKey)
+                        .orElse(null);
     }
 
     /** Takes a step if one is due, which may take minutes. Throws nothing, since no failure here harms the store. */

@@ -6,10 +6,9 @@ import tideline.clock.CachedCausalContext;
 import tideline.clock.CausalContext;
 import tideline.record.page.NumberedHeads;
 import tideline.record.page.PageWriter;
-import tideline.record.range.RangeSet;
 import tideline.store.row.KeyRange;
-import tideline.store.row.KeyRanges;
 import tideline.store.row.RowCursor;
+import tideline.store.row.RowKeys;
 import tideline.store.snapshot.MissingEntries;
 import tideline.store.snapshot.RowSource;
 
@@ -22,10 +21,6 @@ import tideline.store.snapshot.RowSource;
  */
 public final class SnapshotCostEstimator {
     private static final int SAMPLES = 128;
-
-    /** Each train with a scope needs an estimate of its own, and less hangs on it. */
-    private static final int SAMPLES_OF_A_SCOPE = 32;
-
     private static final long SAMPLE_STORED_BYTES = 160 << 10;
 
     /** Asking how far a sample has got costs as much as reading some dozens of rows. */
@@ -61,11 +56,7 @@ public final class SnapshotCostEstimator {
     }
 
     public static Estimate estimate(RowSource source, CausalContext base, int pageBytes) {
-        return estimate(source, base, RangeSet.ALL, pageBytes);
-    }
-
-    public static Estimate estimate(RowSource source, CausalContext base, RangeSet records, int pageBytes) {
-        return new SnapshotCostEstimator(source, new CachedCausalContext(base), pageBytes).estimate(records);
+        return new SnapshotCostEstimator(source, new CachedCausalContext(base), pageBytes).estimate();
     }
 
     public static long nanosToRead(RowCursor row) {
@@ -76,11 +67,9 @@ public final class SnapshotCostEstimator {
         return NANOS_PER_BYTE_PACKED * entryBytes;
     }
 
-    private Estimate estimate(RangeSet records) {
-        long storedBytes =
-                KeyRanges.of(records).stream().mapToLong(source::storedBytes).sum();
-        int samples = records.isAll() ? SAMPLES : SAMPLES_OF_A_SCOPE;
-        List<KeyRange> ranges = source.ranges(Math.max(storedBytes / samples, SAMPLE_STORED_BYTES), records);
+    private Estimate estimate() {
+        long storedBytes = source.storedBytes(new KeyRange(RowKeys.first(), null));
+        List<KeyRange> ranges = source.ranges(Math.max(storedBytes / SAMPLES, SAMPLE_STORED_BYTES));
         double allRowBytes = 0;
         double allWorkNanos = 0;
         for (KeyRange range : ranges) {

@@ -3,13 +3,11 @@ package tideline.store.snapshot.write;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tideline.base.budget.Thresholds;
 import tideline.base.bytes.ByteWriter;
@@ -19,13 +17,9 @@ import tideline.clock.Clock;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.record.page.NumberedHeads;
-import tideline.record.range.RangeSet;
 import tideline.store.api.SnapshotChunk;
-import tideline.store.api.SnapshotRanges;
 import tideline.store.api.SnapshotReader;
-import tideline.store.api.SnapshotRequest;
 import tideline.store.row.KeyRange;
-import tideline.store.row.KeyRanges;
 import tideline.store.snapshot.ChunkFrame;
 import tideline.store.snapshot.ChunkFrame.Kind;
 import tideline.store.snapshot.RowSource;
@@ -45,16 +39,14 @@ public final class SnapshotScanner implements SnapshotReader {
 
     public record Limits(int threads, int pageBytes) {}
 
+    /** As for {@link tideline.store.api.Store#readSnapshot}. */
+    public record Wanted(ClockMap base, byte[] fromKey, ClockMap knownClocks) {}
+
     private final RowSource source;
     private final ClockMap leftOut;
 
     @SuppressWarnings("ThreadLocalUsage") // the threads end with this snapshot
     private final ThreadLocal<RowPager> pagers;
-
-    @SuppressWarnings("ThreadLocalUsage")
-    private final ThreadLocal<RowPager> wholePagers;
-
-    private final RangeSet trimmed;
 
     private final WorkerPool workers;
     private final long snapshot;
@@ -69,7 +61,7 @@ public final class SnapshotScanner implements SnapshotReader {
     private volatile boolean closed;
 
     /** Takes over the source. */
-    public SnapshotScanner(RowSource source, Lineage lineage, SnapshotRequest wanted, Limits limits, StoreHost host) {
+    public SnapshotScanner(RowSource source, Lineage lineage, Wanted wanted, Limits limits, StoreHost host) {
         ClockMap wantedBase = wanted.base();
         byte[] fromKey = wanted.fromKey();
         boolean isWhole = !new CausalContext(lineage, wantedBase).covers(source.reclaimed());
@@ -82,18 +74,12 @@ public final class SnapshotScanner implements SnapshotReader {
         CausalContext unchanging = base.copy();
         this.pagers = ThreadLocal.withInitial(
                 () -> new RowPager(new CachedCausalContext(unchanging.copy()), heads, limits.pageBytes()));
-        this.wholePagers = ThreadLocal.withInitial(() -> new RowPager(
-                new CachedCausalContext(new CausalContext(lineage, ClockMap.EMPTY)), heads, limits.pageBytes()));
-        SnapshotRanges records = wanted.ranges().within(source.scope().held());
-        this.trimmed = records.trimmed();
-        this.ranges = source.ranges(RowSource.RANGE_BYTES, records.all()).stream()
-                .flatMap(this::cutWhereTrimmingChanges)
+        this.ranges = source.ranges().stream()
                 .flatMap(range -> range.notBelow(fromKey).stream())
                 .iterator();
         base.add(wanted.knownClocks());
         writeOpening(
                 source.applied(), source.highestStamp(), base, (kind, payload) -> ready.add(new Packed(kind, payload)));
-        writeRanges(records, source.reclaimed(), (kind, payload) -> ready.add(new Packed(kind, payload)));
         if (isWhole) {
             ByteWriter reclaimed = new ByteWriter();
             source.reclaimed().writeTo(reclaimed);
@@ -115,16 +101,6 @@ public final class SnapshotScanner implements SnapshotReader {
                 room -= Math.max(1, some.getLast().parents().size());
             }
             out.accept(Kind.CLOCKS, new ByteWriter().list(some, Clock::writeTo).toBytes());
-        }
-    }
-
-    /** Gives the payload that follows those, unless the snapshot has every record. */
-    public static void writeRanges(SnapshotRanges ranges, ClockMap reclaimed, BiConsumer<Kind, byte[]> out) {
-        if (!ranges.equals(SnapshotRanges.EVERYTHING)) {
-            ByteWriter payload = new ByteWriter();
-            ranges.writeTo(payload);
-            (ranges.hasWholeRanges() ? reclaimed : ClockMap.EMPTY).writeTo(payload);
-            out.accept(Kind.RANGES, payload.toBytes());
         }
     }
 
@@ -172,12 +148,6 @@ public final class SnapshotScanner implements SnapshotReader {
         return closed;
     }
 
-    private Stream<KeyRange> cutWhereTrimmingChanges(KeyRange range) {
-        return Stream.concat(KeyRanges.of(trimmed).stream(), KeyRanges.outside(trimmed).stream())
-                .flatMap(part -> part.within(range).stream())
-                .sorted(Comparator.comparing(KeyRange::from, Arrays::compareUnsigned));
-    }
-
     private void startRanges() {
         while (ranges.hasNext() && started.size() < 2 * workers.count()) {
             KeyRange range = ranges.next();
@@ -202,9 +172,8 @@ public final class SnapshotScanner implements SnapshotReader {
     }
 
     private void pack(KeyRange range, boolean isFirst, Consumer<Packed> out) {
-        RowPager pager = (trimmed.contains(range.from(), 0, range.from().length) ? pagers : wholePagers).get();
         source.readFrom(range.from(), rows -> {
-            pager.pack(rows, () -> !workers.isClosing() && range.reaches(rows), range.until(), isFirst, out);
+            pagers.get().pack(rows, () -> !workers.isClosing() && range.reaches(rows), range.until(), isFirst, out);
             return range;
         });
     }

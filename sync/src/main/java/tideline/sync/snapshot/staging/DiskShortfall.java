@@ -18,7 +18,6 @@ final class DiskShortfall {
 
     private final Environment env;
     private long wantedBytes;
-    private long ampleBytes;
     private long pauseMillis;
     private long retryMillis = Long.MIN_VALUE;
 
@@ -28,7 +27,6 @@ final class DiskShortfall {
 
     void note(long receivedBytes) {
         wantedBytes = ROOM_PER_BYTE_RECEIVED * receivedBytes;
-        ampleBytes = wantedBytes;
         pauseMillis = Math.clamp(PAUSE_GROWTH * pauseMillis, FIRST_PAUSE_MILLIS, LONGEST_PAUSE_MILLIS);
         retryMillis = env.nowMillis() + pauseMillis;
     }
@@ -43,11 +41,6 @@ final class DiskShortfall {
     /** Whether one has failed to fit since the last was installed. */
     boolean isUnresolved() {
         return wantedBytes > 0;
-    }
-
-    /** Whether the next had better not keep its chunks on the disk, beside the files that are made of them. */
-    boolean isCramped() {
-        return isUnresolved() && env.storage().disk().usableBytes() < ampleBytes;
     }
 
     void resolve() {

@@ -18,14 +18,12 @@ final class IdleTime {
     private static final long STEP_MILLIS = 5 * 60_000;
 
     private final Environment env;
-    private final Disk disk;
     private long sinceMillis;
     private long savedSteps;
 
-    IdleTime(Environment env, Disk disk) {
-        this.disk = disk;
+    IdleTime(Environment env) {
         this.env = env;
-        savedSteps = ChecksummedFile.parse(disk.readIfAble(FILE), in -> in.upTo(Integer.MAX_VALUE))
+        savedSteps = ChecksummedFile.parse(env.storage().disk().readIfAble(FILE), in -> in.upTo(Integer.MAX_VALUE))
                 .orElse(0L);
         sinceMillis = env.nowMillis() - savedSteps * STEP_MILLIS;
     }
@@ -52,6 +50,7 @@ final class IdleTime {
     }
 
     private void save(long steps) {
+        Disk disk = env.storage().disk();
         if (steps == 0) {
             disk.delete(FILE);
         } else {

@@ -30,7 +30,6 @@ final class SpoolLoader {
     }
 
     private final Environment env;
-    private final StagingTarget target;
     private final TransferSpool spool;
     private @Nullable SnapshotInstaller installer;
     private long offset;
@@ -44,8 +43,7 @@ final class SpoolLoader {
     /** Of the snapshots of the pass that is under way. */
     private final List<ClockMap> passMaps = new ArrayList<>();
 
-    SpoolLoader(Environment env, StagingTarget target, TransferSpool spool) {
-        this.target = target;
+    SpoolLoader(Environment env, TransferSpool spool) {
         this.env = env;
         this.spool = spool;
     }
@@ -77,7 +75,7 @@ final class SpoolLoader {
     }
 
     void discard() {
-        (installer == null ? target.store().stageSnapshot() : installer).discard();
+        (installer == null ? env.store().stageSnapshot() : installer).discard();
     }
 
     private void load(SpoolEntry entry) {
@@ -95,14 +93,14 @@ final class SpoolLoader {
         MalformedException.unless(held().covers(start.base()), "a snapshot trimmed too far");
         if (installer == null) {
             MalformedException.unless(
-                    env.causalContext(target.store().applied()).covers(start.applied()),
+                    env.causalContext(env.store().applied()).covers(start.applied()),
                     "the store has lost writes since");
             // A crash may bring back a spool that had been thrown away, after which reclaiming went on.
-            if (!env.causalContext(start.applied()).covers(target.store().reclaimed())) {
+            if (!env.causalContext(start.applied()).covers(env.store().reclaimed())) {
                 throw new StaleSnapshotException("it may have values whose tombstones the store has reclaimed since");
             }
             appliedAtStart = start.applied();
-            installer = target.store().stageSnapshot(appliedAtStart);
+            installer = env.store().stageSnapshot(appliedAtStart);
         }
         passMaps.add(start.map());
         installer.begin(start.map(), floor);
@@ -131,7 +129,7 @@ final class SpoolLoader {
     private void requireNoPassBelow(ClockMap reclaimed) {
         for (ClockMap earlier : passMaps) {
             if (env.lineage().knows(earlier)
-                    && !env.causalContext(earlier.join(target.held(), env.lineage()))
+                    && !env.causalContext(earlier.join(env.newest(), env.lineage()))
                             .covers(reclaimed)) {
                 throw new StaleSnapshotException("it began before its source's tombstones were reclaimed");
             }
@@ -160,7 +158,7 @@ final class SpoolLoader {
             List<Block> fresh =
                     held.overlap(block.ranges()) == 0 ? List.of(block) : Blocks.without(List.of(block), held);
             for (Block part : fresh) {
-                part.requireReachableStamps(() -> env.countWrites(floor.join(target.held(), env.lineage())));
+                part.requireReachableStamps(() -> env.countWrites(floor.join(env.newest(), env.lineage())));
                 installer().addWrites(List.of(part));
                 floor = floor.join(ClockMap.of(part.ranges().lastTags()), env.lineage());
             }
@@ -171,7 +169,7 @@ final class SpoolLoader {
 
     private void requireNothingGained() {
         if (!joinedBelow.isEmpty()) {
-            ClockMap gained = joinedBelow.meet(env.causalContext(target.store().applied()));
+            ClockMap gained = joinedBelow.meet(env.causalContext(env.store().applied()));
             if (!env.causalContext(appliedAtStart).covers(gained)) {
                 throw new StaleSnapshotException("another peer has brought values whose tombstones will never come");
             }
@@ -179,7 +177,7 @@ final class SpoolLoader {
     }
 
     private CausalContext held() {
-        CausalContext held = env.causalContext(target.held());
+        CausalContext held = env.causalContext(env.newest());
         held.add(floor);
         return held;
     }

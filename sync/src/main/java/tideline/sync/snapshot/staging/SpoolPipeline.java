@@ -1,9 +1,7 @@
 package tideline.sync.snapshot.staging;
 
 import java.io.UncheckedIOException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -36,15 +34,10 @@ final class SpoolPipeline {
             @Nullable RuntimeException fault) {}
 
     private final Environment env;
-    private final StagingTarget target;
     private final TransferSpool spool;
     private final Consumer<DiscardReason> onFailure;
     private final List<Unwritten> unwritten = new ArrayList<>();
 
-    /** For each entry that a spool in memory holds. */
-    private final Deque<Runnable> onLoaded = new ArrayDeque<>();
-
-    private boolean isInMemory;
     private SpoolLoader loader;
     private long written;
     private Loaded loaded = Loaded.NOTHING;
@@ -56,21 +49,11 @@ final class SpoolPipeline {
     private long generation;
 
     /** @param onFailure must {@link #rewind} */
-    SpoolPipeline(Environment env, StagingTarget target, Consumer<DiscardReason> onFailure) {
-        this.target = target;
+    SpoolPipeline(Environment env, Consumer<DiscardReason> onFailure) {
         this.env = env;
         this.onFailure = onFailure;
-        spool = new TransferSpool(target.disk());
-        loader = new SpoolLoader(env, target, spool);
-    }
-
-    /** Before a transfer's first entry. */
-    void spoolInMemory(boolean inMemory) {
-        isInMemory = inMemory;
-    }
-
-    boolean isInMemory() {
-        return isInMemory;
+        spool = new TransferSpool(env.storage().disk());
+        loader = new SpoolLoader(env, spool);
     }
 
     void add(SpoolEntry entry, Runnable onWritten) {
@@ -82,7 +65,6 @@ final class SpoolPipeline {
     void rewind(long keptEntries, Consumer<TransferPosition> then) {
         generation++;
         unwritten.clear();
-        onLoaded.clear();
         written = 0;
         loaded = Loaded.NOTHING;
         rewind = new Rewind(keptEntries, then);
@@ -134,10 +116,9 @@ final class SpoolPipeline {
             List<SpoolEntry> entries = batch.stream().map(Unwritten::entry).toList();
             unwritten.clear();
             writing = true;
-            boolean inMemory = isInMemory;
-            offload(Lane.BULK, () -> done(() -> spool.append(entries, inMemory)), () -> writing = false, _ -> {
+            offload(Lane.BULK, () -> done(() -> spool.append(entries)), () -> writing = false, _ -> {
                 written += batch.size();
-                batch.stream().map(Unwritten::onWritten).forEach(inMemory ? onLoaded::add : Runnable::run);
+                batch.forEach(each -> each.onWritten().run());
             });
         }
     }
@@ -150,9 +131,6 @@ final class SpoolPipeline {
             int clocksBefore = env.lineage().size();
             offload(Lane.BULK, () -> current.loadUpTo(available), () -> loading = false, more -> {
                 loaded = more;
-                while (onLoaded.size() > written - more.entries()) {
-                    onLoaded.remove().run();
-                }
                 if (env.lineage().size() - clocksBefore >= SpoolLoader.BATCH_CLOCKS) {
                     saveLineage(() -> {});
                 }
@@ -168,7 +146,7 @@ final class SpoolPipeline {
 
     private void startRewind(Rewind wanted) {
         SpoolLoader old = loader;
-        loader = new SpoolLoader(env, target, spool);
+        loader = new SpoolLoader(env, spool);
         writing = true;
         offload(Lane.BULK, () -> cut(old, wanted.keptEntries()), () -> writing = false, position -> {
             rewind = null;

@@ -1,17 +1,17 @@
 package tideline.sync.snapshot.staging;
 
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.sync.host.Environment;
-import tideline.sync.host.Scopes;
 import tideline.sync.model.DiscardReason;
 import tideline.sync.model.ReplicaEvent;
 import tideline.sync.wire.TransferProgress;
 
 /**
- * The one transfer that a store may have on its way in, which is often none. It can all be fetched again, so it counts
+ * The one transfer that a replica may have on its way in, which is often none. It can all be fetched again, so it counts
  * as no copy of any write, and is thrown away whenever it is in doubt or in the way. On the loop.
  */
 public final class StagedTransfer {
@@ -21,7 +21,6 @@ public final class StagedTransfer {
     private static final long IDLE_MILLIS = 60_000;
 
     private final Environment env;
-    private final StagingTarget target;
     private final SpoolPipeline pipeline;
     private final DiskShortfall shortfall;
     private final IdleTime idleTime;
@@ -36,15 +35,14 @@ public final class StagedTransfer {
     private @Nullable DiscardReason failure;
 
     /** Takes up whatever an earlier process had staged. */
-    public StagedTransfer(Environment env, StagingTarget target) {
-        this.target = target;
+    public StagedTransfer(Environment env) {
         this.env = env;
-        pipeline = new SpoolPipeline(env, target, this::fail);
+        pipeline = new SpoolPipeline(env, this::fail);
         shortfall = new DiskShortfall(env);
         position = new TransferPosition(env.lineage());
-        idleTime = new IdleTime(env, target.disk());
-        List<String> files = target.disk().list();
-        files.stream().filter(TransferSpool::isLeftover).forEach(target.disk()::delete);
+        idleTime = new IdleTime(env);
+        List<String> files = env.storage().disk().list();
+        files.stream().filter(TransferSpool::isLeftover).forEach(env.storage().disk()::delete);
         if (files.contains(TransferSpool.FILE)) {
             keepFirst(Long.MAX_VALUE);
         } else {
@@ -57,10 +55,7 @@ public final class StagedTransfer {
     public void add(SpoolEntry entry, Runnable onWritten) {
         idleTime.reset();
         failure = null;
-        if (isEmpty()) {
-            begunMillis = env.nowMillis();
-            pipeline.spoolInMemory(shortfall.isCramped());
-        }
+        begunMillis = isEmpty() ? env.nowMillis() : begunMillis;
         shunsTail &= !(entry instanceof SpoolEntry.Start);
         position.advance(entry);
         pipeline.add(entry, onWritten);
@@ -77,10 +72,6 @@ public final class StagedTransfer {
         }
     }
 
-    public StagingTarget target() {
-        return target;
-    }
-
     public boolean isEmpty() {
         return position.entries() == 0;
     }
@@ -95,18 +86,13 @@ public final class StagedTransfer {
         return pipeline.isWriting();
     }
 
-    /** Whether no lane is at work on it. */
-    public boolean isIdle() {
-        return pipeline.isDrained();
-    }
-
-    /** What a source must know to go on with it. A tail has every key's writes, so a scoped replica takes a second pass. */
+    /** What a source must know to go on with it. */
     public TransferProgress progress() {
         return new TransferProgress(
                 pipeline.floor(),
                 position.ceiling(),
                 position.nextKey(),
-                position.hasEndedAPass() && !position.isInPass() && !shunsTail && !Scopes.isScoped(env));
+                position.hasEndedAPass() && !position.isInPass() && !shunsTail);
     }
 
     /** Of the snapshot that is unfinished, which its own source can resume by the number of a chunk; or 0. */
@@ -139,7 +125,9 @@ public final class StagedTransfer {
             // Each piece must then say what its own map stands for. Any train may have sent a depot the ones before.
             return ClockMap.EMPTY;
         }
-        return position.ceiling().where(head -> env.lineage().knows(head.clock()));
+        return ClockMap.of(position.ceiling().heads().stream()
+                .filter(head -> env.lineage().knows(head.clock()))
+                .toList());
     }
 
     public boolean isCompacted() {
@@ -165,7 +153,7 @@ public final class StagedTransfer {
         if (isEmpty() || position.isInPass()) {
             return false;
         }
-        CausalContext held = env.causalContext(target.held());
+        CausalContext held = env.causalContext(env.newest());
         held.add(pipeline.floor());
         return held.covers(position.ceiling());
     }
@@ -174,11 +162,10 @@ public final class StagedTransfer {
         return isSettled() && hasReachedCeiling();
     }
 
-    /** Whether the replica has come by all its writes in some other way. Its map says nothing of ranges that it is adding. */
+    /** Whether the replica has come by all its writes in some other way. */
     public boolean isOvertaken() {
         return !isEmpty()
-                && !target.store().scope().isWidening()
-                && env.causalContext(target.held()).covers(position.ceiling().union(map()));
+                && env.causalContext(env.newest()).covers(position.ceiling().union(map()));
     }
 
     public void saveIdleTime() {
@@ -194,11 +181,6 @@ public final class StagedTransfer {
     /** Whether one did not fit on the disk of late, and another would not either. */
     public boolean lacksRoom() {
         return shortfall.persists();
-    }
-
-    /** Whether the last did not fit, though its chunks took no room. */
-    public boolean cannotFit() {
-        return failure == DiscardReason.DISK_FULL && pipeline.isInMemory();
     }
 
     /** Whether it should have the room that derived data takes: one did not fit, and the next is due or is arriving. */
@@ -247,19 +229,21 @@ public final class StagedTransfer {
     }
 
     private void keepFirst(long entries) {
+        pipeline.rewind(entries, beginRewind());
+    }
+
+    /** Returns what ends it. */
+    private Consumer<TransferPosition> beginRewind() {
         position = new TransferPosition(env.lineage());
         rewinding = true;
-        pipeline.rewind(entries, kept -> {
+        return kept -> {
             position = kept;
             rewinding = false;
-        });
+        };
     }
 
     private void fail(DiscardReason cause) {
-        if (cause == DiscardReason.DISK_FULL
-                && !pipeline.isInMemory()
-                && position.entriesBeforeTail() > 0
-                && !hasReachedCeiling()) {
+        if (cause == DiscardReason.DISK_FULL && position.entriesBeforeTail() > 0 && !hasReachedCeiling()) {
             shunsTail = true;
             keepFirst(position.entriesBeforeTail());
             return;

@@ -1,8 +1,7 @@
 package tideline.sync.snapshot.staging;
 
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.ByteReader;
@@ -16,9 +15,6 @@ import tideline.sync.wire.Message;
  * The file of a transfer's entries, one to a frame. Any prefix of it is a transfer that was
  * interrupted sooner, so nothing waits for it to be synced, and a torn or damaged entry just ends it.
  *
- * <p>A disk may have no room for a snapshot twice. The entries are then only queued in memory until they are read, and the
- * transfer outlasts a cut link but not a restart.
- *
  * <p>Blocks on the disk. One thread may append while another reads what was appended before.
  */
 final class TransferSpool {
@@ -28,7 +24,6 @@ final class TransferSpool {
     record Found(SpoolEntry entry, long next) {}
 
     private final Disk disk;
-    private final List<SpoolEntry> queued = Collections.synchronizedList(new ArrayList<>());
     private @Nullable FramedFile file;
 
     TransferSpool(Disk disk) {
@@ -40,11 +35,7 @@ final class TransferSpool {
         return name.startsWith("incoming-parked") || name.equals("incoming-caller");
     }
 
-    void append(List<SpoolEntry> entries, boolean inMemory) {
-        if (inMemory) {
-            queued.addAll(entries);
-            return;
-        }
+    void append(List<SpoolEntry> entries) {
         FramedFile open = open();
         for (SpoolEntry entry : entries) {
             ByteWriter body = new ByteWriter();
@@ -56,16 +47,12 @@ final class TransferSpool {
 
     /** @throws MalformedException if there is no sound entry there */
     Found read(long offset) {
-        if (file == null) {
-            return new Found(queued.removeFirst(), offset);
-        }
-        byte[] frame = file.read(offset, Message.MAX_FRAME_BYTES);
+        byte[] frame = Objects.requireNonNull(file).read(offset, Message.MAX_FRAME_BYTES);
         return new Found(SpoolEntry.readFrom(new ByteReader(frame)), FramedFile.offsetAfter(offset, frame));
     }
 
     /** Cuts it after so many entries, or sooner if there are fewer that are sound, and shows each one that is kept. */
     void keepFirst(long count, Consumer<SpoolEntry> kept) {
-        queued.clear();
         long end = 0;
         FramedFile open = open();
         for (long left = count; left > 0 && tryRead(end) instanceof Found found; left--) {
@@ -76,7 +63,6 @@ final class TransferSpool {
     }
 
     void delete() {
-        queued.clear();
         close();
         disk.delete(FILE);
     }

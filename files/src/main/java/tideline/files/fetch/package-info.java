@@ -1,2 +1,0 @@
-/** Finding a file's holder, and fetching its chunks. */
-package tideline.files.fetch;

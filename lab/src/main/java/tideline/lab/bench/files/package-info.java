@@ -1,2 +1,0 @@
-/** The benchmark of files. */
-package tideline.lab.bench.files;

@@ -1,0 +1,2 @@
+/** The same catch-up on Tarantool, for comparison. */
+package tideline.lab.bench.tarantool;

@@ -1,2 +1,0 @@
-/** The calls that upload and read files. */
-package tideline.server.api.files;

@@ -1,2 +1,0 @@
-/** The calls on users and their tokens. */
-package tideline.server.api.users;

@@ -1,2 +1,0 @@
-/** Lets another module use a replica's links. */
-package tideline.sync.extension;

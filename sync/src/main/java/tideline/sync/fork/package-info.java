@@ -1,2 +1,0 @@
-/** Finds replicas that hold different writes under the same tags, and makes their records alike. */
-package tideline.sync.fork;
