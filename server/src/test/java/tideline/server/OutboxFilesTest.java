@@ -1,9 +1,13 @@
 package tideline.server;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -13,10 +17,16 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tideline.log.outbox.Outbox;
+import tideline.log.outbox.OutboxUnreadableException;
 import tideline.log.outbox.Parcel;
+import tideline.server.backup.BackupHeader;
 import tideline.server.backup.BackupReader;
+import tideline.server.backup.BackupSource;
+import tideline.server.backup.BackupWriter;
 import tideline.server.offline.Restore;
 import tideline.server.offline.Verification;
+import tideline.store.api.Store;
+import tideline.sync.host.Storage;
 
 class OutboxFilesTest {
     @TempDir
@@ -42,6 +52,56 @@ class OutboxFilesTest {
             assertEquals(
                     depot.storage().log().extent().newest(),
                     depot.storage().outbox().shown());
+        }
+    }
+
+    @Test
+    void aBackupHasTheParcelOfAWriteThatIsSavedWhileItsSnapshotOpens() throws Exception {
+        var backup = new ByteArrayOutputStream();
+        List<Parcel> parcels;
+        try (var train = TestServer.train(dir.resolve("first"), "train-1", "127.0.0.1:1")) {
+            Storage storage = train.storage();
+            InvocationHandler writingFirst = (_, method, arguments) -> {
+                write(train);
+                return method.invoke(storage.store(), arguments);
+            };
+            var busy = (Store)
+                    Proxy.newProxyInstance(Store.class.getClassLoader(), new Class<?>[] {Store.class}, writingFirst);
+            try (var source = BackupSource.open(busy, storage.outbox())) {
+                BackupWriter.write(
+                        new BackupHeader(
+                                "train-1", 0, new byte[0], source.snapshot().map(), true),
+                        source,
+                        backup);
+            }
+            parcels = parcelsIn(storage.outbox());
+        }
+        assertEquals(3, parcels.size());
+
+        Restore.run(
+                new BackupReader(new ByteArrayInputStream(backup.toByteArray()), _ -> {}),
+                dir.resolve("train-1"),
+                "train-1");
+
+        try (var train = TestServer.train(dir, "train-1", "127.0.0.1:1")) {
+            assertEquals(parcels, parcelsIn(train.storage().outbox()));
+        }
+    }
+
+    @Test
+    void aBackupFailsRatherThanLeaveOutAParcelThatItCannotRead() throws Exception {
+        try (var train = TestServer.train(dir, "train-1", "127.0.0.1:1")) {
+            write(train);
+            spoil("000000000001.a");
+            spoil("000000000001.b");
+            try (var source =
+                    BackupSource.open(train.storage().store(), train.storage().outbox())) {
+                var header = new BackupHeader(
+                        "train-1", 0, new byte[0], source.snapshot().map(), true);
+                assertThrows(
+                        OutboxUnreadableException.class,
+                        () -> BackupWriter.write(header, source, new ByteArrayOutputStream()));
+            }
         }
     }
 

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import tideline.base.disk.Disk;
@@ -190,8 +191,24 @@ public final class Outbox implements AutoCloseable {
      * always gets further unless it is at the end. It steps over a parcel that has become unreadable in both copies.
      */
     public Read read(long position, int maxBytes) {
+        return read(position, end(), maxBytes, _ -> {});
+    }
+
+    /**
+     * As {@link #read}, for a reader that must miss no parcel before a position.
+     *
+     * @throws OutboxUnreadableException if neither copy gives a parcel that is still here
+     */
+    public Read readEvery(long position, long end, int maxBytes) {
+        return read(position, end, maxBytes, unreadable -> {
+            if (holds(unreadable)) {
+                throw new OutboxUnreadableException(MirroredFile.nameOf(Position.segment(unreadable)));
+            }
+        });
+    }
+
+    private Read read(long position, long end, int maxBytes, LongConsumer onUnreadable) {
         List<Entry> entries = new ArrayList<>();
-        long end = end();
         long at = segments.nextParcel(position);
         try (var reader = new ParcelReader(disk, journal::suspect)) {
             for (long bytes = 0;
@@ -206,6 +223,8 @@ public final class Outbox implements AutoCloseable {
                             shares ? parcel.withNeeds(entries.getLast().parcel.needs()) : parcel));
                     bytes += Blocks.sizeBytes(parcel.blocks())
                             + (shares ? 0 : 2L * Long.BYTES * parcel.needs().size());
+                } else {
+                    onUnreadable.accept(at);
                 }
             }
         }

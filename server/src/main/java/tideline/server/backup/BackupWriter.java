@@ -9,7 +9,6 @@ import tideline.base.bytes.ByteWriter;
 import tideline.clock.ClockMap;
 import tideline.log.outbox.Outbox;
 import tideline.store.api.SnapshotChunk;
-import tideline.store.api.SnapshotReader;
 
 /**
  * A backup is a full snapshot, the same that an empty replica would be sent, so it does not depend on how the store
@@ -29,32 +28,27 @@ public final class BackupWriter {
         this.out = out;
     }
 
-    /** @param outboxEnd parcels from this position on are left out */
-    public static void write(
-            BackupHeader header, SnapshotReader snapshot, Outbox outbox, long outboxEnd, OutputStream out)
-            throws IOException {
+    public static void write(BackupHeader header, BackupSource source, OutputStream out) throws IOException {
         var writer = new BackupWriter(out);
         out.write(MAGIC);
         writer.part(header.toBytes());
-        while (snapshot.nextChunk() instanceof SnapshotChunk(var chunk, var _)) {
+        while (source.snapshot().nextChunk() instanceof SnapshotChunk(var chunk, var _)) {
             writer.part(chunk);
         }
         writer.part(new byte[0]);
-        writer.parcels(outbox, outboxEnd, header.map());
+        writer.parcels(source.outbox(), source.outboxEnd(), header.map());
         writer.part(new byte[0]);
     }
 
     private void parcels(Outbox outbox, long end, ClockMap firstBase) throws IOException {
         ClockMap base = firstBase;
         for (long position = 0; position < end; ) {
-            Outbox.Read read = outbox.read(position, READ_BYTES);
+            Outbox.Read read = outbox.readEvery(position, end, READ_BYTES);
             for (Outbox.Entry entry : read.entries()) {
-                if (entry.position() < end) {
-                    var bytes = new ByteWriter();
-                    entry.parcel().writeTo(bytes, base);
-                    part(bytes.toBytes());
-                    base = entry.parcel().needs();
-                }
+                var bytes = new ByteWriter();
+                entry.parcel().writeTo(bytes, base);
+                part(bytes.toBytes());
+                base = entry.parcel().needs();
             }
             position = read.next();
         }

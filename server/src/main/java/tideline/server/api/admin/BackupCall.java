@@ -8,9 +8,9 @@ import tideline.clock.ClockMap;
 import tideline.server.api.call.BlockingReplica;
 import tideline.server.api.call.Call;
 import tideline.server.backup.BackupHeader;
+import tideline.server.backup.BackupSource;
 import tideline.server.backup.BackupWriter;
 import tideline.server.http.Response;
-import tideline.store.api.SnapshotReader;
 import tideline.sync.host.Storage;
 import tideline.sync.metadata.ReplicaMetadata;
 
@@ -31,17 +31,11 @@ public final class BackupCall {
         Storage storage = replica.storage();
         byte[] metadata = requireNonNullElse(storage.disk().readAll(ReplicaMetadata.FILE), new byte[0]);
         return Response.of(200, "application/octet-stream", out -> {
-            // Before the snapshot, so that no parcel is of a later instant.
-            long outboxEnd = storage.outbox().end();
-            ClockMap inParcels = storage.outbox().lastTags();
-            try (SnapshotReader snapshot = storage.store().readSnapshot(ClockMap.EMPTY)) {
-                replica.noteBackedUp(snapshot.map().union(inParcels));
+            try (var source = BackupSource.open(storage.store(), storage.outbox())) {
+                replica.noteBackedUp(source.writes());
+                ClockMap map = source.snapshot().map();
                 BackupWriter.write(
-                        new BackupHeader(name, System.currentTimeMillis(), metadata, snapshot.map(), true),
-                        snapshot,
-                        storage.outbox(),
-                        outboxEnd,
-                        out);
+                        new BackupHeader(name, System.currentTimeMillis(), metadata, map, true), source, out);
             }
         });
     }
