@@ -5,6 +5,8 @@ import static java.util.stream.Collectors.toMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.Clock;
 import tideline.clock.ClockMap;
@@ -64,10 +66,7 @@ final class WriteCheck {
      */
     ClockMap unsignedInSnapshot(ClockMap claimed, @Nullable String author) {
         ClockMap lacking = claimed.where(head -> !env.logged().covers(head));
-        ClockMap byDepots = signed.byDepots();
-        if (lacking.heads().stream()
-                .noneMatch(
-                        head -> byDepots.headTick(head.clock()) > env.logged().tickOf(head.clock()))) {
+        if (!bringsWriteSignedByDepot(lacking)) {
             return claimed;
         }
         ClockMap unsigned = lacking.notPlainlyIn(signed.byAnybody())
@@ -75,5 +74,24 @@ final class WriteCheck {
         return author == null || unsigned.size() > ConcurrentClocks.MOST_FROM_A_TRAIN
                 ? unsigned
                 : unsigned.where(head -> !ownClocks.isOwn(author, head.clock(), null));
+    }
+
+    /**
+     * If a writer has restarted, its signed write is under an ancestor of the head. Only the snapshot itself defines the
+     * ancestors, so any clock of the same writer may be one. A forged map may have any number of heads, so few are compared.
+     */
+    private boolean bringsWriteSignedByDepot(ClockMap lacking) {
+        List<Tag> missing =
+                signed.byDepots().where(tag -> !env.logged().covers(tag)).heads();
+        return missing.stream().anyMatch(tag -> lacking.headTick(tag.clock()) > 0)
+                || lacking.heads().stream()
+                        .limit(ConcurrentClocks.MOST_FROM_A_TRAIN)
+                        .anyMatch(head -> missing.stream().anyMatch(tag -> mayShareWriter(head.clock(), tag.clock())));
+    }
+
+    private boolean mayShareWriter(long one, long other) {
+        return Stream.of(train, env.lineage().writerOf(one), env.lineage().writerOf(other))
+                .filter(Objects::nonNull)
+                .allMatch(writer -> ownClocks.isOwn(writer, one, null) == ownClocks.isOwn(writer, other, null));
     }
 }

@@ -154,6 +154,31 @@ class SignedRelayTest extends Script {
         refillTheOnlyDepot(true);
     }
 
+    @RepeatedTest(SEEDS)
+    void aRestoredDepotTakesASnapshotWhoseSignedWritesAreAllUnderAnEarlierClock() {
+        fleet.issueCertificates();
+        near = fleet.addDepot("depot-1");
+        train = fleet.addTrain("train-1", "depot-1");
+        fleet.converge();
+        save(near, 3);
+        fleet.converge();
+        DiskImage backup = near.backUp();
+        save(train, 20);
+        fleet.converge();
+        fleet.runFor(BEYOND_RETENTION);
+        runUntilOutboxIsEmpty(train);
+        Runnable back = fleet.network().isolate(train);
+        writeUnderSeveralClocks(train);
+
+        near.restore(backup);
+        near.start();
+        back.run();
+        fleet.runFor(ofSeconds(60));
+
+        assertEquals(train.held(), near.held());
+        assertEquals(1, snapshotsInstalled());
+    }
+
     private void refillTheOnlyDepot(boolean isLogCut) {
         fleet.issueCertificates();
         near = fleet.addDepot("depot-1");
