@@ -28,6 +28,7 @@ import tideline.store.api.StoreDamagedException;
 import tideline.store.rocks.SuspectTables;
 import tideline.store.snapshot.prepared.PreparationPolicy;
 import tideline.sync.Replica;
+import tideline.sync.commit.ReceiptFile;
 import tideline.sync.host.DiskRoom;
 import tideline.sync.host.Host;
 import tideline.sync.host.Storage;
@@ -58,6 +59,7 @@ record StoredReplica(Replica replica, Storage storage, RocksStore store, Lineage
     /** Makes a log that was copied into place start as restoring. */
     private static void doubt(Disk log) {
         LOG.warn("this folder was copied into place and may be old, so it must catch up before it answers");
+        DiskRoom.suffices(() -> ReceiptFile.setAside(log));
         if (Memo.load(log) instanceof ReplicaMetadata metadata
                 && !DiskRoom.suffices(() -> metadata.forNewLog().save(log))) {
             // It holds no writes, and a replica that lacks it is restoring too.
@@ -109,7 +111,7 @@ record StoredReplica(Replica replica, Storage storage, RocksStore store, Lineage
         var disk = new FileDisk(folder.log());
         Quarantine quarantine = folder.quarantine();
         boolean isLogNew = !Log.exists(disk);
-        quarantine.bequeath(disk);
+        quarantine.bequeath(folder.log());
         try (var opened = new ResourceStack()) {
             Log log = opened.add(
                     Log.open(disk, lineage, LogLimits.of(config.logRetention().toMillis(), config.logMaxBytes())));

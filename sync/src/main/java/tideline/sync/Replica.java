@@ -27,6 +27,7 @@ import tideline.sync.commit.InvariantChecker;
 import tideline.sync.commit.LostWrites;
 import tideline.sync.commit.OutboxUpkeep;
 import tideline.sync.commit.OutboxWriter;
+import tideline.sync.commit.ReceiptFile;
 import tideline.sync.commit.TrackedMap;
 import tideline.sync.commit.VisibleMap;
 import tideline.sync.commit.Waiters;
@@ -272,10 +273,15 @@ public final class Replica {
         write(edits, null, done);
     }
 
-    /** @param key what the tags are to be kept under in the {@link tideline.sync.commit.ReceiptFile}, if anything */
+    /** @param key what the tags are to be kept under in the {@link ReceiptFile}, if anything */
     public void write(List<Edit> edits, @Nullable String key, Consumer<WriteOutcome> done) {
         env.loop().requireCurrent();
         committer.write(edits, key, done);
+    }
+
+    /** From any thread. */
+    public ReceiptFile receipts() {
+        return committer.receipts();
     }
 
     /** From any thread, before any salvaged edit is written. */

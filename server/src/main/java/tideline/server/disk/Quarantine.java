@@ -129,7 +129,8 @@ public final class Quarantine {
     }
 
     /** Hands a log that has not begun what its predecessor knew of the fleet, of the lineage and of requests' keys. */
-    public void bequeath(Disk log) {
+    public void bequeath(Path logFolder) throws IOException {
+        Disk log = new FileDisk(logFolder);
         List<Disk> predecessors = logDisks();
         if (predecessors.isEmpty() || Log.exists(log)) {
             return;
@@ -138,7 +139,14 @@ public final class Quarantine {
             metadata.afterDamage().save(log);
         }
         new SalvagedLog(predecessors.getLast()).passLineageTo(log);
-        ReceiptFile.copy(predecessors.getLast(), log);
+        // They are moved, since a copy would lack whatever the disk refuses just now.
+        ReceiptFile.setAside(predecessors.getLast());
+        for (Path file : FileTrees.children(setAside("log").getLast())) {
+            if (ReceiptFile.holdsReceipts(file.getFileName().toString())) {
+                Files.move(file, logFolder.resolve(file.getFileName()), StandardCopyOption.ATOMIC_MOVE);
+            }
+        }
+        log.syncFolder();
     }
 
     /** Deletes everything, unless a log here still has writes that this disk or every other lacks. Returns whether it is empty. */

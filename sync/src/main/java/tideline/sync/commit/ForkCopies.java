@@ -82,7 +82,7 @@ public final class ForkCopies {
     /** Reads the next few originals, unless the last have yet to be logged. False if there are no more that the log can give. */
     boolean readOn() {
         if (batch == null) {
-            List<Write> own = left.isEmpty() ? List.of() : left.readFirst(env, MOST_WRITES, MOST_BYTES);
+            List<Write> own = left.isEmpty() ? List.of() : left.readFirst(env.storage(), MOST_WRITES, MOST_BYTES);
             left = left.after(
                     own.isEmpty() ? left.lastTick() : own.getLast().tag().tick());
             batch = !own.isEmpty()

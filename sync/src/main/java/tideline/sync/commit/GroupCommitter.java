@@ -97,6 +97,10 @@ public final class GroupCommitter {
         commitNext();
     }
 
+    public ReceiptFile receipts() {
+        return logWriter.receipts();
+    }
+
     public void noteCopiesIn(CopyNotes notes) {
         logWriter.noteCopiesIn(notes);
     }

@@ -87,10 +87,14 @@ final class LogWriter {
 
         this.env = env;
         this.running = env.runningClock();
-        this.receipts = new ReceiptFile(env.storage().disk());
+        this.receipts = ReceiptFile.open(env.storage());
         this.removalClock = new SideClock(env);
         this.blindWriter = new BlindWriter(env, outbox, lost, receipts);
         this.logged = env.causalContext(env.newest());
+    }
+
+    ReceiptFile receipts() {
+        return receipts;
     }
 
     /** From the loop. */

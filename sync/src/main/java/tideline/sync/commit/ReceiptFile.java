@@ -1,31 +1,40 @@
 package tideline.sync.commit;
 
+import static tideline.sync.commit.ReceiptFrames.framed;
+
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collection;
-import java.util.LinkedHashSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
-import tideline.base.bytes.ByteReader;
-import tideline.base.bytes.ByteWriter;
 import tideline.base.disk.Disk;
 import tideline.base.disk.FramedFile;
-import tideline.base.disk.ReadRefusedException;
-import tideline.sync.host.DiskRoom;
+import tideline.clock.CausalContext;
+import tideline.clock.Tag;
+import tideline.log.outbox.Outbox;
+import tideline.sync.commit.ReceiptFrames.Frame;
+import tideline.sync.commit.ReceiptFrames.Refusal;
+import tideline.sync.host.Storage;
 
 /**
  * The tags that the latest requests with a key were given, so that a copy which comes after a crash is not saved again.
  *
  * <p>A receipt is durable before its writes are logged. So it only counts if its tags are held: a crash ends the clock,
- * and a commit that fails without one has its receipts cut off before its ticks are used again. On the commit lane.
+ * and a commit that fails without one has its receipts cut off before its ticks are used again. It is written
+ * on the commit lane, and read on any thread.
  *
  * <p>A power cut may destroy the whole sector that is being appended to. So the frames that reach into the last sector
  * are also in one of two <em>tail</em> files. Commits take those in turns, and can thus sync theirs together with the
  * receipts: the other has all that the two of them endanger.
+ *
+ * <p>A file that the disk will not wholly read is never rewritten, since the error may pass. It is <em>set aside</em>
+ * under a name that gives its turn and how many of its bytes count, and is read with the others until a whole file of
+ * later receipts has filled. The receipts that were made beside another log are set aside too.
  *
  * <pre>frame, for each commit: list of (key | clock (8) | list of runs of ticks)</pre>
  */
@@ -34,18 +43,17 @@ public final class ReceiptFile {
     private static final String OLDER = "receipts-older";
     private static final List<String> TAILS = List.of("receipts-tail-0", "receipts-tail-1");
 
+    private static final List<String> CURRENT =
+            Stream.concat(Stream.of(NEWER), TAILS.stream()).toList();
+    private static final String ASIDE = "receipts-aside-";
+    private static final Pattern ASIDE_NAME = Pattern.compile(ASIDE + "([0-9]{1,9})-([0-9]{1,18})");
+
     /** Over 10,000 requests. */
     private static final int FULL_BYTES = 768 << 10;
 
-    private record Frame(byte[] bytes) {
-        @Override
-        public boolean equals(Object other) {
-            return other instanceof Frame frame && Arrays.equals(bytes, frame.bytes);
-        }
-
-        @Override
-        public int hashCode() {
-            return Arrays.hashCode(bytes);
+    private record Aside(int turn, long end) {
+        String name() {
+            return ASIDE + turn + "-" + end;
         }
     }
 
@@ -60,6 +68,8 @@ public final class ReceiptFile {
     private static final End UNREAD = new End(-1, List.of(), 0);
 
     private final Disk disk;
+    private final Predicate<Tag> wasSaved;
+    private volatile List<Refusal> unread = List.of();
 
     /** Of the receipts whose writes were logged. */
     private End kept = UNREAD;
@@ -68,28 +78,76 @@ public final class ReceiptFile {
     private boolean hasUnkept;
     private boolean isRenewed;
 
-    ReceiptFile(Disk disk) {
+    /** @param wasSaved false for a write that an earlier run on this log surely did not save */
+    public ReceiptFile(Disk disk, Predicate<Tag> wasSaved) {
         this.disk = disk;
+        this.wasSaved = wasSaved;
     }
 
-    /** Oldest first, as far as they can be read. Before any write is taken. */
+    static ReceiptFile open(Storage storage) {
+        Outbox outbox = storage.outbox();
+        var held = new CausalContext(storage.lineage(), storage.log().extent().newest());
+        held.add(outbox.lastTags());
+        // A blind write is saved in the outbox alone.
+        boolean mayLackWrites = outbox.isNew() || !outbox.losses().isEmpty();
+        return new ReceiptFile(storage.disk(), tag -> mayLackWrites || held.covers(tag));
+    }
+
+    /** Oldest first, as far as they can be read, and whether or not their writes were saved. While nothing is written. */
     public static void read(Disk disk, Consumer<Receipt> each) {
-        for (Frame frame : allFrames(disk)) {
-            new ByteReader(frame.bytes()).list(Receipt::readFrom).forEach(each);
+        ReceiptFrames found = readEarlier(disk);
+        CURRENT.forEach(found::read);
+        found.receipts().forEach(each);
+    }
+
+    public static boolean holdsReceipts(String fileName) {
+        return fileName.startsWith(NEWER);
+    }
+
+    /** For a folder whose log may lack writes that were saved, and that may well come back. Before any write is taken. */
+    public static void setAside(Disk disk) {
+        CURRENT.forEach(name -> setAside(disk, name, Integer.MAX_VALUE));
+    }
+
+    /** For a new folder. */
+    public static void restore(Disk disk, List<Receipt> receipts) {
+        if (!receipts.isEmpty()) {
+            List<Frame> frames =
+                    receipts.stream().map(receipt -> Frame.of(List.of(receipt))).toList();
+            disk.replace(new Aside(0, Integer.MAX_VALUE).name(), framed(frames));
         }
     }
 
-    /** For a log that takes the place of a damaged one, whose writes may well come back. */
-    public static void copy(Disk from, Disk to) {
-        for (String name : allFiles()) {
-            if (readAroundRefusals(from, name) instanceof byte[] contents) {
-                DiskRoom.suffices(() -> to.replace(name, contents));
-            }
-        }
+    /** Oldest first, without any whose ticks may yet be given to other writes. */
+    public synchronized List<Receipt> readKept() {
+        ReceiptFrames earlier = readEarlier(disk);
+        ReceiptFrames current = readCurrent();
+        unread = Stream.concat(earlier.refusals().stream(), current.refusals().stream())
+                .toList();
+        earlier.frames().addAll(current.frames());
+        return earlier.receipts();
+    }
+
+    /** The receipts of writes that were saved before this call, oldest first. */
+    public synchronized List<Receipt> readThoseOf(CausalContext saved) {
+        List<Receipt> receipts = new ArrayList<>();
+        read(disk, receipts::add);
+        receipts.removeIf(receipt -> !saved.covers(receipt.lastTag()));
+        return receipts;
+    }
+
+    /** Whether the disk refused anything to the last {@link #readKept}. */
+    public boolean hasUnread() {
+        return !unread.isEmpty();
+    }
+
+    /** Whether any of those refusals is over. This holds up no commit, however long the disk takes. */
+    public boolean canReadMore() {
+        return !unread.stream().allMatch(refusal -> refusal.lasts(disk));
     }
 
     /** Before each commit that has local writes, whether or not it has receipts. */
-    void write(List<Receipt> receipts) {
+    synchronized void write(List<Receipt> receipts) {
         if (receipts.isEmpty() && !hasUnkept) {
             return;
         }
@@ -103,7 +161,7 @@ public final class ReceiptFile {
     }
 
     /** The writes of the receipts that were last written have been logged. */
-    void keep() {
+    synchronized void keep() {
         kept = hasUnkept ? written : kept;
         hasUnkept = false;
     }
@@ -115,13 +173,11 @@ public final class ReceiptFile {
         if (kept.offset() >= FULL_BYTES && !hasUnkept) {
             disk.rename(NEWER, OLDER);
             kept = new End(0, List.of(), kept.tailFile());
+            asides(disk).forEach(aside -> disk.delete(aside.name()));
             disk.syncFolder();
         }
         hasUnkept = true;
-        List<Frame> added = receipts.isEmpty()
-                ? List.of()
-                : List.of(new Frame(
-                        new ByteWriter().list(receipts, Receipt::writeTo).toBytes()));
+        List<Frame> added = receipts.isEmpty() ? List.of() : List.of(Frame.of(receipts));
         byte[] bytes = framed(added);
         written = endAt(
                 kept.offset() + bytes.length,
@@ -143,21 +199,37 @@ public final class ReceiptFile {
      * sectors or unsynced changes, and a tail file may have the only copy of a frame.
      */
     private void renew() {
-        SequencedSet<Frame> frames;
-        if (kept.equals(UNREAD)) {
-            frames = allFrames(disk);
-            framesOf(disk, OLDER, Long.MAX_VALUE).forEach(frames::remove);
-        } else {
-            frames = new LinkedHashSet<>(framesOf(disk, NEWER, kept.offset()));
-            frames.addAll(kept.tail());
+        ReceiptFrames current = readCurrent();
+        if (!current.isWhole() && kept.equals(UNREAD)) {
+            setAside(disk);
+        } else if (!current.isWhole()) {
+            setAside(disk, NEWER, kept.offset());
         }
+        List<Frame> frames = current.isWhole() ? List.copyOf(current.frames()) : kept.tail();
         byte[] contents = framed(frames);
         disk.replace(NEWER, contents);
-        kept = endAt(contents.length, List.copyOf(frames), 0);
+        kept = endAt(contents.length, frames, 0);
         for (String name : TAILS) {
             disk.replace(name, framed(kept.tail()));
         }
         isRenewed = true;
+    }
+
+    private ReceiptFrames readCurrent() {
+        var found = new ReceiptFrames(disk);
+        if (!kept.equals(UNREAD)) {
+            found.read(NEWER, kept.offset()).frames().addAll(kept.tail());
+            return found;
+        }
+        CURRENT.forEach(found::read);
+        SequencedSet<Frame> frames = found.frames();
+        frames.removeAll(new ReceiptFrames(disk).read(OLDER).frames());
+        // The last run may have ended between a frame and its writes. No peer can have those, so they never come back.
+        if (!frames.isEmpty()
+                && frames.getLast().receipts().stream().map(Receipt::lastTag).noneMatch(wasSaved)) {
+            frames.removeLast();
+        }
+        return found;
     }
 
     /** @param frames some that end there, and at least those of the last sector */
@@ -176,58 +248,28 @@ public final class ReceiptFile {
         }
     }
 
-    private static byte[] framed(Collection<Frame> frames) {
-        ByteWriter out = new ByteWriter();
-        frames.forEach(frame -> out.raw(FramedFile.headerOf(frame.bytes())).raw(frame.bytes()));
-        return out.toBytes();
+    private static ReceiptFrames readEarlier(Disk disk) {
+        ReceiptFrames found = new ReceiptFrames(disk).read(OLDER);
+        asides(disk).forEach(aside -> found.read(aside.name(), aside.end()));
+        return found;
     }
 
-    private static List<String> allFiles() {
-        return Stream.concat(Stream.of(OLDER, NEWER), TAILS.stream()).toList();
-    }
-
-    /** Each counts where it is first found, so that the copy of a void receipt cannot follow a later one with its key. */
-    private static SequencedSet<Frame> allFrames(Disk disk) {
-        SequencedSet<Frame> frames = new LinkedHashSet<>();
-        allFiles().forEach(name -> frames.addAll(framesOf(disk, name, Long.MAX_VALUE)));
-        return frames;
-    }
-
-    /** Damage costs only the frames that it hit. */
-    private static List<Frame> framesOf(Disk disk, String name, long end) {
-        List<Frame> frames = new ArrayList<>();
-        if (readAroundRefusals(disk, name) instanceof byte[] contents) {
-            for (int at = 0; at < Math.min(end, contents.length); at++) {
-                if (FramedFile.frameAt(contents, at) instanceof byte[] frame) {
-                    frames.add(new Frame(frame));
-                    at = (int) FramedFile.offsetAfter(at, frame) - 1;
-                }
-            }
+    private static void setAside(Disk disk, String name, long end) {
+        if (disk.list().contains(name)) {
+            List<Aside> earlier = asides(disk);
+            disk.rename(
+                    name, new Aside(earlier.isEmpty() ? 0 : earlier.getLast().turn() + 1, end).name());
+            disk.syncFolder();
         }
-        return frames;
     }
 
-    /** With zeros for any sector that the disk refuses. Null if the file is not there, or cannot even be opened. */
-    private static byte @Nullable [] readAroundRefusals(Disk disk, String name) {
-        if (disk.readIfAble(name) instanceof byte[] whole) {
-            return whole;
-        }
-        try (Disk.File file = disk.openToRead(name)) {
-            if (file == null) {
-                return null;
-            }
-            byte[] contents = new byte[Math.toIntExact(file.size())];
-            for (int at = 0; at < contents.length; at += disk.sectorBytes()) {
-                try {
-                    byte[] sector = file.read(at, Math.min(disk.sectorBytes(), contents.length - at));
-                    System.arraycopy(sector, 0, contents, at, sector.length);
-                } catch (ReadRefusedException _) {
-                    // The others may be sound.
-                }
-            }
-            return contents;
-        } catch (ReadRefusedException _) {
-            return null;
-        }
+    /** Oldest first. */
+    private static List<Aside> asides(Disk disk) {
+        return disk.list().stream()
+                .map(ASIDE_NAME::matcher)
+                .filter(Matcher::matches)
+                .map(name -> new Aside(Integer.parseInt(name.group(1)), Long.parseLong(name.group(2))))
+                .sorted(Comparator.comparingInt(Aside::turn))
+                .toList();
     }
 }

@@ -36,7 +36,7 @@ public final class RecordProbe {
 
     /** The first few writes, without their values. Null if the log cannot give them, or no frame hold them. */
     public static @Nullable Block questionAbout(TickSpan span, Environment env) {
-        List<Write> writes = span.readFirst(env, CompareWrites.MOST_HASHES, MOST_BYTES).stream()
+        List<Write> writes = span.readFirst(env.storage(), CompareWrites.MOST_HASHES, MOST_BYTES).stream()
                 .map(RecordProbe::withoutValues)
                 .toList();
         return Blocks.encode(writes, env.lineage()).stream()

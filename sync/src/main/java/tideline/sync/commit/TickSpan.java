@@ -12,6 +12,7 @@ import tideline.record.Write;
 import tideline.record.block.Block;
 import tideline.record.block.DecodedBlock;
 import tideline.sync.host.Environment;
+import tideline.sync.host.Storage;
 
 /** The ticks of one clock that follow {@code afterTick}, up to and including {@code lastTick}. */
 public record TickSpan(long clock, long afterTick, long lastTick) {
@@ -49,17 +50,17 @@ public record TickSpan(long clock, long afterTick, long lastTick) {
     }
 
     /** The first few of these writes, with no hole, or none if neither the log nor the outbox can give the first. Blocks. */
-    public List<Write> readFirst(Environment env, int mostWrites, long mostBytes) {
-        List<Write> logged = readFromLog(env, mostWrites, mostBytes);
-        return logged.isEmpty() && env.outbox().lastTags().headTick(clock) > afterTick
-                ? readFromOutbox(env, mostWrites, mostBytes)
+    public List<Write> readFirst(Storage storage, int mostWrites, long mostBytes) {
+        List<Write> logged = readFromLog(storage, mostWrites, mostBytes);
+        return logged.isEmpty() && storage.outbox().lastTags().headTick(clock) > afterTick
+                ? readFromOutbox(storage, mostWrites, mostBytes)
                 : logged;
     }
 
-    private List<Write> readFromOutbox(Environment env, int mostWrites, long mostBytes) {
+    private List<Write> readFromOutbox(Storage storage, int mostWrites, long mostBytes) {
         List<Write> writes = new ArrayList<>();
         long[] bytes = {0};
-        env.outbox().forEach(entry -> {
+        storage.outbox().forEach(entry -> {
             if (writes.size() < mostWrites
                     && bytes[0] < mostBytes
                     && entry.parcel().lastTags().headTick(clock) > afterTick) {
@@ -80,13 +81,14 @@ public record TickSpan(long clock, long afterTick, long lastTick) {
         return writes;
     }
 
-    private List<Write> readFromLog(Environment env, int mostWrites, long mostBytes) {
-        LogExtent log = env.log().extent();
-        CausalContext unwanted = allBut(log.newest(), env);
+    private List<Write> readFromLog(Storage storage, int mostWrites, long mostBytes) {
+        LogExtent log = storage.log().extent();
+        CausalContext unwanted = allBut(log.newest(), storage);
         List<Write> writes = new ArrayList<>();
         long bytes = 0;
-        for (long position = env.log().find(unwanted);
-                position < log.end() && env.log().read(position, log.end(), unwanted, 1) instanceof LogRead.Found found;
+        for (long position = storage.log().find(unwanted);
+                position < log.end()
+                        && storage.log().read(position, log.end(), unwanted, 1) instanceof LogRead.Found found;
                 position = found.next()) {
             for (Block block : found.blocks()) {
                 if (block.ranges().indexOf(clock) < 0) {
@@ -113,13 +115,13 @@ public record TickSpan(long clock, long afterTick, long lastTick) {
     }
 
     /** As much of the map as can be held without any of these writes. */
-    CausalContext allBut(ClockMap map, Environment env) {
-        ClockMap writers = map.writtenBy(env.lineage().require(clock).writer(), env.lineage());
-        CausalContext others = env.causalContext(map.notPlainlyIn(writers));
+    CausalContext allBut(ClockMap map, Storage storage) {
+        ClockMap writers = map.writtenBy(storage.lineage().require(clock).writer(), storage.lineage());
+        CausalContext others = new CausalContext(storage.lineage(), map.notPlainlyIn(writers));
         if (afterTick > 0) {
             others.add(new Tag(clock, afterTick));
         } else {
-            env.lineage().require(clock).parents().forEach(others::add);
+            storage.lineage().require(clock).parents().forEach(others::add);
         }
         return others;
     }

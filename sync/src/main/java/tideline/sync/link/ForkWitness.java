@@ -45,7 +45,7 @@ final class ForkWitness {
     /** For one question. Blocks. */
     static List<Long> hashesOfFirst(TickSpan span, Environment env) {
         MessageDigest sha = Checksums.sha256();
-        return span.readFirst(env, CompareWrites.MOST_HASHES, MOST_BYTES).stream()
+        return span.readFirst(env.storage(), CompareWrites.MOST_HASHES, MOST_BYTES).stream()
                 .map(write -> hash(write, sha))
                 .toList();
     }
@@ -108,7 +108,7 @@ final class ForkWitness {
             return Optional.of(CANNOT_TELL);
         }
         List<Write> writes = new TickSpan(question.clock(), question.afterTick(), question.afterTick() + hashes.size())
-                .readFirst(env, hashes.size(), MOST_BYTES);
+                .readFirst(env.storage(), hashes.size(), MOST_BYTES);
         MessageDigest sha = Checksums.sha256();
         int same = 0;
         while (same < writes.size() && hash(writes.get(same), sha) == hashes.get(same)) {

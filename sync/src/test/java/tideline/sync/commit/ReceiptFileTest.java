@@ -93,11 +93,50 @@ class ReceiptFileTest {
     }
 
     @Test
+    void aReadErrorThatPassesCostsNoReceipt() {
+        begin();
+        commitManyAndRefuseTheFirst();
+        restart();
+        commit(1, true);
+        disk.stopRefusingReads();
+        requireTrue("at once");
+        restart();
+        commit(1, true);
+        requireTrue("after a restart");
+    }
+
+    @Test
+    void norDoesOneBesideAFailedWriteAndNoVoidReceiptComesBack() {
+        begin();
+        commitManyAndRefuseTheFirst();
+        commit(1, false);
+        disk.failNextWriteTo("receipts");
+        commit(1, true);
+        disk.stopRefusingReads();
+        requireTrue("");
+    }
+
+    @Test
+    void filesThatWereSetAsideGoOnceAWholeFileHasFilled() {
+        begin();
+        commit(1, true);
+        ReceiptFile.setAside(disk);
+        restart();
+        file.write(List.of(receipt("long".repeat(200_000), 1)));
+        file.keep();
+        requireTrue("until the next commit");
+        commit(1, true);
+        assertEquals(2, file.readKept().size());
+    }
+
+    @Test
     void aReceiptThatACrashMadeVoidDoesNotHideItsSuccessorInTheNextFile() {
         String fillsTheFile = "resent".repeat(140_000);
         begin();
         file.write(List.of(receipt(fillsTheFile, 1)));
         restart();
+        // This start cannot tell that the receipt is void, and so keeps it.
+        file = new ReceiptFile(disk, _ -> true);
         Receipt again = receipt(fillsTheFile, 1);
         file.write(List.of(again));
         file.keep();
@@ -110,6 +149,13 @@ class ReceiptFileTest {
         requireTrue("after a restart");
     }
 
+    private void commitManyAndRefuseTheFirst() {
+        for (int i = 0; i < 40; i++) {
+            commit(1, true);
+        }
+        disk.refuseReadsAt("receipts", 0);
+    }
+
     private void begin() {
         disk = new MemoryDisk();
         disk.sectorBytes(SECTOR_BYTES);
@@ -119,7 +165,10 @@ class ReceiptFileTest {
     }
 
     private void restart() {
-        file = new ReceiptFile(disk);
+        file = new ReceiptFile(
+                disk,
+                tag -> logged.values().stream()
+                        .anyMatch(receipt -> receipt.lastTag().equals(tag)));
         clock++;
         lastTick = 0;
         refused.clear();

@@ -25,6 +25,7 @@ import tideline.server.http.Request;
 import tideline.server.net.ThreadedLoop;
 import tideline.store.api.StoreDamagedException;
 import tideline.sync.Replica;
+import tideline.sync.commit.ReceiptFile;
 import tideline.sync.host.Storage;
 import tideline.sync.model.ClockMaps;
 import tideline.sync.model.FleetView;
@@ -85,6 +86,10 @@ public final class BlockingReplica {
 
     public Storage storage() {
         return storage;
+    }
+
+    public ReceiptFile receipts() {
+        return replica.receipts();
     }
 
     public ReplicaState state() {

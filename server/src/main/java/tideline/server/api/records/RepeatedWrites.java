@@ -1,27 +1,16 @@
 package tideline.server.api.records;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
-import java.security.MessageDigest;
-import java.util.HexFormat;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedMap;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import tideline.base.budget.LimitExceededException;
-import tideline.base.bytes.ByteWriter;
-import tideline.base.bytes.Checksums;
 import tideline.clock.CausalContext;
 import tideline.clock.Tag;
 import tideline.record.Edit;
-import tideline.record.Field;
-import tideline.record.Precondition;
 import tideline.server.api.call.BlockingReplica;
 import tideline.server.api.json.KeysKeptHeader;
 import tideline.server.http.Problem;
@@ -42,12 +31,6 @@ import tideline.sync.model.ReplicaState;
 public final class RepeatedWrites {
     private static final String KEY_HEADER = "Idempotency-Key";
 
-    private static final int MAX_BYTES = 4 << 20;
-    private static final int BYTES_PER_KEY = 360;
-
-    private static final int BYTES_PER_RUN = 40;
-    private static final int KEY_HASH_CHARS = 16;
-
     interface Saving {
         /** @param identity of the request and its copies, or null if it has no key */
         List<Tag> run(@Nullable String identity) throws IOException;
@@ -57,25 +40,18 @@ public final class RepeatedWrites {
         Response run() throws IOException;
     }
 
-    private record Kept(Receipt receipt, long savedNanos) {
-        int heapBytes() {
-            return BYTES_PER_KEY + BYTES_PER_RUN * receipt.runs().size();
-        }
-    }
-
     private final BlockingReplica replica;
     private final Map<String, CompletableFuture<Boolean>> underWay = new ConcurrentHashMap<>();
-    private final SequencedMap<String, Kept> receipts = new LinkedHashMap<>();
+    private final KeptReceipts receipts;
+    private final EarlierReceipts earlier;
 
-    /** How many receipts, and requests that are being served, have each hash of a key. */
+    /** How many requests that are being served have each hash of a key. */
     private final Map<String, Integer> uses = new ConcurrentHashMap<>();
-
-    private int heapBytes;
-    private volatile long keptSinceNanos = System.nanoTime();
 
     public RepeatedWrites(BlockingReplica replica) {
         this.replica = replica;
-        ReceiptFile.read(replica.storage().disk(), this::remember);
+        receipts = new KeptReceipts(replica.receipts());
+        earlier = new EarlierReceipts(replica.storage());
     }
 
     /** An empty one is none, or else all who send such a one would share it. */
@@ -91,7 +67,7 @@ public final class RepeatedWrites {
         if (key == null) {
             return serving.run();
         }
-        String keyHash = hashOf(key);
+        String keyHash = RequestIdentity.hashOfKey(key);
         uses.merge(keyHash, 1, Integer::sum);
         try {
             return serving.run();
@@ -100,7 +76,7 @@ public final class RepeatedWrites {
         } catch (LimitExceededException exceeded) {
             throw withReach(Problem.over(exceeded.limit()), keyHash);
         } finally {
-            release(keyHash);
+            uses.computeIfPresent(keyHash, (_, count) -> count == 1 ? null : count - 1);
         }
     }
 
@@ -109,18 +85,22 @@ public final class RepeatedWrites {
         if (key == null) {
             return saving.run(null);
         }
-        String identity = hashOf(key) + hashOf(edits);
+        String keyHash = RequestIdentity.hashOfKey(key);
+        String identity = RequestIdentity.byMeaning(keyHash, edits);
         var over = new CompletableFuture<Boolean>();
         while (underWay.putIfAbsent(identity, over) instanceof CompletableFuture<Boolean> twin) {
             twin.join();
         }
         try {
-            if (receiptOf(identity) instanceof Receipt earlier && wasLogged(earlier)) {
-                return earlier.tags();
+            List<Receipt> underKey = receipts.under(keyHash);
+            List<Receipt> attempts = new ArrayList<>(earlier.matching(keyHash, edits, underKey));
+            underKey.stream().filter(receipt -> receipt.key().equals(identity)).forEach(attempts::add);
+            if (!attempts.isEmpty() && savedAmong(attempts) instanceof Receipt saved) {
+                return saved.tags();
             }
             List<Tag> tags = saving.run(identity);
             if (!tags.isEmpty()) {
-                remember(Receipt.of(identity, tags));
+                receipts.add(Receipt.of(identity, tags));
             }
             return tags;
         } finally {
@@ -130,83 +110,24 @@ public final class RepeatedWrites {
     }
 
     /** A crash may have come between a receipt and its writes. A replica that is restoring may also have lost them. */
-    private boolean wasLogged(Receipt receipt) {
+    private @Nullable Receipt savedAmong(List<Receipt> attempts) {
         boolean isRestoring = replica.state() == ReplicaState.RESTORING;
         var held = new CausalContext(
                 replica.storage().lineage(), replica.storage().store().applied());
         // A blind write is saved once it is parked.
         held.add(replica.storage().outbox().lastTags());
-        boolean isHeld = held.covers(receipt.lastTag());
-        if (!isHeld && isRestoring) {
+        Receipt saved = attempts.stream()
+                .filter(receipt -> held.covers(receipt.lastTag()))
+                .findFirst()
+                .orElse(null);
+        if (saved == null && isRestoring) {
             throw Problem.unavailable("This replica is restoring, and cannot tell yet whether it had saved this.");
         }
-        return isHeld;
+        return saved;
     }
 
     private Problem withReach(Problem refusal, String keyHash) {
-        boolean isCopy = uses.getOrDefault(keyHash, 0) > 1;
-        long keptMillis = isCopy ? 0 : TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - keptSinceNanos);
-        return refusal.withHeader(KeysKeptHeader.NAME, Long.toString(keptMillis));
-    }
-
-    private void release(String keyHash) {
-        uses.computeIfPresent(keyHash, (_, count) -> count == 1 ? null : count - 1);
-    }
-
-    private synchronized @Nullable Receipt receiptOf(String identity) {
-        return receipts.get(identity) instanceof Kept kept ? kept.receipt() : null;
-    }
-
-    private synchronized void remember(Receipt receipt) {
-        String identity = receipt.key();
-        var kept = new Kept(receipt, System.nanoTime());
-        uses.merge(identity.substring(0, KEY_HASH_CHARS), 1, Integer::sum);
-        forget(identity);
-        receipts.put(identity, kept);
-        heapBytes += kept.heapBytes();
-        while (heapBytes > MAX_BYTES) {
-            keptSinceNanos = receipts.firstEntry().getValue().savedNanos();
-            forget(receipts.firstEntry().getKey());
-        }
-    }
-
-    private void forget(String identity) {
-        if (receipts.remove(identity) instanceof Kept gone) {
-            heapBytes -= gone.heapBytes();
-            release(identity.substring(0, KEY_HASH_CHARS));
-        }
-    }
-
-    private static String hashOf(String key) {
-        return HexFormat.of().formatHex(Checksums.sha256().digest(key.getBytes(UTF_8)), 0, KEY_HASH_CHARS / 2);
-    }
-
-    /** Part of a request's identity, so that a key which is used again for another write does not make that pass for saved. */
-    static String hashOf(List<Edit> edits) {
-        MessageDigest hash = Checksums.sha256();
-        var out = new ByteWriter();
-        for (Edit edit : edits) {
-            out.string(edit.op() + " " + edit.merge() + " " + edit.resolves() + " " + inOrder(edit.precondition()));
-            out.string(edit.key().collection())
-                    .string(edit.key().id())
-                    .varLong(edit.fields().size());
-            for (Field field : edit.fields()) {
-                byte[] json = field.json() instanceof byte[] value ? value : new byte[0];
-                out.string(field.name()).varLong(json.length).raw(json);
-            }
-            if (edit.salvaged() != null) {
-                out.string(edit.salvaged().toString());
-            }
-            hash.update(out.buffer(), 0, out.size());
-            out.clear();
-        }
-        return HexFormat.of().formatHex(hash.digest(), 0, 12);
-    }
-
-    /** A set's own order differs from one process to the next. */
-    private static Precondition inOrder(Precondition condition) {
-        return condition instanceof Precondition.Unchanged(var entityTags)
-                ? new Precondition.Unchanged(new TreeSet<>(entityTags))
-                : condition;
+        boolean isCopy = uses.getOrDefault(keyHash, 0) > 1 || receipts.has(keyHash);
+        return refusal.withHeader(KeysKeptHeader.NAME, Long.toString(isCopy ? 0 : receipts.reachMillis()));
     }
 }

@@ -1,0 +1,101 @@
+package tideline.server.api.records;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tideline.base.disk.FileDisk;
+import tideline.base.disk.FileTrees;
+import tideline.clock.Tag;
+import tideline.record.Edit;
+import tideline.record.Field;
+import tideline.record.Key;
+import tideline.record.Merge;
+import tideline.record.Op;
+import tideline.server.TestServer;
+import tideline.server.TestServer.Answer;
+import tideline.sync.commit.Receipt;
+import tideline.sync.commit.ReceiptFrames;
+
+/** A retry gets the tags of its first attempt, whatever has become of its spelling or of the replica. */
+class KeyedRetriesTest {
+    private static final String PATH = "/v1/records/c/1";
+    private static final String NO_DEPOT = "127.0.0.1:1";
+    private static final String BODY = "{\"b\":{\"y\":1,\"x\":[2,3]},\"a\":4}";
+    private static final String RESPELLED = "{ \"a\": 4,\n \"b\": { \"x\": [2, 3], \"y\": 1 } }";
+
+    @TempDir
+    private Path dir;
+
+    @Test
+    void inAnotherOrderAndSpacing() throws Exception {
+        try (var depot = TestServer.depot(dir, "depot-1")) {
+            String first = put(depot, BODY).tag();
+            String later = depot.put(PATH, "{}").tag();
+
+            assertEquals(first, put(depot, RESPELLED).tag());
+            assertEquals(later, depot.get(PATH).tag());
+        }
+    }
+
+    @Test
+    void afterAnUpgradeFromReceiptsThatHashedTheSpelling() throws Exception {
+        String first;
+        List<Tag> tags;
+        try (var depot = TestServer.depot(dir, "depot-1")) {
+            first = depot.put(PATH, BODY).tag();
+            tags = depot.storage().store().applied().heads();
+        }
+        var fields = List.of(Field.of("b", "{\"y\":1,\"x\":[2,3]}"), Field.of("a", "4"));
+        var edit = new Edit(Op.PUT, Merge.KEEP, new Key("c", "1"), fields, List.of());
+        leave("depot-1", Receipt.of(RequestIdentity.bySpelling(RequestIdentity.hashOfKey("k"), List.of(edit)), tags));
+
+        try (var depot = TestServer.depot(dir, "depot-1")) {
+            assertEquals(first, put(depot, BODY).tag());
+            assertEquals(first, put(depot, RESPELLED).tag());
+            assertNotEquals(first, put(depot, BODY.replace('4', '5')).tag());
+        }
+    }
+
+    @Test
+    void aRestoringTrainSavesARequestThatAKillCutOffAfterItsReceipt() throws Exception {
+        leaveTrainWithAReceiptForAnUnloggedWrite();
+
+        try (var train = TestServer.train(dir, "train-1", NO_DEPOT)) {
+            assertEquals("restoring", put(train, "{}").expect(200).header("Tideline-State"));
+        }
+    }
+
+    @Test
+    void butNotOnACopyOfItsFolderWhoseOriginalMayHaveSavedIt(@TempDir Path other) throws Exception {
+        leaveTrainWithAReceiptForAnUnloggedWrite();
+        FileTrees.copy(dir.resolve("train-1"), other.resolve("train-1"));
+
+        try (var train = TestServer.train(other, "train-1", NO_DEPOT)) {
+            put(train, "{}").expect(503);
+        }
+    }
+
+    private void leaveTrainWithAReceiptForAnUnloggedWrite() throws Exception {
+        Tag last;
+        try (var train = TestServer.train(dir, "train-1", NO_DEPOT)) {
+            train.put("/v1/records/c/other", "{}").expect(200);
+            last = train.storage().store().applied().heads().getFirst();
+        }
+        var edit = new Edit(Op.PUT, Merge.KEEP, new Key("c", "1"), List.of(), List.of());
+        String identity = RequestIdentity.byMeaning(RequestIdentity.hashOfKey("k"), List.of(edit));
+        leave("train-1", Receipt.of(identity, List.of(new Tag(last.clock(), last.tick() + 1))));
+    }
+
+    private void leave(String replica, Receipt receipt) {
+        new FileDisk(dir.resolve(replica).resolve("log"))
+                .replace("receipts", ReceiptFrames.framed(List.of(ReceiptFrames.Frame.of(List.of(receipt)))));
+    }
+
+    private static Answer put(TestServer replica, String body) throws Exception {
+        return replica.call("PUT", PATH, body, "Idempotency-Key", "k");
+    }
+}

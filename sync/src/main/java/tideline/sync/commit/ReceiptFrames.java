@@ -1,0 +1,127 @@
+package tideline.sync.commit;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
+import tideline.base.bytes.ByteReader;
+import tideline.base.bytes.ByteWriter;
+import tideline.base.disk.Disk;
+import tideline.base.disk.FramedFile;
+import tideline.base.disk.ReadRefusedException;
+
+/** One reading of some files of receipts. Damage costs only the frames that it hit, and refused sectors are noted. */
+public final class ReceiptFrames {
+    public record Frame(byte[] bytes) {
+        public static Frame of(List<Receipt> receipts) {
+            return new Frame(new ByteWriter().list(receipts, Receipt::writeTo).toBytes());
+        }
+
+        public List<Receipt> receipts() {
+            return new ByteReader(bytes).list(Receipt::readFrom);
+        }
+
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof Frame frame && Arrays.equals(bytes, frame.bytes);
+        }
+
+        @Override
+        public int hashCode() {
+            return Arrays.hashCode(bytes);
+        }
+    }
+
+    /** A place that the disk would not read. */
+    record Refusal(String file, long offset) {
+        boolean lasts(Disk disk) {
+            try (Disk.File opened = disk.openToRead(file)) {
+                if (opened != null) {
+                    opened.read(offset, disk.sectorBytes());
+                }
+                return false;
+            } catch (ReadRefusedException _) {
+                return true;
+            }
+        }
+    }
+
+    private final Disk disk;
+    private final SequencedSet<Frame> frames = new LinkedHashSet<>();
+    private final List<Refusal> refusals = new ArrayList<>();
+
+    public ReceiptFrames(Disk disk) {
+        this.disk = disk;
+    }
+
+    public static byte[] framed(Iterable<Frame> frames) {
+        ByteWriter out = new ByteWriter();
+        frames.forEach(frame -> out.raw(FramedFile.headerOf(frame.bytes())).raw(frame.bytes()));
+        return out.toBytes();
+    }
+
+    public ReceiptFrames read(String name) {
+        return read(name, Long.MAX_VALUE);
+    }
+
+    /** Adds the frames that begin before {@code end}. */
+    ReceiptFrames read(String name, long end) {
+        if (readAroundRefusals(name) instanceof byte[] contents) {
+            for (int at = 0; at < Math.min(end, contents.length); at++) {
+                if (FramedFile.frameAt(contents, at) instanceof byte[] frame) {
+                    frames.add(new Frame(frame));
+                    at = (int) FramedFile.offsetAfter(at, frame) - 1;
+                }
+            }
+        }
+        return this;
+    }
+
+    /** Each counts where it was first found. */
+    public SequencedSet<Frame> frames() {
+        return frames;
+    }
+
+    public boolean isWhole() {
+        return refusals.isEmpty();
+    }
+
+    List<Refusal> refusals() {
+        return refusals;
+    }
+
+    List<Receipt> receipts() {
+        return frames.stream().flatMap(frame -> frame.receipts().stream()).toList();
+    }
+
+    /** With zeros for any sector that the disk refuses. Null if the file is not there, or cannot even be opened. */
+    private byte @Nullable [] readAroundRefusals(String name) {
+        try (Disk.File file = disk.openToRead(name)) {
+            return file == null ? null : readAroundRefusals(name, file);
+        } catch (ReadRefusedException _) {
+            refusals.add(new Refusal(name, 0));
+            return null;
+        }
+    }
+
+    private byte[] readAroundRefusals(String name, Disk.File file) {
+        int size = Math.toIntExact(file.size());
+        try {
+            return file.read(0, size);
+        } catch (ReadRefusedException _) {
+            // Most of the sectors may be sound.
+        }
+        byte[] contents = new byte[size];
+        for (int at = 0; at < size; at += disk.sectorBytes()) {
+            try {
+                byte[] sector = file.read(at, Math.min(disk.sectorBytes(), size - at));
+                System.arraycopy(sector, 0, contents, at, sector.length);
+            } catch (ReadRefusedException _) {
+                refusals.add(new Refusal(name, at));
+            }
+        }
+        return contents;
+    }
+}
