@@ -153,6 +153,7 @@ public final class Server implements AutoCloseable {
                 new Host(
                         loop,
                         new ProcessorUse(),
+                        HeapShare.heapBytes(),
                         links,
                         guard.revocations(),
                         guard::signatures,

@@ -27,7 +27,12 @@ public enum LinkShare {
         this.sixteenths = sixteenths;
     }
 
+    /** In this process. */
     public long bytes() {
-        return Math.max(LEAST_BYTES, HeapShare.LINKS.bytes() / 16 * sixteenths);
+        return bytesOf(HeapShare.heapBytes());
+    }
+
+    public long bytesOf(long heapBytes) {
+        return Math.max(LEAST_BYTES, HeapShare.LINKS.bytesOf(heapBytes) / 16 * sixteenths);
     }
 }

@@ -30,6 +30,9 @@ import tideline.testkit.MemoryDisk;
 
 /** One run of a replica, from its start to its death: the shipped code, wired to a simulated machine and audited. */
 public final class SimulatedProcess {
+    /** Credit is a share of the heap, so with the real heap's size a seed would unfold differently on each computer. */
+    private static final long HEAP_BYTES = 4L << 30;
+
     private final Fleet fleet;
     private final Machine machine;
     private final DiskImage atStart;
@@ -75,6 +78,7 @@ public final class SimulatedProcess {
         Host host = new Host(
                 loop,
                 machine,
+                HEAP_BYTES,
                 this::dial,
                 fleet.revocations(),
                 machine::signatures,

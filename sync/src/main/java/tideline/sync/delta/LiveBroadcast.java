@@ -192,7 +192,9 @@ public final class LiveBroadcast {
         return batches.size() > times * MOST_BATCHES
                 || (batches.size() > 1
                         && keptBytes
-                                > Math.min(times * env.log().limits().segmentBytes(), LinkShare.BROADCAST.bytes()));
+                                > Math.min(
+                                        times * env.log().limits().segmentBytes(),
+                                        LinkShare.BROADCAST.bytesOf(env.host().heapBytes())));
     }
 
     private boolean isNeeded(BroadcastBatch batch) {

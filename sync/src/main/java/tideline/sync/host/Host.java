@@ -9,6 +9,7 @@ import tideline.sync.model.ReplicaEvent;
 /**
  * All that a replica may use of the world, apart from its storage.
  *
+ * @param heapBytes the size of the heap, from which links take their shares
  * @param signatures gives those of the present certificate, or null without TLS
  * @param random must differ at every start, even of a cloned machine: clock ids come from it
  * @param events called on the loop
@@ -16,6 +17,7 @@ import tideline.sync.model.ReplicaEvent;
 public record Host(
         Loop loop,
         Processors processors,
+        long heapBytes,
         Network network,
         Revocations revocations,
         Supplier<@Nullable Signatures> signatures,

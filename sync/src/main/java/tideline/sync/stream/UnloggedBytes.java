@@ -47,7 +47,8 @@ public final class UnloggedBytes {
     public UnloggedBytes(Environment env) {
         this.env = env;
         mostBytes = Math.min(
-                LinkShare.UNLOGGED.bytes(), (long) MOST_MESSAGES * env.tuning().readBytes());
+                LinkShare.UNLOGGED.bytesOf(env.host().heapBytes()),
+                (long) MOST_MESSAGES * env.tuning().readBytes());
     }
 
     /**
