@@ -38,8 +38,12 @@ public enum Simulation {
         this.enoughSeeds = enoughSeeds;
     }
 
-    /** @throws Violation if a check fails */
+    /** @throws Violation if a check fails, or the run exceeds its {@link SeedLimit} */
     public Fleet run(Fleet fleet) {
+        return SeedLimit.USUAL.run(fleet, this::runUnlimited);
+    }
+
+    private Fleet runUnlimited(Fleet fleet) {
         return switch (this) {
             case PROTOCOL -> RandomRun.run(fleet);
             case REVOCATIONS -> RandomRun.runWithRevocations(fleet);

@@ -19,6 +19,7 @@ public final class Timeline {
 
     private final PriorityQueue<Event> events = new PriorityQueue<>();
     private long nowMillis;
+    private long endMillis = Long.MAX_VALUE;
     private long scheduled;
     private long steps;
     private long stepsWhenTimeMoved;
@@ -39,6 +40,11 @@ public final class Timeline {
 
     public void mix(long value) {
         fingerprint = Long.rotateLeft(fingerprint ^ value, 27) * 0x9e3779b97f4a7c15L;
+    }
+
+    /** An event after this time fails the run. */
+    public void endAt(long millis) {
+        endMillis = millis;
     }
 
     public void after(long delayMillis, Runnable task) {
@@ -62,6 +68,7 @@ public final class Timeline {
         if (event.atMillis() > nowMillis) {
             nowMillis = event.atMillis();
             stepsWhenTimeMoved = steps;
+            Violation.unless(nowMillis <= endMillis, "the run has not ended after %d ms of simulated time", endMillis);
         }
         Violation.unless(++steps - stepsWhenTimeMoved < LIVELOCK_EVENTS, "events never stop, and time stands still");
         mix(nowMillis + event.sequence());
