@@ -39,6 +39,7 @@ public final class OutboxAudit {
     private boolean mayLoseWrites;
     private long readThrough;
     private long checkedBytes;
+    private long checkedEnd;
     private @Nullable ClockMap checkedNewest;
     private ClockMap checkedShown = ClockMap.EMPTY;
 
@@ -98,8 +99,10 @@ public final class OutboxAudit {
         }
         checkedNewest = newest;
         checkedShown = shown;
-        if (outbox.sizeBytes() != checkedBytes) {
-            checkReleased(outbox.sizeBytes() < checkedBytes);
+        // One step can both add parcels and drop others, so the size alone does not say what has happened.
+        if (outbox.sizeBytes() != checkedBytes || outbox.end() != checkedEnd) {
+            checkReleased();
+            checkedEnd = outbox.end();
             checkedBytes = outbox.sizeBytes();
         }
         checkCustody(held);
@@ -118,25 +121,25 @@ public final class OutboxAudit {
         parked = inParcels.minus(held);
     }
 
-    private void checkReleased(boolean hasShrunk) {
+    private void checkReleased() {
         readNewParcels();
-        if (hasShrunk) {
-            parcels.entrySet().removeIf(parcel -> {
-                boolean isGone = !outbox.holds(parcel.getKey());
-                if (isGone
-                        && !mayLoseWrites
-                        && !ledger.givenUp().containsAll(parcel.getValue().minus(ledger.settled()))) {
-                    ledger.requireWithin(
-                            parcel.getValue(),
-                            ledger.onSecondDisk().plus(ledger.settled()),
-                            "the outbox dropped an only copy");
-                    ledger.requireWithin(
-                            ledger.needingParcels(parcel.getValue()),
-                            WriteSet.EMPTY,
-                            "the outbox dropped an unsettled write");
-                }
-                return isGone;
-            });
+        boolean hasDropped = parcels.entrySet().removeIf(parcel -> {
+            boolean isGone = !outbox.holds(parcel.getKey());
+            if (isGone
+                    && !mayLoseWrites
+                    && !ledger.givenUp().containsAll(parcel.getValue().minus(ledger.settled()))) {
+                ledger.requireWithin(
+                        parcel.getValue(),
+                        ledger.onSecondDisk().plus(ledger.settled()),
+                        "the outbox dropped an only copy");
+                ledger.requireWithin(
+                        ledger.needingParcels(parcel.getValue()),
+                        WriteSet.EMPTY,
+                        "the outbox dropped an unsettled write");
+            }
+            return isGone;
+        });
+        if (hasDropped) {
             inParcels = WriteSet.union(List.copyOf(parcels.values()));
         }
     }

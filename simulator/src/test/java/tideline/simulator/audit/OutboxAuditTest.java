@@ -1,0 +1,97 @@
+package tideline.simulator.audit;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tideline.clock.Clock;
+import tideline.clock.ClockMap;
+import tideline.clock.Lineage;
+import tideline.clock.Tag;
+import tideline.log.Log;
+import tideline.log.outbox.Outbox;
+import tideline.log.outbox.Parcel;
+import tideline.record.Key;
+import tideline.record.Merge;
+import tideline.record.Op;
+import tideline.record.Write;
+import tideline.record.block.Blocks;
+import tideline.simulator.model.Ledger;
+import tideline.simulator.model.MilestoneCounts;
+import tideline.simulator.model.Violation;
+import tideline.simulator.model.WriteSet;
+import tideline.simulator.world.Fleet;
+import tideline.simulator.world.Machine;
+import tideline.testkit.MemoryDisk;
+
+/** The test changes an outbox itself, so that it can make the mistakes that the audit must catch. */
+class OutboxAuditTest {
+    private final Machine train = new Fleet(1).addTrain("train", "depot");
+    private final Ledger ledger = new Ledger();
+    private final Lineage lineage = new Lineage();
+    private final Outbox outbox = Outbox.open(new MemoryDisk(), lineage, 4_000);
+    private final OutboxAudit audit = new OutboxAudit(
+            ledger,
+            new MilestoneCounts(),
+            train.settings(),
+            outbox,
+            Log.open(new MemoryDisk(), lineage, train.limits()));
+
+    @BeforeEach
+    void parkAnOriginal() {
+        park(1);
+        audit.check(WriteSet.EMPTY);
+    }
+
+    @Test
+    void itSeesACopyThatTakesThePlaceOfAParcelOfTheSameSize() {
+        long sizeBytes = outbox.sizeBytes();
+        audit.excuseLosses(WriteSet.EMPTY);
+
+        Write copy = park(2);
+        outbox.discard(1, 0);
+
+        assertEquals(sizeBytes, outbox.sizeBytes());
+        audit.check(WriteSet.EMPTY.plus(ledger.numberOf(copy)));
+    }
+
+    @Test
+    void itCatchesAWriteThatIsLoggedWithoutItsParcel() {
+        assertCatches("an unsettled write is logged without its parcel", WriteSet.EMPTY.plus(ledger.numberOf(make(2))));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void itCatchesADroppedParcelHoweverManyArriveInTheSameStep(int arrivals) {
+        for (int clock = 2; clock < 2 + arrivals; clock++) {
+            park(clock);
+        }
+        outbox.discard(1, 0);
+
+        assertCatches("the outbox dropped an only copy", WriteSet.EMPTY);
+    }
+
+    private void assertCatches(String problem, WriteSet logged) {
+        String message = String.valueOf(
+                assertThrows(Violation.class, () -> audit.check(logged)).getMessage());
+        assertTrue(message.startsWith(problem), message);
+    }
+
+    private Write park(long clock) {
+        Write write = make(clock);
+        outbox.keep(List.of(Parcel.of(ClockMap.EMPTY, Blocks.encode(List.of(write), lineage))));
+        return write;
+    }
+
+    private Write make(long clock) {
+        lineage.add(new Clock(clock, "train", List.of()));
+        var write = new Write(new Tag(clock, 1), 1, Op.PUT, Merge.KEEP, new Key("notes", "a"), List.of(), List.of());
+        ledger.propose(List.of(write), "train", WriteSet.EMPTY);
+        return write;
+    }
+}
