@@ -204,12 +204,17 @@ public final class Ledger {
         }
     }
 
-    /** Either write may stand for the tag, so only what both followed must be shown before it. */
+    /**
+     * Either write may stand for the tag, so only what both followed must be shown before it. Two copies of one disk that
+     * reissue the same parcel make the very same write, which is no fork.
+     */
     private void noteFork(Write second, WriteSet past) {
         int number = numberOf(second.tag());
         Entry first = entries.get(number);
         Violation.unless(
-                isForked(first.write().key()) && isForked(second.key()), "tag %s names a second write", second.tag());
+                first.write().equals(second) || (isForked(first.write().key()) && isForked(second.key())),
+                "tag %s names a second write",
+                second.tag());
         secondWrites.add(second);
         entries.set(
                 number, new Entry(first.write(), first.writer(), first.past().within(past)));
