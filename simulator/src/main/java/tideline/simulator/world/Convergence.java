@@ -30,14 +30,20 @@ public record Convergence(Fleet fleet) {
     /** @param hasHelped asked all the while, and the minute begins again if an operator has had to step in */
     public void require(BooleanSupplier hasHelped) {
         long deadline = fleet.nowMillis() + PROMISED.toMillis();
-        long dataDeadline = deadline;
+        long healedDeadline = deadline;
+        WriteSet beforeCommand = WriteSet.EMPTY;
         for (Optional<String> problem = unsettled(); problem.isPresent(); problem = unsettled()) {
-            // Promise 4 has no operator in it, so only the states may wait for one.
-            boolean differ = problem.get().equals(DIFFER);
+            // A command may free or copy parked writes. Only those get a new minute in which to spread.
             Violation.unless(
-                    !differ || fleet.nowMillis() < dataDeadline, "a minute after healing, %s:%n%s", DIFFER, fleet);
+                    fleet.nowMillis() < healedDeadline || allShow(beforeCommand),
+                    "a minute after healing, replicas differ:%n%s",
+                    fleet);
             Violation.unless(fleet.nowMillis() < deadline, "a minute after healing, %s:%n%s", problem.get(), fleet);
-            deadline = !differ && hasHelped.getAsBoolean() ? fleet.nowMillis() + PROMISED.toMillis() : deadline;
+            // Promise 4 has no operator in it, so none is asked while replicas differ.
+            if (!problem.get().equals(DIFFER) && hasHelped.getAsBoolean()) {
+                beforeCommand = survivingWrites();
+                deadline = fleet.nowMillis() + PROMISED.toMillis();
+            }
             fleet.runFor(Duration.ofMillis(250));
         }
         WriteSet all = survivingWrites();
@@ -76,10 +82,7 @@ public record Convergence(Fleet fleet) {
     /** What is still amiss, if anything. */
     private Optional<String> unsettled() {
         WriteSet all = survivingWrites();
-        if (!fleet.machines().stream()
-                .allMatch(machine -> machine.isUp()
-                        && machine.shown().equals(all)
-                        && fleet.reverts().stream().allMatch(revert -> revert.isAllShownBy(machine)))) {
+        if (!allShow(all) || !fleet.machines().stream().allMatch(machine -> all.containsAll(machine.shown()))) {
             return Optional.of(DIFFER);
         }
         if (!allSayCurrent()) {
@@ -94,6 +97,13 @@ public record Convergence(Fleet fleet) {
             return Optional.of("some parcels are still parked");
         }
         return fleet.clients().allAnswered() ? Optional.empty() : Optional.of("a write has no answer");
+    }
+
+    private boolean allShow(WriteSet writes) {
+        return fleet.machines().stream()
+                .allMatch(machine -> machine.isUp()
+                        && machine.shown().containsAll(writes)
+                        && fleet.reverts().stream().allMatch(revert -> revert.isAllShownBy(machine)));
     }
 
     private WriteSet survivingWrites() {
