@@ -377,21 +377,15 @@ final class Nemesis {
             revert.once(
                     () -> revert.areAllAnswered()
                             && (stopped || fleet.nowMillis() >= revertMillis)
-                            && isAtEveryDepot(train),
+                            && revert.isAtEveryDepot(),
                     () -> writeAgain(revert, train));
         }
         return () -> {};
     }
 
-    private boolean isAtEveryDepot(Machine train) {
-        WriteSet own = fleet.ledger().writtenBy(train.toString(), train.held());
-        return fleet.machinesThatAre(Role.DEPOT).stream()
-                .allMatch(depot -> depot.held().containsAll(own));
-    }
-
     private void writeAgain(Revert revert, Machine train) {
         fleet.tell(() -> train + " is reverted");
-        WriteSet first = fleet.ledger().writtenBy(train.toString(), train.held());
+        WriteSet first = revert.ownWrites();
         revert.revert();
         revert.write("second", random.nextInt(10));
         fleet.timeline()

@@ -11,7 +11,9 @@ import tideline.record.Merge;
 import tideline.record.Op;
 import tideline.simulator.model.Ledger;
 import tideline.simulator.model.Violation;
+import tideline.simulator.model.WriteSet;
 import tideline.sync.model.ReplicaEvent;
+import tideline.sync.model.Role;
 import tideline.sync.model.WriteOutcome;
 
 /**
@@ -30,6 +32,7 @@ public final class Revert {
     private final long wallMillis;
     private final int writesBefore;
     private final List<Key> saved = new ArrayList<>();
+    private WriteSet acknowledged = WriteSet.EMPTY;
     private int unanswered;
     private long setBackMillis;
 
@@ -59,6 +62,18 @@ public final class Revert {
 
     public boolean areAllAnswered() {
         return unanswered == 0;
+    }
+
+    /** The machine's own writes. A damaged replica parks its new ones, so its log need not have them all. */
+    public WriteSet ownWrites() {
+        return fleet.ledger().writtenBy(machine.toString(), machine.held()).plus(acknowledged);
+    }
+
+    /** Until then, going back would destroy the only copy of a write, or leave depots with different branches. */
+    public boolean isAtEveryDepot() {
+        WriteSet own = ownWrites();
+        return fleet.machinesThatAre(Role.DEPOT).stream()
+                .allMatch(depot -> depot.held().containsAll(own));
     }
 
     /** Goes back to the snapshot. */
@@ -108,7 +123,9 @@ public final class Revert {
         machine.loop()
                 .run(() -> machine.replica().write(edits, outcome -> {
                     unanswered--;
-                    if (outcome instanceof WriteOutcome.Saved) {
+                    if (outcome instanceof WriteOutcome.Saved(var tags)) {
+                        acknowledged =
+                                acknowledged.plus(WriteSet.of(tags.stream().mapToInt(fleet.ledger()::numberOf)));
                         edits.forEach(edit -> saved.add(edit.key()));
                     }
                 }));
