@@ -1,11 +1,15 @@
 package tideline.query;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** What a selector looks at: a record's body, or as much of it as an index entry has. */
 public interface Document {
+    /** A path of numbers can lead to values that contain each other, and so to many times the record's size. */
+    int MAX_SORTED_BYTES = 1 << 20;
+
     /** See {@link FieldPath#valuesIn}. */
     List<JsonValue> at(FieldPath path);
 
@@ -44,9 +48,15 @@ public interface Document {
         List<JsonValue> values = at(path);
         if (values.size() > 1 && path.hasPosition()) {
             // A sort by parts.0.n means the first part's n, although no part has a member named "0".
-            values = values.stream()
-                    .filter(value -> !value.equals(JsonValue.MISSING))
-                    .toList();
+            List<JsonValue> present = new ArrayList<>();
+            long bytes = 0;
+            for (JsonValue value : values) {
+                if (!value.equals(JsonValue.MISSING) && bytes < MAX_SORTED_BYTES) {
+                    present.add(value);
+                    bytes += value.key().length;
+                }
+            }
+            values = present;
         }
         return values.isEmpty()
                 ? JsonValue.MISSING

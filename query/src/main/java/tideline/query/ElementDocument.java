@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.function.Predicate;
 
 /** One element of an array, as the conditions of an {@code $elemMatch} see it. Paths start within the element. */
-record ElementDocument(JsonValue element, Document whole) implements Document {
+record ElementDocument(JsonValue element, Document whole, ArrayVerdicts verdicts) implements Document {
     /** The path of the element itself. No condition within an element can mean the record's id. */
     static final FieldPath ITSELF = new FieldPath(List.of());
 

@@ -1,6 +1,5 @@
 package tideline.query;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -53,9 +52,7 @@ public record FieldPath(List<String> names) {
         if (names.size() == 1) {
             return List.of(field);
         }
-        List<JsonValue> found = new ArrayList<>();
-        follow(field, 1, found);
-        return found;
+        return new PathWalk(this).valuesFrom(field, 1);
     }
 
     /** The values that it leads to from an element of an array. As in MongoDB, a nested array has only positions. */
@@ -63,9 +60,7 @@ public record FieldPath(List<String> names) {
         if (element instanceof JsonValue.Array(var elements)) {
             return valuesIn(Objects.requireNonNullElse(elementAt(field(), elements), JsonValue.MISSING));
         }
-        List<JsonValue> found = new ArrayList<>();
-        follow(element, 0, found);
-        return found;
+        return new PathWalk(this).valuesFrom(element, 0);
     }
 
     @Override
@@ -82,34 +77,7 @@ public record FieldPath(List<String> names) {
         return names.stream().skip(1).anyMatch(name -> POSITION.matcher(name).matches());
     }
 
-    private void follow(JsonValue value, int depth, List<JsonValue> found) {
-        if (depth == names.size()) {
-            found.add(value);
-        } else if (value instanceof JsonValue.Members(var members)) {
-            follow(members.getOrDefault(names.get(depth), JsonValue.MISSING), depth + 1, found);
-        } else if (value instanceof JsonValue.Array(var elements)) {
-            followInArray(elements, depth, found);
-        } else {
-            found.add(JsonValue.MISSING);
-        }
-    }
-
-    /** Only an object can lack a member. Beyond an array's end, or within its scalars, there is not even that. */
-    private void followInArray(List<JsonValue> elements, int depth, List<JsonValue> found) {
-        for (JsonValue element : elements) {
-            if (element instanceof JsonValue.Members) {
-                follow(element, depth, found);
-            }
-        }
-        JsonValue picked = elementAt(names.get(depth), elements);
-        if (picked != null && depth + 1 == names.size()) {
-            found.add(picked instanceof JsonValue.Array array ? new JsonValue.PickedArray(array) : picked);
-        } else if (picked != null && !(picked instanceof JsonValue.Scalar)) {
-            follow(picked, depth + 1, found);
-        }
-    }
-
-    private static @Nullable JsonValue elementAt(String name, List<JsonValue> elements) {
+    static @Nullable JsonValue elementAt(String name, List<JsonValue> elements) {
         int position = POSITION.matcher(name).matches() ? Integer.parseInt(name) : elements.size();
         return position < elements.size() ? elements.get(position) : null;
     }

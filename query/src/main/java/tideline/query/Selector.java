@@ -154,13 +154,20 @@ public sealed interface Selector {
         }
     }
 
-    /** {@code $elemMatch}: one element meets all the conditions, which see it as an {@link ElementDocument}. */
-    record AnyElement(FieldPath path, Selector conditions) implements OnPath {
+    /**
+     * {@code $elemMatch}: one element meets all the conditions, which see it as an {@link ElementDocument}.
+     *
+     * @param number tells it from the selector's other conditions
+     */
+    record AnyElement(FieldPath path, int number, Selector conditions) implements OnPath {
         @Override
         public boolean matches(Document document) {
+            ArrayVerdicts verdicts = document instanceof ElementDocument outer ? outer.verdicts() : new ArrayVerdicts();
             return document.arraysAt(path)
-                    .anyMatch(elements -> elements.stream()
-                            .anyMatch(element -> conditions.matches(new ElementDocument(element, document))));
+                    .anyMatch(elements -> verdicts.anyMatch(
+                            number,
+                            elements,
+                            element -> conditions.matches(new ElementDocument(element, document, verdicts))));
         }
     }
 

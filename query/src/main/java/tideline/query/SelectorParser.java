@@ -100,7 +100,7 @@ final class SelectorParser {
             case "$regex" -> new Matches(path, regex(operand, options));
             case "$size" -> new Size(path, size(operand));
             case "$all" -> all(path, operand.elements());
-            case "$elemMatch" -> new AnyElement(path, elementConditions(operand));
+            case "$elemMatch" -> new AnyElement(path, conditions, elementConditions(operand));
             case "$not" -> {
                 operand.require(hasOperators(operand), "give operators, as in {\"$not\":{\"$gt\":3}}, or use $ne.");
                 yield new Not(operators(path, operand));
