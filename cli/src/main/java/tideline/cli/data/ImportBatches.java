@@ -6,8 +6,10 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
@@ -24,6 +26,7 @@ final class ImportBatches {
     private static final int USUAL_BATCH_BYTES = 4 << 20;
     private static final int MAX_BATCH_BYTES = 16 << 20;
     private static final int BATCH_LINES = 5000;
+    private static final int STOP_WAIT_SECONDS = 10;
 
     /** How a replica names the write that it refuses, by its place in the batch. */
     private static final Pattern BLAME = Pattern.compile("Nothing was saved, because of line (\\d+)\\. ");
@@ -45,7 +48,23 @@ final class ImportBatches {
         }
     }
 
-    private record Batch(List<Edit> edits, List<String> salvaged, List<Origin> origins) {}
+    private record Batch(List<Edit> edits, List<String> salvaged, List<Origin> origins) {
+        Batch before(Origin end) {
+            int count = origins.indexOf(end);
+            return new Batch(
+                    edits.stream().limit(count).toList(),
+                    salvaged.stream().limit(count).toList(),
+                    origins.subList(0, count));
+        }
+    }
+
+    /**
+     * How far an import has got, in lines or records of the input.
+     *
+     * @param saved these are wholly saved
+     * @param maybeSaved more than that if the replica did not say what became of a batch
+     */
+    record Progress(long saved, long maybeSaved) {}
 
     private final Tideline replica;
     private final List<Edit> edits = new ArrayList<>();
@@ -57,26 +76,25 @@ final class ImportBatches {
     private final List<Origin> origins = new ArrayList<>();
     private long batchBytes;
     private CompletableFuture<?> sending = CompletableFuture.completedFuture(true);
-    private long sent;
+    private boolean isStopped;
+    private volatile Progress progress;
 
     // The sending thread changes these. Read them only once it has been waited for.
-    private long saved;
     private long writes;
     private long heldAlready;
 
     ImportBatches(Tideline replica, long skipped) {
         this.replica = replica;
-        this.saved = skipped;
+        progress = new Progress(skipped, skipped);
     }
 
-    /** How many lines or records of the input are wholly saved. */
-    long saved() {
-        return saved;
-    }
-
-    /** How far the batch that was last sent reaches. */
-    long sent() {
-        return sent;
+    /** Lets no further batch start, and waits a little for the one that is on its way. Any thread may call it. */
+    synchronized Progress stop() {
+        isStopped = true;
+        sending.handle((_, _) -> true)
+                .completeOnTimeout(false, STOP_WAIT_SECONDS, TimeUnit.SECONDS)
+                .join();
+        return progress;
     }
 
     long writes() {
@@ -145,14 +163,7 @@ final class ImportBatches {
     /** A batch starts only once the one before is saved, so the writes keep their order, and a failure leaves no gap. */
     private void sendThrough(long number) {
         awaitSent();
-        var batch = new Batch(List.copyOf(edits), List.copyOf(salvaged), List.copyOf(origins));
-        sent = origins.isEmpty() ? number : origins.getLast().number();
-        sending = CompletableFuture.runAsync(
-                () -> {
-                    save(batch);
-                    saved = number;
-                },
-                work -> Thread.ofPlatform().daemon().name("import").start(work));
+        start(new Batch(List.copyOf(edits), List.copyOf(salvaged), List.copyOf(origins)), number);
         edits.clear();
         salvaged.clear();
         salvagedFields.clear();
@@ -160,7 +171,20 @@ final class ImportBatches {
         batchBytes = 0;
     }
 
-    private void save(Batch batch) {
+    private synchronized void start(Batch batch, long number) {
+        if (isStopped) {
+            throw new CancellationException("the import was stopped");
+        }
+        sending = CompletableFuture.runAsync(
+                () -> save(batch, number),
+                work -> Thread.ofPlatform().daemon().name("import").start(work));
+    }
+
+    private void save(Batch batch, long number) {
+        Progress before = progress;
+        progress = new Progress(
+                before.saved(),
+                batch.origins().isEmpty() ? number : batch.origins().getLast().number());
         try {
             if (!batch.edits().isEmpty()) {
                 writes += replica.write(batch.edits()).tags().size();
@@ -170,18 +194,26 @@ final class ImportBatches {
                 writes += copies;
                 heldAlready += batch.salvaged().size() - copies;
             }
+            progress = new Progress(number, number);
         } catch (Refused refused) {
-            throw new BatchRefusedException(placed(String.valueOf(refused.getMessage()), batch.origins()), refused);
+            if (refused.status() != 500) {
+                progress = before;
+            }
+            throw new BatchRefusedException(saveUpToBlamed(String.valueOf(refused.getMessage()), batch), refused);
         }
     }
 
-    private static String placed(String refusal, List<Origin> origins) {
+    /** Saves the lines before the one that a refusal names, if it names one. Returns it with its place in the input. */
+    private String saveUpToBlamed(String refusal, Batch batch) {
+        List<Origin> origins = batch.origins();
         Matcher blame = BLAME.matcher(refusal);
-        if (blame.lookingAt()) {
-            return origins.get(Integer.parseInt(blame.group(1)) - 1).place() + ": " + refusal.substring(blame.end());
+        if (!blame.lookingAt()) {
+            return "the batch from %s to %s: %s"
+                    .formatted(origins.getFirst().place(), origins.getLast().place(), refusal);
         }
-        return "the batch from %s to %s: %s"
-                .formatted(origins.getFirst().place(), origins.getLast().place(), refusal);
+        Origin blamed = origins.get(Integer.parseInt(blame.group(1)) - 1);
+        save(batch.before(blamed), blamed.number() - 1);
+        return blamed.place() + ": " + refusal.substring(blame.end());
     }
 
     private static long lineBytes(Edit edit) {

@@ -1,7 +1,6 @@
 package tideline.cli.data;
 
 import java.io.BufferedReader;
-import java.io.EOFException;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
@@ -9,6 +8,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.zip.ZipException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -58,6 +59,10 @@ public final class ImportCommand extends DataCommand {
     /** Lines of Tideline's own, or else records. */
     private long read;
 
+    /** How many of those have been dealt with, or are in a batch. */
+    private long added;
+
+    private final AtomicBoolean hasEnded = new AtomicBoolean();
     private long indexes;
     private long withConflicts;
 
@@ -69,13 +74,17 @@ public final class ImportCommand extends DataCommand {
             return fail(ExitCode.ofRefusal(e.status, true), e.getMessage());
         } catch (UserText.EncodingException e) {
             return fail(ExitCode.BAD_USAGE, e.getMessage() + ", or name its encoding, as in --encoding windows-1252");
-        } catch (ZipException | EOFException e) {
+        } catch (CancellationException e) {
+            return fail(ExitCode.FAILED, "the import was interrupted");
+        } catch (ZipException e) {
             return fail(ExitCode.BAD_USAGE, "the gzip file is damaged or cut short: " + e.getMessage());
         }
     }
 
     private ExitCode load(ImportFile input, @Nullable CheckedRecords records, Tideline replica) throws IOException {
         var batches = new ImportBatches(replica, skip);
+        String unit = records == null ? "lines" : "records";
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> sayWhereItStopped(batches, unit)));
         try {
             try {
                 if (records == null) {
@@ -84,20 +93,12 @@ public final class ImportCommand extends DataCommand {
                     addRecords(records, batches);
                 }
             } finally {
-                // If the batch that is on its way fails too, that failure is the earlier one, and is reported instead.
-                batches.awaitSent();
+                // If a batch fails too, that failure is the earlier one in the input, and is reported instead.
+                batches.saveThrough(Math.max(added, skip));
             }
-            batches.saveThrough(read);
-        } catch (IOException | RuntimeException e) {
-            String unit = records == null ? "lines" : "records";
-            System.err.printf(
-                    "tideline: the first %1$d %2$s are saved; --skip %1$d goes on from there%n", batches.saved(), unit);
-            if (isInDoubt(e)) {
-                System.err.printf(
-                        "tideline: %s %d to %d may have been saved too%n",
-                        unit, batches.saved() + 1, Math.max(batches.sent(), batches.saved() + 1));
-            }
-            throw e;
+            hasEnded.set(true);
+        } finally {
+            sayWhereItStopped(batches, unit);
         }
         if (withConflicts > 0) {
             System.err.printf("tideline: %d records had conflicts; only their bodies were imported%n", withConflicts);
@@ -111,10 +112,19 @@ public final class ImportCommand extends DataCommand {
         return ExitCode.DONE;
     }
 
-    private static boolean isInDoubt(Exception failure) {
-        return failure instanceof TidelineException.NoAnswer
-                || (failure instanceof TidelineException.Refused refused && refused.status() == 500)
-                || (failure instanceof BatchRefusedException batch && batch.status == 500);
+    /** Speaks once, after a failure or a signal such as Ctrl-C, whichever comes first. */
+    private synchronized void sayWhereItStopped(ImportBatches batches, String unit) {
+        if (hasEnded.getAndSet(true)) {
+            return;
+        }
+        ImportBatches.Progress progress = batches.stop();
+        System.err.printf(
+                "tideline: the first %1$d %2$s are saved; --skip %1$d goes on from there%n", progress.saved(), unit);
+        if (progress.maybeSaved() > progress.saved()) {
+            System.err.printf(
+                    "tideline: %s %d to %d may have been saved too%n",
+                    unit, progress.saved() + 1, progress.maybeSaved());
+        }
     }
 
     private void addRecords(CheckedRecords records, ImportBatches batches) throws IOException {
@@ -124,6 +134,7 @@ public final class ImportCommand extends DataCommand {
                 if (++read > skip) {
                     batches.add(new Origin(read, place), edit);
                 }
+                added = read;
                 progress.advance(1);
             });
         }
@@ -139,6 +150,7 @@ public final class ImportCommand extends DataCommand {
                     add(line, parse(line, isFirst), batches, replica);
                     isFirst = false;
                 }
+                added = read;
                 progress.advance(line.length() + 1);
             }
         }

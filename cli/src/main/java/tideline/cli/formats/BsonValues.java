@@ -5,7 +5,10 @@ import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.util.Base64;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.bson.BSONException;
 import org.bson.BsonBinary;
 import org.bson.BsonBinarySubType;
@@ -36,8 +39,11 @@ final class BsonValues {
             .undefinedConverter((_, json) -> json.writeNull())
             .build();
 
-    private static final Pattern EXTENDED =
-            Pattern.compile("\\{\"\\$(oid|date|number(Int|Long|Double|Decimal)|binary|uuid|symbol|undefined)\":");
+    private static final Pattern WRAPPER =
+            Pattern.compile("\\$(oid|date|number(Int|Long|Double|Decimal)|binary|uuid|symbol|undefined)");
+
+    /** As older versions of {@code mongoexport} end a date. The library wants a colon. */
+    private static final Pattern BARE_OFFSET = Pattern.compile("(T[\\d:.]+[-+]\\d\\d)(\\d\\d\")$");
 
     private BsonValues() {}
 
@@ -48,11 +54,30 @@ final class BsonValues {
     /** The same for a value as {@code mongoexport} writes it. Any other value keeps its spelling. */
     static Json fromExtended(Json value) {
         String text = value.toString();
-        if (!text.contains("{\"$") || !EXTENDED.matcher(text).find()) {
+        if (!text.contains("\"$") || text.startsWith("\"")) {
             return value;
         }
+        if (text.startsWith("[")) {
+            return Json.of(Stream.of(value.as(Json[].class))
+                    .map(BsonValues::fromExtended)
+                    .toList());
+        }
+        Map<String, Json> members = value.members();
+        if (WRAPPER.matcher(members.keySet().iterator().next()).matches()
+                || members.keySet().equals(Set.of("$type", "$binary"))) {
+            return unwrapped(members);
+        }
+        members.replaceAll((_, member) -> fromExtended(member));
+        return Json.of(members);
+    }
+
+    private static Json unwrapped(Map<String, Json> wrapper) {
+        wrapper.computeIfPresent(
+                "$date",
+                (_, date) -> Json.parse(BARE_OFFSET.matcher(date.toString()).replaceFirst("$1:$2")));
         try {
-            String member = toJson(BsonDocument.parse("{\"\":" + text + "}"));
+            String member =
+                    toJson(BsonDocument.parse(Json.of(Map.of("", wrapper)).toString()));
             return Json.parse(member.substring(member.indexOf(':') + 1, member.length() - 1));
         } catch (JsonParseException | BSONException | IllegalArgumentException e) {
             throw new IllegalArgumentException("bad Extended JSON: " + e.getMessage(), e);

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.CharsetEncoder;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.List;
@@ -67,10 +68,12 @@ public final class CheckedRecords {
 
     private void check() throws IOException {
         var seen = new LongHashSet();
+        CharsetEncoder utf8 = UTF_8.newEncoder();
         MessageDigest hash = Checksums.sha256();
         forEachWithKey((record, key) -> {
             count++;
             requireSmallFields(record);
+            requireUnicode(record, key, utf8);
             byte[] digest = hash.digest((key.collection() + "/" + key.id()).getBytes(UTF_8));
             if (!seen.add(ByteBuffer.wrap(digest).getLong())) {
                 throw new IllegalArgumentException(
@@ -137,6 +140,14 @@ public final class CheckedRecords {
             }
         }
         return "id";
+    }
+
+    /** JSON can escape half of a surrogate pair, and a replica takes that only in a value. */
+    private static void requireUnicode(SourceRecord record, Key key, CharsetEncoder utf8) {
+        if (!utf8.canEncode(key.id()) || !record.fields().keySet().stream().allMatch(utf8::canEncode)) {
+            throw new IllegalArgumentException(
+                    record.place() + ": its id or a field's name holds half of a surrogate pair");
+        }
     }
 
     /** A record may be larger than one write, since it can be split between its fields. */

@@ -63,7 +63,7 @@ final class CsvColumn {
         }
     }
 
-    /** Whether its numbers can be read only with this mark, and so tell how the file was written. */
+    /** Whether its numbers can be read only with this mark. */
     boolean shows(DecimalMark mark) {
         return mark == DecimalMark.POINT ? fitsPoint && !fitsComma : fitsComma && !fitsPoint && hasComma;
     }
@@ -87,11 +87,11 @@ final class CsvColumn {
     /**
      * Null if it is no number.
      *
-     * @param usual the mark that the rest of the file shows, if it does
+     * @param anyHasDecimalComma among the columns. That casts doubt on 1.234, but decides nothing, since "1,2" may be a list
      * @throws IllegalArgumentException if it could be read in two ways
      */
     @Nullable
-    Type asNumber(@Nullable DecimalMark usual, char separator) {
+    Type asNumber(char separator, boolean anyHasDecimalComma) {
         if (!hasValues || notANumber != null) {
             return null;
         }
@@ -99,11 +99,11 @@ final class CsvColumn {
             return number(DecimalMark.POINT);
         }
         // Where commas part the cells, "1,5" is as likely to be a list.
-        if (separator != ',' && (shows(DecimalMark.COMMA) || usual == DecimalMark.COMMA)) {
+        if (separator != ',' && shows(DecimalMark.COMMA)) {
             return number(DecimalMark.COMMA);
         }
         // Semicolons are for countries where 1.234 is over a thousand.
-        if (fitsPoint && (usual == DecimalMark.POINT || (!hasComma && separator != ';'))) {
+        if (fitsPoint && !hasComma && separator != ';' && !anyHasDecimalComma) {
             return number(DecimalMark.POINT);
         }
         throw new IllegalArgumentException(

@@ -6,7 +6,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A CSV file's rows as records. It is read once at the start, to find the type of each column. */
@@ -31,20 +30,16 @@ final class CsvRecords implements RecordSource {
                 all.get(i).observe(row.getField(i), row.getStartingLineNumber());
             }
         });
-        List<CsvColumn> toType = all.stream()
-                .filter(column -> !textColumns.contains(column.name()))
-                .toList();
-        List<DecimalMark> shown = Stream.of(DecimalMark.values())
-                .filter(mark -> toType.stream().anyMatch(column -> column.shows(mark)))
-                .toList();
-        DecimalMark usual = shown.size() == 1 ? shown.getFirst() : null;
+        boolean anyHasDecimalComma = all.stream()
+                .anyMatch(column -> !textColumns.contains(column.name()) && column.shows(DecimalMark.COMMA));
 
         List<String> described = new ArrayList<>();
         for (int i = 0; i < all.size(); i++) {
             CsvColumn column = all.get(i);
             if (!column.name().isEmpty()) {
-                CsvColumn.Type type =
-                        textColumns.contains(column.name()) ? CsvColumn.TEXT : typeOf(column, given, usual);
+                CsvColumn.Type type = textColumns.contains(column.name())
+                        ? CsvColumn.TEXT
+                        : typeOf(column, given, anyHasDecimalComma);
                 columns.put(column.name(), new Typed(i, type));
                 described.add(column.name() + " (" + describe(column, type) + ")");
             }
@@ -71,8 +66,9 @@ final class CsvRecords implements RecordSource {
         });
     }
 
-    private CsvColumn.Type typeOf(CsvColumn column, @Nullable DecimalMark given, @Nullable DecimalMark usual) {
-        CsvColumn.Type number = given != null ? column.asNumber(given) : column.asNumber(usual, table.separator());
+    private CsvColumn.Type typeOf(CsvColumn column, @Nullable DecimalMark given, boolean anyHasDecimalComma) {
+        CsvColumn.Type number =
+                given != null ? column.asNumber(given) : column.asNumber(table.separator(), anyHasDecimalComma);
         return number != null ? number : column.isBoolean() ? CsvColumn.BOOLEAN : CsvColumn.TEXT;
     }
 

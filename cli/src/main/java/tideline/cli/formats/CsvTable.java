@@ -15,43 +15,36 @@ import java.util.stream.Stream;
 final class CsvTable {
     private static final int SAMPLE_ROWS = 50;
 
+    /** In a tie the comma loses, since it is the likeliest to stand within a name or a number. */
+    private static final List<Character> SEPARATORS = List.of('\t', ';', '|', ',');
+
+    /** @param isPadded whether a space follows each separator */
+    private record Dialect(char separator, boolean isPadded) {}
+
     private final ImportFile file;
-    private final char separator;
+    private final Dialect dialect;
     private final long headerLine;
     private final List<String> names;
-    private final boolean isPadded;
 
     CsvTable(ImportFile file) throws IOException {
         this.file = file;
-        char best = ',';
-        long bestFit = 0;
-        // In a tie the comma loses, since it is the likeliest to stand within a name or a number.
-        for (char candidate : new char[] {'\t', ';', '|', ','}) {
-            long fit = fitOf(candidate);
-            if (fit > bestFit) {
-                best = candidate;
-                bestFit = fit;
-            }
-        }
-        separator = best;
+        dialect = bestDialect();
         List<CsvRecord> first = new ArrayList<>();
-        read(separator, 1, first::add);
+        read(dialect, 1, first::add);
         if (first.isEmpty()) {
             throw new IllegalArgumentException(file.name() + " is empty. A CSV file starts with its columns' names");
         }
         headerLine = first.getFirst().getStartingLineNumber();
         names = namesIn(first.getFirst());
-        List<String> header = first.getFirst().getFields();
-        isPadded = header.size() > 1 && header.stream().skip(1).allMatch(name -> name.startsWith(" "));
     }
 
     char separator() {
-        return separator;
+        return dialect.separator();
     }
 
     /** Spaces are part of a cell, unless even the header has one after each separator. */
     String cell(CsvRecord row, int column) {
-        return isPadded ? row.getField(column).strip() : row.getField(column);
+        return dialect.isPadded() ? row.getField(column).strip() : row.getField(column);
     }
 
     /** A column with an empty name has no values. */
@@ -61,7 +54,7 @@ final class CsvTable {
 
     /** Each row has a cell for each column that has a name. */
     void forEachRow(Consumer<CsvRecord> visit) throws IOException {
-        read(separator, Long.MAX_VALUE, row -> {
+        read(dialect, Long.MAX_VALUE, row -> {
             if (row.getStartingLineNumber() > headerLine) {
                 check(row);
                 visit.accept(row);
@@ -69,27 +62,59 @@ final class CsvTable {
         });
     }
 
-    /** How many of the first rows it cuts as it does the header, or 0 if it does not cut that. */
-    private long fitOf(char candidate) throws IOException {
-        List<Integer> widths = new ArrayList<>();
+    private Dialect bestDialect() throws IOException {
+        var best = new Dialect(',', false);
+        long bestFit = 0;
+        for (char separator : SEPARATORS) {
+            var candidate = new Dialect(
+                    separator, sample(new Dialect(separator, false), 1).stream().anyMatch(CsvTable::isPadded));
+            long fit = fitOf(sample(candidate, SAMPLE_ROWS).stream()
+                    .map(CsvRecord::getFieldCount)
+                    .toList());
+            if (fit > bestFit) {
+                best = candidate;
+                bestFit = fit;
+            }
+        }
+        return best;
+    }
+
+    /** A quote after a space has not been heeded yet, so the name in it may be in pieces. */
+    private static boolean isPadded(CsvRecord header) {
+        List<String> later = header.getFields().subList(1, header.getFieldCount());
+        return later.stream().anyMatch(name -> name.matches("(?s) +\".*"))
+                || (!later.isEmpty() && later.stream().allMatch(name -> name.startsWith(" ")));
+    }
+
+    /**
+     * Grows with the rows that a separator cuts as it does the header. One that cuts most rows but not the first fits a
+     * little, so that a title above a table is refused, and not read as the name of its only column.
+     */
+    private static long fitOf(List<Integer> widths) {
+        if (!widths.isEmpty() && widths.getFirst() > 1) {
+            return 1 + widths.stream().filter(widths.getFirst()::equals).count();
+        }
+        long cut = widths.stream().filter(width -> width > 1).count();
+        return cut > 1 && 2 * cut >= widths.size() ? 1 : 0;
+    }
+
+    private List<CsvRecord> sample(Dialect candidate, int mostRows) throws IOException {
+        List<CsvRecord> rows = new ArrayList<>();
         try {
-            read(candidate, SAMPLE_ROWS, row -> widths.add(row.getFieldCount()));
+            read(candidate, mostRows, rows::add);
         } catch (IllegalArgumentException _) {
             // With the wrong separator, quotes stand in impossible places. With the right one this is met again.
         }
-        if (widths.isEmpty() || widths.getFirst() == 1) {
-            return 0;
-        }
-        return widths.stream().filter(widths.getFirst()::equals).count();
+        return rows;
     }
 
-    private void read(char separator, long mostRows, Consumer<CsvRecord> visit) throws IOException {
+    private void read(Dialect as, long mostRows, Consumer<CsvRecord> visit) throws IOException {
         try (CsvReader<CsvRecord> rows = CsvReader.builder()
-                .fieldSeparator(separator)
+                .fieldSeparator(as.separator())
                 .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
                 .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
                 .allowUnclosedQuote(false)
-                .trimWhitespacesAroundQuotes(isPadded)
+                .trimWhitespacesAroundQuotes(as.isPadded())
                 .ofCsvRecord(file.text())) {
             rows.stream().filter(row -> !isFiller(row)).limit(mostRows).forEach(visit);
         } catch (CsvParseException e) {
@@ -135,7 +160,7 @@ final class CsvTable {
                     : i < row.getFieldCount() && !row.getField(i).isBlank()) {
                 throw new IllegalArgumentException(
                         "line %d has %d cells, but line %d names %d columns. The first line must be the header, and a cell with '%s' in it needs quotes"
-                                .formatted(line, row.getFieldCount(), headerLine, named().count(), separator));
+                                .formatted(line, row.getFieldCount(), headerLine, named().count(), separator()));
             }
             isHeader &= !isNamed || names.get(i).equals(row.getField(i).strip());
         }

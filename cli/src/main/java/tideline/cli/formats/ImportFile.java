@@ -12,8 +12,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
-import java.util.zip.GZIPInputStream;
+import java.util.Objects;
+import java.util.zip.ZipException;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.io.input.CloseShieldInputStream;
+import org.apache.commons.io.input.ProxyInputStream;
 import org.jspecify.annotations.Nullable;
 import tideline.base.text.UserText;
 
@@ -94,9 +97,30 @@ public final class ImportFile implements Closeable {
 
     private static InputStream unpacked(InputStream raw) throws IOException {
         var in = new BufferedInputStream(raw, BUFFER_BYTES);
-        return startsWith(in, GZIP_MAGIC)
-                ? new BufferedInputStream(new GZIPInputStream(in, BUFFER_BYTES), BUFFER_BYTES)
-                : in;
+        return startsWith(in, GZIP_MAGIC) ? new BufferedInputStream(gunzipped(in), BUFFER_BYTES) : in;
+    }
+
+    /** The JDK's own stream takes a damaged header between two members for the end of the file. */
+    private static InputStream gunzipped(InputStream packed) throws ZipException {
+        try {
+            return new ProxyInputStream(GzipCompressorInputStream.builder()
+                    .setInputStream(packed)
+                    .setDecompressConcatenated(true)
+                    .get()) {
+                @Override
+                protected void handleIOException(IOException e) throws ZipException {
+                    throw damaged(e);
+                }
+            };
+        } catch (IOException e) {
+            throw damaged(e);
+        }
+    }
+
+    private static ZipException damaged(IOException cause) {
+        var failure = new ZipException(Objects.requireNonNullElse(cause.getMessage(), "it ends too soon"));
+        failure.initCause(cause);
+        return failure;
     }
 
     private static boolean startsWith(InputStream in, byte[] magic) throws IOException {

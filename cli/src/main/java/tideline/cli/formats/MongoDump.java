@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -21,6 +20,7 @@ import org.bson.BSONException;
 import org.bson.BsonString;
 import org.bson.RawBsonDocument;
 import org.jspecify.annotations.Nullable;
+import org.tukaani.xz.check.CRC64;
 import tideline.client.Json;
 
 /**
@@ -71,24 +71,14 @@ final class MongoDump implements RecordSource {
     }
 
     private void readFolder(Path folder, Consumer<SourceRecord> visit) throws IOException {
-        List<Path> files;
-        try (var all = Files.walk(folder.toRealPath(), 2)) {
-            files = all.filter(path -> path.toString().matches(".*\\.bson(\\.gz)?"))
-                    .sorted()
-                    .toList();
-        }
-        if (files.isEmpty()) {
-            throw new IllegalArgumentException(folder + " is a folder, and has none of mongodump's .bson files");
-        }
-        for (Path path : files) {
+        var dump = new DumpFolder(folder);
+        for (Path path : dump.documentFiles()) {
             try (var one = new ImportFile(path, StandardCharsets.UTF_8)) {
-                // The log of changes lies beside the databases' folders, and has no metadata as a collection does.
-                boolean isLog = one.fileName().equals("oplog.bson")
-                        && Files.notExists(path.resolveSibling("oplog.metadata.json"))
-                        && Files.notExists(path.resolveSibling("oplog.metadata.json.gz"));
                 readFile(
                         one,
-                        isLog ? "local" : path.getName(path.getNameCount() - 2).toString(),
+                        dump.isOplog(path)
+                                ? "local"
+                                : path.getName(path.getNameCount() - 2).toString(),
                         visit);
             }
         }
@@ -104,10 +94,11 @@ final class MongoDump implements RecordSource {
         }
     }
 
-    /** The collections' documents come in turns. Each collection ends with a header that says EOF. */
+    /** The collections' documents come in turns. Each collection ends with a header that says EOF, and has their CRC. */
     private void readArchive(Consumer<SourceRecord> visit) throws IOException {
         String place = file.name();
         Map<Namespace, Long> counts = new HashMap<>();
+        Map<Namespace, CRC64> checksums = new HashMap<>();
         Set<Namespace> unfinished = new HashSet<>();
         try (InputStream in = file.bytes()) {
             in.skipNBytes(ARCHIVE_MAGIC.length);
@@ -121,7 +112,10 @@ final class MongoDump implements RecordSource {
             while (hasMore(in)) {
                 RawBsonDocument header = required(next(in, place), place);
                 Namespace namespace = namespaceOf(header);
+                unfinished.add(namespace);
+                CRC64 checksum = checksums.computeIfAbsent(namespace, _ -> new CRC64());
                 while (next(in, place) instanceof RawBsonDocument document) {
+                    checksum.update(document.getByteBuffer().array());
                     emit(
                             namespace,
                             "document " + counts.merge(namespace, 1L, Long::sum) + " of " + namespace,
@@ -129,6 +123,10 @@ final class MongoDump implements RecordSource {
                             visit);
                 }
                 if (header.getBoolean("EOF").getValue()) {
+                    if (ByteBuffer.wrap(checksum.finish()).order(LITTLE_ENDIAN).getLong()
+                            != header.getNumber("CRC").longValue()) {
+                        throw new BSONException("the checksum of " + namespace + " is wrong");
+                    }
                     unfinished.remove(namespace);
                 }
             }

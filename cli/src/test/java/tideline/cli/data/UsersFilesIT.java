@@ -89,7 +89,9 @@ class UsersFilesIT {
         String said = run(2, text.getBytes(UTF_8), "import");
 
         assertSays("tideline: line 5502: A collection's name must match", said);
-        assertSays("--skip 5002 goes on", said);
+        assertSays("--skip 5501 goes on", said);
+        run(0, NO_INPUT, "get", "long", "5499");
+        run(3, NO_INPUT, "get", "long", "5501");
     }
 
     @Test
@@ -100,10 +102,26 @@ class UsersFilesIT {
         String said = run(2, text.getBytes(UTF_8), "import");
 
         assertSays("tideline: line 10: ", said);
-        assertSays("--skip 0 goes on", said);
+        assertSays("--skip 9 goes on", said);
         said = run(2, text.replace("not JSON", "").getBytes(UTF_8), "import");
-        assertSays("--skip 0 goes on", said);
+        assertSays("--skip 9 goes on", said);
         run(3, NO_INPUT, "get", "stopped", "5002");
+    }
+
+    @Test
+    void anImportThatASignalStopsSaysWhereToGoOn() throws Exception {
+        Process process = command("import").redirectErrorStream(true).start();
+        try (var input = process.outputWriter()) {
+            input.write(lines(8000, i -> "{\"collection\":\"cut\",\"id\":\"%d\",\"body\":{}}".formatted(i)));
+            input.flush();
+            while (command("get", "cut", "1").start().waitFor() != 0) {
+                Thread.sleep(100);
+            }
+
+            process.toHandle().destroy();
+
+            assertSays("--skip 5000 goes on", process.inputReader().readAllAsString());
+        }
     }
 
     @Test

@@ -1,10 +1,12 @@
 package tideline.cli.formats;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,6 +14,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+import java.util.zip.ZipException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -47,7 +51,7 @@ class CheckedRecordsTest {
             a,b~TRUE,true~false,maybe           |                 | {'a':true,'b':'true'} {'a':false,'b':'maybe'}
             a~2026-03-01~01/02/2026             |                 | {'a':'2026-03-01'} {'a':'01/02/2026'}
             a,b~1.234,'1,234.5'                 |                 | {'a':1.234,'b':1234.5}
-            a;b~1,5;1.234~2;5                   |                 | {'a':1.5,'b':1234} {'a':2,'b':5}
+            a;b~1,5;1.234~2;5                   | --decimal=comma | {'a':1.5,'b':1234} {'a':2,'b':5}
             a;b~1.234,56;x~1 234,5;y            |                 | {'a':1234.56,'b':'x'} {'a':1234.5,'b':'y'}
             a;b~1,5;52.51                       |                 | {'a':1.5,'b':52.51}
             a;b~1.234;x                         | --decimal=comma | {'a':1234,'b':'x'}
@@ -57,6 +61,8 @@ class CheckedRecordsTest {
             sep=;~a;b~~;~x,y;'say ''hi''~now'   |                 | {'a':'x,y','b':'say \\'hi\\'\\nnow'}
             a\tb, c~1\tx, y                     |                 | {'a':1,'b, c':'x, y'}
             a, b, c~1, x y, 'p, q'              |                 | {'a':1,'b':'x y','c':'p, q'}
+            a, 'b c', 'd,e'~1, 'x', 'p,q'       |                 | {'a':1,'b c':'x','d,e':'p,q'}
+            a~x;y~z~'p;q'                       |                 | {'a':'x;y'} {'a':'z'} {'a':'p;q'}
             a,b~1, x                            |                 | {'a':1,'b':' x'}
             , a ,~0,x,                          |                 | {'index':0,'a':'x'}
             """)
@@ -76,6 +82,10 @@ class CheckedRecordsTest {
             f.txt     | no;a~1.50;x                               | --id-field=no | c/1.50 {'no':1.50,'a':'x'}
             f.json    | [{'id':1,'n':1.10},~{'_id':'b','id':2}]   |              | c/1 {'id':1,'n':1.10} c/b {'id':2}
             f.ndjson  | {'k':'a'}~{'k':'b','features':[{'x':1},2]} | --id-field=k | c/a {'k':'a'} c/b {'k':'b','features':[{'x':1},2]}
+            f.json    | {'id':1,'a':[{'t':{'$date':0},'n':1.10},1e2]} |          | c/1 {'id':1,'a':[{'t':'1970-01-01T00:00:00.000Z','n':1.10},1e2]}
+            f.json    | {'id':1,'b':{'$type':'00','$binary':'AAE='}} |           | c/1 {'id':1,'b':'AAE='}
+            f.json    | {'id':1,'b':{'$type':'x','cost':'$1.10'}} |              | c/1 {'id':1,'b':{'$type':'x','cost':'$1.10'}}
+            f.json    | {'id':1,'t':{'$date':'2026-03-01T06:00:00.000+0100'}} |  | c/1 {'id':1,'t':'2026-03-01T05:00:00.000Z'}
             f.json    | []                                        |              | ``
             f.geojson | {'features':[],'type':'FeatureCollection'} |             | ``
             f.geojson | {'type':'Feature','id':4,'geometry':null,'properties':null} | | c/4 {'id':4,'geometry':null}
@@ -94,6 +104,10 @@ class CheckedRecordsTest {
             f.csv  | id;a~1;1.234                  | the column 'a' has '1.234' on line 2, which can be read in more than one way
             f.csv  | id,a~1,'1,234'                | the column 'a' has '1,234' on line 2
             f.csv  | id,a~1,'1,2'                  | the column 'a' has '1,2' on line 2
+            f.tsv  | id\ta\tkm~1\t1,2\t12.345      | the column 'km' has '12.345' on line 2
+            f.csv  | id;a;km~1;1,2;12.345          | the column 'km' has '12.345' on line 2
+            f.tsv  | id\tv\tkm~1\t1.2\t12,345      | the column 'km' has '12,345' on line 2
+            f.csv  | Defects~id;a~1;x              | The first line must be the header
             f.csv  | id,a~1,x~2                    | line 3 has 1 cells, but line 1 names 2 columns
             f.csv  | Defects~id,a~1,x              | line 2 has 2 cells, but line 1 names 1 columns
             f.csv  | id,a~1,'x~2,y                 | bad CSV
@@ -107,6 +121,8 @@ class CheckedRecordsTest {
             f.tgz  | dump                          | is an archive. Unpack it
             f.xlsx | PK                            | is a spreadsheet
             f.json | [{'id':1},~{'id':2}           | line 2, column 9: bad JSON
+            f.json | [{'id':1},{'id':'\\ud83d'}]   | record 2 (line 1): its id or a field's name holds half
+            f.json | {'id':1,'\\ud83d':2}          | half of a surrogate pair
             f.json | [{'id':1},~3]                 | record 2 (line 2) is not a JSON object
             f.json | [{'id':1,'a':1,'a':2}]        | has 'a' twice
             f.json | [{'id':1},{'id':'1'}]         | an earlier record has the id '1' too
@@ -152,6 +168,57 @@ class CheckedRecordsTest {
         for (int size = MongoDump.ARCHIVE_MAGIC.length; size < whole.length; size++) {
             assertRefused("cut short", Files.write(folder.resolve("cut"), Arrays.copyOf(whole, size)), "");
         }
+    }
+
+    @Test
+    void anArchiveWithAFlippedBitInADocumentIsRefused() throws IOException {
+        try (var in = new GZIPInputStream(Files.newInputStream(MONGODB.resolve("dump.archive.gz")))) {
+            String spoilt = new String(in.readAllBytes(), ISO_8859_1).replace("north", "oorth");
+
+            assertRefused("checksum", Files.writeString(folder.resolve("spoilt"), spoilt, ISO_8859_1), "");
+        }
+    }
+
+    @Test
+    void aGzipFileOfTwoMembersIsReadWholeOrRefused() throws IOException {
+        var packed = new ByteArrayOutputStream();
+        int second = 0;
+        for (String member : List.of("id\n1\n", "2\n")) {
+            second = packed.size();
+            try (var out = new GZIPOutputStream(packed)) {
+                out.write(member.getBytes(UTF_8));
+            }
+        }
+        byte[] whole = packed.toByteArray();
+        Path file = folder.resolve("f.csv.gz");
+        assertEquals(2, read(Files.write(file, whole), "--collection=c").size());
+
+        for (int size = second + 1; size < whole.length; size++) {
+            Files.write(file, Arrays.copyOf(whole, size));
+            assertThrows(ZipException.class, () -> read(file, "--collection=c"), size + " bytes");
+        }
+        whole[second] ^= 1;
+        assertThrows(ZipException.class, () -> read(Files.write(file, whole), "--collection=c"));
+    }
+
+    @Test
+    void aLinkInADumpIsFollowedOrRefused() throws IOException {
+        Files.createSymbolicLink(
+                folder.resolve("rail"), MONGODB.resolve("dump/rail").toAbsolutePath());
+        assertEquals(3, read(folder, "").size());
+
+        Files.createSymbolicLink(folder.resolve("yard"), folder.resolve("unmounted"));
+        assertRefused("yard is a link to nothing", folder, "");
+    }
+
+    @Test
+    void onlyAViewMayLackItsDocuments() throws IOException {
+        Files.copy(MONGODB.resolve("dump/rail/defects.bson"), folder.resolve("defects.bson"));
+        write("open.metadata.json", "{'options':{'viewOn':'defects'},'type':'view'}");
+        assertEquals(2, read(folder, "").size());
+
+        Files.copy(MONGODB.resolve("dump/rail/workCrews.metadata.json"), folder.resolve("workCrews.metadata.json"));
+        assertRefused("workCrews.metadata.json has no .bson file", folder, "");
     }
 
     @Test

@@ -241,12 +241,12 @@ class CommandLineIT {
 
         Outcome stopped = tideline("import", file.toString());
         assertEquals(2, stopped.exitCode());
-        assertTrue(stopped.err().contains("line 5500") && stopped.err().contains("--skip 5000"), stopped.err());
+        assertTrue(stopped.err().contains("line 5500") && stopped.err().contains("--skip 5499"), stopped.err());
 
         Files.writeString(file, lines);
         assertEquals(
-                "{\"writes\":1000}\n",
-                tideline("import", file.toString(), "--skip=5000", "--json").out());
+                "{\"writes\":501}\n",
+                tideline("import", file.toString(), "--skip=5499", "--json").out());
         assertEquals(6000, client.records("bulk", Json.class).scan(Range.ALL).count());
         assertEquals(
                 6000,
