@@ -55,6 +55,7 @@ final class Http implements AutoCloseable {
                                 .setValidateAfterInactivity(TimeValue.ofMilliseconds(100))
                                 .build())
                         .build())
+                .setRequestExecutor(ReplicaTrust.checkingEachRequest(endpoint))
                 // Only the caller can judge whether a write may be made twice.
                 .disableAutomaticRetries()
                 .disableRedirectHandling()

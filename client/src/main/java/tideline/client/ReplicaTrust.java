@@ -1,30 +1,35 @@
 package tideline.client;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_16;
-
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
-import java.security.cert.CRL;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Collections;
+import java.util.Objects;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLHandshakeException;
+import javax.net.ssl.SSLSession;
+import javax.net.ssl.SSLSessionContext;
 import org.apache.hc.client5.http.ssl.DefaultClientTlsStrategy;
 import org.apache.hc.client5.http.ssl.DefaultHostnameVerifier;
 import org.apache.hc.client5.http.ssl.HostnameVerificationPolicy;
 import org.apache.hc.client5.http.ssl.NoopHostnameVerifier;
 import org.apache.hc.client5.http.ssl.TlsSocketStrategy;
+import org.apache.hc.core5.http.ClassicHttpRequest;
+import org.apache.hc.core5.http.ClassicHttpResponse;
+import org.apache.hc.core5.http.HttpException;
+import org.apache.hc.core5.http.impl.io.HttpRequestExecutor;
+import org.apache.hc.core5.http.io.HttpClientConnection;
+import org.apache.hc.core5.http.io.HttpResponseInformationCallback;
+import org.apache.hc.core5.http.protocol.HttpContext;
 import org.apache.hc.core5.ssl.SSLContexts;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +48,50 @@ final class ReplicaTrust {
                 contextFor(endpoint), HostnameVerificationPolicy.CLIENT, new DefaultHostnameVerifier());
     }
 
+    /**
+     * Sends a request only while the replica's certificate is neither revoked nor expired. A handshake is no place for
+     * that check, since a pooled connection makes none, and one that resumes a session looks at no certificate.
+     */
+    static HttpRequestExecutor checkingEachRequest(Endpoint endpoint) {
+        var revoked = new RevokedCertificates(endpoint);
+        return new HttpRequestExecutor() {
+            @Override
+            public ClassicHttpResponse execute(
+                    ClassicHttpRequest request,
+                    HttpClientConnection connection,
+                    HttpResponseInformationCallback callback,
+                    HttpContext context)
+                    throws IOException, HttpException {
+                SSLSession session = connection.getSSLSession();
+                if (session != null && endpoint.certificate() == null) {
+                    requireInForce((X509Certificate) session.getPeerCertificates()[0], revoked, session);
+                }
+                return super.execute(request, connection, callback, context);
+            }
+        };
+    }
+
+    private static void requireInForce(X509Certificate certificate, RevokedCertificates revoked, SSLSession session)
+            throws SSLHandshakeException {
+        try {
+            certificate.checkValidity();
+            revoked.requireAbsent(certificate);
+        } catch (CertificateException e) {
+            forgetSessions(session.getSessionContext());
+            var refusal = new SSLHandshakeException(e.getMessage());
+            refusal.initCause(e);
+            throw refusal;
+        }
+    }
+
+    /** The replica may have a new certificate by now, which only a full handshake shows. */
+    private static void forgetSessions(SSLSessionContext sessions) {
+        Collections.list(sessions.getIds()).stream()
+                .map(sessions::getSession)
+                .filter(Objects::nonNull)
+                .forEach(SSLSession::invalidate);
+    }
+
     private static SSLContext acceptingOnly(X509Certificate pinned) {
         try {
             return SSLContexts.custom()
@@ -59,9 +108,7 @@ final class ReplicaTrust {
     }
 
     private static SSLContext contextFor(Endpoint endpoint) {
-        if (endpoint.authority() == null
-                && endpoint.replica() == null
-                && endpoint.revocations().isEmpty()) {
+        if (endpoint.authority() == null && endpoint.replica() == null) {
             return SSLContexts.createDefault();
         }
         try {
@@ -70,7 +117,6 @@ final class ReplicaTrust {
             return SSLContexts.custom()
                     .loadTrustMaterial(anchors, (chain, authType) -> {
                         requireName(chain[0], endpoint.replica());
-                        requireNotRevoked(chain[0], endpoint);
                         // The usual checks follow.
                         return false;
                     })
@@ -84,7 +130,7 @@ final class ReplicaTrust {
     }
 
     private static KeyStore anchorsIn(Path authority) throws IOException, GeneralSecurityException {
-        try (InputStream pem = open(authority)) {
+        try (InputStream pem = new ByteArrayInputStream(PemFile.ascii(authority))) {
             KeyStore anchors = KeyStore.getInstance(KeyStore.getDefaultType());
             anchors.load(null, null);
             for (Certificate certificate :
@@ -106,37 +152,6 @@ final class ReplicaTrust {
             }
         } catch (InvalidNameException e) {
             throw new CertificateException(subject + " is not a legal subject", e);
-        }
-    }
-
-    /** The files are read for each connection, since a client may outlive a list. They can only refuse, so need no signature. */
-    private static void requireNotRevoked(X509Certificate certificate, Endpoint endpoint) throws CertificateException {
-        List<Path> files = new ArrayList<>(endpoint.revocations());
-        Path authority = endpoint.authority();
-        if (authority != null) {
-            files.add(authority.resolveSibling("revoked.pem"));
-        }
-        for (Path file : files) {
-            if (Files.isReadable(file) && listsIn(file).stream().anyMatch(list -> list.isRevoked(certificate))) {
-                throw new CertificateException("its certificate is revoked, as " + file + " says");
-            }
-        }
-    }
-
-    /** The JDK wants ASCII, and Windows tools save UTF-16 or add a byte-order mark. A file with no mark is unchanged. */
-    private static InputStream open(Path pem) throws IOException {
-        byte[] bytes = Files.readAllBytes(pem);
-        String raw = new String(bytes, ISO_8859_1);
-        boolean isUtf16 = raw.startsWith("\377\376") || raw.startsWith("\376\377");
-        String text = isUtf16 ? new String(bytes, UTF_16) : raw.replaceFirst("^\357\273\277", "");
-        return new ByteArrayInputStream(text.getBytes(ISO_8859_1));
-    }
-
-    private static List<CRL> listsIn(Path file) throws CertificateException {
-        try (InputStream pem = open(file)) {
-            return List.copyOf(CertificateFactory.getInstance("X.509").generateCRLs(pem));
-        } catch (IOException | GeneralSecurityException e) {
-            throw new CertificateException("cannot tell from " + file + " whether its certificate is revoked", e);
         }
     }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
@@ -25,6 +26,10 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tideline.base.disk.FileTrees;
+import tideline.client.Endpoint;
+import tideline.client.Tideline;
+import tideline.client.TidelineException.NoAnswer;
 import tideline.server.certs.CertificateAuthority;
 
 /** What docs/runbook.md asks of an operator, on a replica with TLS on its links, HTTPS and tokens. */
@@ -206,6 +211,32 @@ class OperatorIT {
         Files.copy(
                 dir.resolve("certs/revoked.pem"), dir.resolve("data/revoked.pem"), StandardCopyOption.REPLACE_EXISTING);
         assertTrue(run(5, "status", token).contains("is revoked"));
+    }
+
+    @Test
+    void aRunningClientRefusesARevokedReplicaUntilThatHasANewCertificate() throws Exception {
+        CertificateAuthority authority = CertificateAuthority.open(dir.resolve("certs"));
+        Path tls = Files.move(dir.resolve("certs/train-1"), dir.resolve("tls"));
+        var endpoint = Endpoint.at("https://" + serve("--tls=tls"))
+                .withToken("admin-0123456789abcdef")
+                .trusting(dir.resolve("certs/ca.pem"));
+        try (var client = Tideline.connect(endpoint)) {
+            client.status();
+
+            authority.revoke(List.of("train-1"));
+
+            for (String connection : List.of("pooled", "new")) {
+                String reason =
+                        assertThrows(NoAnswer.class, client::status, connection).getMessage();
+                assertTrue(reason.contains("is revoked"), reason);
+            }
+            for (Path file : FileTrees.children(authority.issue("train-1", List.of(), Duration.ofDays(1)))) {
+                Files.move(file, tls.resolve(file.getFileName()), StandardCopyOption.ATOMIC_MOVE);
+            }
+            assertTrue(
+                    processes.getLast().errorReader().lines().anyMatch(line -> line.contains("reloaded certificates")));
+            assertNotNull(client.status());
+        }
     }
 
     @Test
