@@ -45,7 +45,7 @@ final class AccessGuard {
         Path tls = config.security().tls();
         Path tokenFile = config.security().tokens();
         httpTls = config.security().httpTls();
-        revocations = new RevocationStore(config.data());
+        revocations = revocationsIn(config.data());
         credentials =
                 tls == null ? null : watch("certificates", Credentials.files(tls), _ -> read(tls, config.replica()));
         tokens = tokenFile == null
@@ -89,13 +89,20 @@ final class AccessGuard {
         return credentials == null ? null : credentials.get().signatures();
     }
 
+    List<byte[]> revocationsToBackUp() {
+        return revocations.listsToBackUp();
+    }
+
     int revokedCertificates() {
         return revocations.certificateCount();
     }
 
-    /** Null unless changed files had to be ignored, so that a revocation or a withdrawn token may not be in force. */
+    /** Null unless changed files had to be ignored, or a revocation could not be saved. */
     @Nullable
     String warning() {
+        if (revocations.hasUnsaved()) {
+            return "the disk has refused the latest revocations, so a restart would forget them";
+        }
         if (credentials != null && credentials.warning() instanceof String aboutCertificates) {
             return aboutCertificates;
         }
@@ -150,6 +157,17 @@ final class AccessGuard {
         }
         revocations.adopt(read);
         return read;
+    }
+
+    private static RevocationStore revocationsIn(Path data) throws StartupException {
+        try {
+            return new RevocationStore(data);
+        } catch (IOException e) {
+            throw new StartupException(
+                    e.getMessage()
+                            + ". Without it, revoked replicas would be let in. If it stays unreadable, replace it with the authority's revoked.pem",
+                    e);
+        }
     }
 
     private static AllowedOrigins allowedOrigins(Config.Security security) throws StartupException {

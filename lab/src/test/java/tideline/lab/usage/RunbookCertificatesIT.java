@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import tideline.base.disk.FileTrees;
 import tideline.lab.fleet.ReplicaProcess;
 import tideline.lab.fleet.ReplicaSpec;
+import tideline.server.certs.RevocationFiles;
 import tideline.sync.model.Role;
 import tideline.testkit.link.LinkProxy;
 
@@ -59,7 +60,9 @@ class RunbookCertificatesIT extends BusyFleet {
         assertEquals(0, depot.stop());
         issue("depot-2");
         other.kill();
-        Files.delete(depot.spec().data().resolve("revoked.pem"));
+        for (String name : RevocationFiles.NAMES) {
+            Files.delete(depot.spec().data().resolve(name));
+        }
         depot.start();
 
         stolen.start();

@@ -10,6 +10,7 @@ import java.security.cert.X509CRL;
 import java.security.cert.X509CRLEntry;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -86,6 +87,10 @@ final class RevocationLists {
     }
 
     List<byte[]> encoded() {
+        return encode(lists);
+    }
+
+    static List<byte[]> encode(Collection<X509CRL> lists) {
         List<byte[]> encoded = new ArrayList<>();
         try {
             for (X509CRL list : lists) {

@@ -1,26 +1,20 @@
 package tideline.server.certs;
 
-import static java.util.stream.Collectors.joining;
-
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.math.BigInteger;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
-import java.security.cert.CertificateFactory;
 import java.security.cert.X509CRL;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import javax.security.auth.x500.X500Principal;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tideline.sync.host.Revocations;
@@ -45,20 +39,20 @@ public final class RevocationStore implements Revocations {
     private final Map<String, Long> ignoredUntilNanos = new ConcurrentHashMap<>();
 
     private final Set<String> beingChecked = ConcurrentHashMap.newKeySet();
-    private final Path file;
+    private final RevocationFiles files;
     private volatile RevocationLists known = RevocationLists.EMPTY;
     private volatile List<X509Certificate> authorities = List.of();
-    private long savedDigest;
+
+    /** The lists that no present authority has signed. They count for nothing, but their authority may be put back. */
+    private List<X509CRL> dormant;
+
+    private volatile int durableCount;
+    private volatile boolean hasUnsaved;
 
     /** Nothing that it reads counts until {@link #adopt} has checked the signatures. Writes nothing. */
-    public RevocationStore(Path dataFolder) {
-        file = dataFolder.resolve(Pem.REVOKED);
-        try {
-            known = Files.exists(file) ? known.plus(Pem.readRevocations(file)) : known;
-            savedDigest = known.digest();
-        } catch (IOException | GeneralSecurityException e) {
-            LOG.warn("cannot read {}, so revocations will be learnt again from peers: {}", file, e.toString());
-        }
+    public RevocationStore(Path dataFolder) throws IOException {
+        files = new RevocationFiles(dataFolder);
+        dormant = List.copyOf(files.durable());
     }
 
     public boolean isRevoked(X509Certificate certificate) {
@@ -81,38 +75,40 @@ public final class RevocationStore implements Revocations {
         return !label.isEmpty() && issuersOf(label).findAny().isEmpty();
     }
 
+    /** Counts only the revocations that would survive a restart. */
     public int certificateCount() {
-        return known.certificateCount();
+        return durableCount;
     }
 
-    /** Takes in a certificate folder's lists, and forgets those of any authority that the folder no longer trusts. */
+    /** Whether some revocations are in force, but the disk has refused them. */
+    public boolean hasUnsaved() {
+        return hasUnsaved;
+    }
+
+    /** Takes in a certificate folder's lists, and sets aside those of any authority that the folder no longer trusts. */
     public synchronized void adopt(Credentials credentials) {
         authorities = credentials.authorities();
         ignoredUntilNanos.clear();
-        List<X509CRL> stillTrusted =
-                known.lists().stream().filter(this::isSigned).toList();
-        replace(RevocationLists.EMPTY.plus(stillTrusted).plus(credentials.revocations()), "the certificate folder");
+        Set<X509CRL> held = held();
+        List<X509CRL> trusted = held.stream().filter(this::isSigned).toList();
+        dormant = held.stream().filter(list -> !trusted.contains(list)).toList();
+        replace(RevocationLists.EMPTY.plus(trusted).plus(credentials.revocations()), "the certificate folder");
+        countDurable();
     }
 
-    /** Does nothing if they are saved already. If the disk is full they hold all the same, and a later call saves them. */
+    /** Does nothing if they are saved already. If the disk refuses them they hold all the same, and a later call saves them. */
     public synchronized void save() {
-        if (known.digest() == savedDigest) {
-            return;
+        Set<X509CRL> before = files.durable();
+        files.save(held());
+        if (!files.durable().equals(before)) {
+            countDurable();
         }
-        try {
-            if (known.lists().isEmpty()) {
-                Files.deleteIfExists(file);
-            } else {
-                Pem.write(
-                        file,
-                        known.encoded().stream()
-                                .map(list -> Pem.encode("X509 CRL", list))
-                                .collect(joining()));
-            }
-            savedDigest = known.digest();
-        } catch (IOException e) {
-            LOG.debug("cannot save {} yet", file, e);
-        }
+        hasUnsaved = durableCount < known.certificateCount();
+    }
+
+    /** Every list, of whichever authority, for {@link RevocationFiles#restore}. */
+    public synchronized List<byte[]> listsToBackUp() {
+        return RevocationLists.encode(held());
     }
 
     @Override
@@ -162,7 +158,7 @@ public final class RevocationStore implements Revocations {
             }
             checked.add(encoded);
             if (bytes <= MAX_BYTES
-                    && decode(encoded) instanceof X509CRL list
+                    && RevocationFiles.decode(encoded) instanceof X509CRL list
                     && Credentials.isSigned(list, checkedAgainst)) {
                 signed.add(list);
             } else {
@@ -194,13 +190,16 @@ public final class RevocationStore implements Revocations {
         return changed;
     }
 
-    private static @Nullable X509CRL decode(byte[] bytes) {
-        try {
-            return (X509CRL) CertificateFactory.getInstance("X.509").generateCRL(new ByteArrayInputStream(bytes));
-        } catch (GeneralSecurityException | RuntimeException _) {
-            // Whatever a peer's bytes make the parser throw, it must not stop the replica.
-            return null;
-        }
+    private Set<X509CRL> held() {
+        Set<X509CRL> held = new LinkedHashSet<>(known.lists());
+        held.addAll(dormant);
+        return held;
+    }
+
+    private void countDurable() {
+        durableCount = RevocationLists.EMPTY
+                .plus(files.durable().stream().filter(this::isSigned).toList())
+                .certificateCount();
     }
 
     private boolean isSigned(X509CRL list) {

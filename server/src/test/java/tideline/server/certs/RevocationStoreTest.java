@@ -75,6 +75,51 @@ class RevocationStoreTest {
         assertTrue(reopen().isRevoked(second));
     }
 
+    @Test
+    void anAuthorityThatIsTakenAwayAndPutBackKeepsItsRevocations() throws Exception {
+        store.merge("peer", revoke(authority, authorityFolder, "first"));
+        var other = CertificateAuthority.create(dir.resolve("other"), "fleet");
+
+        store.adopt(new Credentials(other.issue("depot", List.of(), Duration.ofDays(1)), "depot"));
+        store.save();
+
+        assertEquals(List.of(), store.lists());
+        assertTrue(reopen().isRevoked(first));
+        store.adopt(beforeAnyRevocation);
+        assertTrue(store.isRevoked(first));
+    }
+
+    /** A folder in a file's place can be neither read nor replaced. */
+    @Test
+    void unreadableFilesLoseNothingAndTheLastOfThemStopsTheStart() throws Exception {
+        store.merge("peer", revoke(authority, authorityFolder, "first"));
+
+        for (String name : RevocationFiles.NAMES.reversed()) {
+            assertTrue(reopen().isRevoked(first), "before " + name);
+            Files.deleteIfExists(dir.resolve(name));
+            Files.createDirectory(dir.resolve(name));
+        }
+
+        assertThrows(IOException.class, this::reopen);
+    }
+
+    @Test
+    void aRevocationHoldsAtOnceButIsCountedOnlyOnceItIsSaved() throws Exception {
+        for (String name : RevocationFiles.NAMES) {
+            Files.createDirectory(dir.resolve(name));
+        }
+
+        store.merge("peer", revoke(authority, authorityFolder, "first"));
+
+        assertTrue(store.isRevoked(first));
+        assertEquals(0, store.certificateCount());
+        for (String name : RevocationFiles.NAMES) {
+            Files.delete(dir.resolve(name));
+        }
+        store.save();
+        assertEquals(1, store.certificateCount());
+    }
+
     /** What a depot has said it holds must still be waited for. */
     @Test
     void replacingTheAuthorityRevokesNobody() throws Exception {
@@ -312,7 +357,7 @@ class RevocationStoreTest {
         assertEquals("rw-------", modeOf("depot/key.pem"));
     }
 
-    private RevocationStore reopen() {
+    private RevocationStore reopen() throws IOException {
         var opened = new RevocationStore(dir);
         opened.adopt(beforeAnyRevocation);
         return opened;
