@@ -17,7 +17,7 @@ public final class ConflictsCommand extends ReadCommand {
         printAll(
                 replica.conflicts()
                         .filter(record -> !HumanText.conflicts(record).isEmpty()),
-                record -> record.collection() + "/" + record.id() + "  " + record.body() + HumanText.conflicts(record));
+                record -> record.collection() + "/" + HumanText.row(record));
         return ExitCode.DONE;
     }
 }

@@ -13,7 +13,9 @@ import tideline.client.Tag;
 
 /** Figures and records as people read them. */
 final class HumanText {
-    private static final Pattern CONTROL = Pattern.compile("[\\p{Cc}&&[^\\n]]");
+    /** Also Unicode's line separators, and the characters that reorder the text after them. */
+    private static final Pattern CONTROL = Pattern.compile("[\\p{Cc}\\x{2028}-\\x{202E}\\x{2066}-\\x{2069}&&[^\\n]]");
+
     private static final int BAR_CELLS = 24;
 
     private HumanText() {}
@@ -21,6 +23,15 @@ final class HumanText {
     /** Ids and values come from anywhere in the fleet, and must not be able to steer the terminal. */
     static String harmless(String text) {
         return CONTROL.matcher(text).replaceAll("\uFFFD");
+    }
+
+    /** For an id or a name within a row, which must not be able to start another row. */
+    static String oneLine(String text) {
+        return harmless(text).replace('\n', '\uFFFD');
+    }
+
+    static String row(Stored<Json> record) {
+        return oneLine(record.id()) + "  " + record.body() + conflicts(record);
     }
 
     static String count(long count) {
@@ -63,11 +74,12 @@ final class HumanText {
                     .filter(conflict -> !Objects.equals(conflict.value(), shown.get(field)))
                     .toList();
             if (!rivals.isEmpty() && record.winners().get(field) instanceof Stored.Winner(Tag tag, long millis)) {
-                lines.append("\n  shown:    %s = %s  (%s)".formatted(field, shown.get(field), origin(tag, millis)));
+                lines.append(
+                        "\n  shown:    %s = %s  (%s)".formatted(oneLine(field), shown.get(field), origin(tag, millis)));
             }
             for (Stored.Conflict rival : rivals) {
                 lines.append("\n  conflict: %s = %s  (%s)"
-                        .formatted(field, rival.value(), origin(rival.tag(), rival.writtenAtMillis())));
+                        .formatted(oneLine(field), rival.value(), origin(rival.tag(), rival.writtenAtMillis())));
             }
         });
         return lines.toString();

@@ -58,7 +58,10 @@ public final class IndexCommand {
             for (Index index : replica.indexes()) {
                 String progress = "%s, %,d records read, %,d writes behind"
                         .formatted(index.state(), index.recordsRead(), index.behindWrites());
-                print(index, index.collection() + "/" + index.name() + "  " + index.fields() + "  " + progress);
+                print(
+                        index,
+                        index.collection() + "/" + index.name() + "  "
+                                + HumanText.oneLine(index.fields().toString()) + "  " + progress);
             }
             return ExitCode.DONE;
         }

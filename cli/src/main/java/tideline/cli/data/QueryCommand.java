@@ -50,8 +50,7 @@ public final class QueryCommand extends ReadCommand {
             long matches = records.count(query());
             print(Map.of("count", matches), Long.toString(matches));
         } else {
-            printAll(
-                    records.query(query()), record -> record.id() + "  " + record.body() + HumanText.conflicts(record));
+            printAll(records.query(query()), HumanText::row);
         }
         return ExitCode.DONE;
     }

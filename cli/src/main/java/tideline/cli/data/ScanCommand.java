@@ -26,7 +26,7 @@ public final class ScanCommand extends ReadCommand {
     @Override
     ExitCode read(Tideline replica) throws IOException {
         var records = replica.records(collection, Json.class).scan(new Range(prefix, after, limit));
-        printAll(records, record -> record.id() + "  " + record.body() + HumanText.conflicts(record));
+        printAll(records, HumanText::row);
         return ExitCode.DONE;
     }
 }

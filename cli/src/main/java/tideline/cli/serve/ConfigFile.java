@@ -26,16 +26,22 @@ public record ConfigFile(Map<String, List<String>> settings) {
     public static ConfigFile read(Path file) {
         Map<String, List<String>> settings = new LinkedHashMap<>();
         try {
+            int number = 0;
             for (String line : UserText.read(file, UTF_8).lines().toList()) {
+                number++;
                 String setting = COMMENT.matcher(line).replaceFirst("").strip();
                 String[] entry = setting.split("\\s*=\\s*", 2);
-                if (entry.length == 2 && entry[1].isEmpty()) {
-                    throw unusable(file, entry[0] + " has no value. Give it one, or remove the line");
-                } else if (entry.length == 2) {
-                    settings.computeIfAbsent(entry[0], _ -> new ArrayList<>()).add(entry[1]);
-                } else if (!setting.isEmpty()) {
-                    throw unusable(file, "'" + line + "' is not 'flag = value'");
+                if (setting.isEmpty()) {
+                    continue;
                 }
+                if (entry.length < 2 || !entry[0].matches("[\\w-]+")) {
+                    // The line is not quoted, since this may be the file of tokens.
+                    throw unusable(file, "line " + number + " is not 'flag = value'");
+                }
+                if (entry[1].isEmpty()) {
+                    throw unusable(file, entry[0] + " has no value. Give it one, or remove the line");
+                }
+                settings.computeIfAbsent(entry[0], _ -> new ArrayList<>()).add(entry[1]);
             }
         } catch (UserText.EncodingException e) {
             throw new IllegalArgumentException("cannot use the config file: " + e.getMessage(), e);

@@ -29,6 +29,21 @@ class HumanTextTest {
     }
 
     @Test
+    void anIdCanNeitherStartARowNorReverseOne() {
+        var record = new Stored<>(
+                "defects",
+                "D1\nD2" + (char) 0x202E,
+                Json.parse("{}"),
+                new Tag("a:1:9"),
+                Map.of(),
+                Map.of(),
+                null,
+                null);
+
+        assertEquals("D1\uFFFDD2\uFFFD  {}", HumanText.row(record));
+    }
+
+    @Test
     void aConflictSaysWhoChoseWhatAndWhen() {
         var record = new Stored<>(
                 "defects",
