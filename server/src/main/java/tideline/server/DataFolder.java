@@ -22,6 +22,7 @@ import org.slf4j.LoggerFactory;
 import tideline.base.disk.DiskFullException;
 import tideline.base.disk.FileDisk;
 import tideline.base.disk.FileTrees;
+import tideline.server.certs.RevocationFiles;
 import tideline.server.disk.DiskReserve;
 import tideline.server.disk.FolderLock;
 import tideline.server.disk.Quarantine;
@@ -38,6 +39,7 @@ import tideline.sync.host.DiskRoom;
  * own-puts             the records that were put here since restoring began, while that lasts
  * runs                 where in the log each recent start began, for the change feed
  * revoked.pem          every revocation that it has learnt, if there are any
+ * revoked.copy-*       two copies of those, with room for more on a full disk
  * reserve              room for the next start, should the disk fill
  * log/  outbox/  store/
  * indexes/             only if there are any; derived from the store, so it may be deleted while the replica is stopped
@@ -148,8 +150,13 @@ public final class DataFolder implements Closeable {
         return new Quarantine(path.resolve("salvage"));
     }
 
+    public void restoreRevocations(List<byte[]> lists) throws IOException {
+        RevocationFiles.restore(path, lists);
+    }
+
     /** Undoes the setting up of a new folder. */
     public void erase() {
+        RevocationFiles.NAMES.forEach(name -> FileTrees.delete(path.resolve(name)));
         for (Path part : List.of(
                 store(),
                 log(),

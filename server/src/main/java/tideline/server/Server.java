@@ -28,6 +28,7 @@ import tideline.log.LogDamagedException;
 import tideline.log.UnknownFormatException;
 import tideline.query.index.QueryEngine;
 import tideline.server.api.HttpApi;
+import tideline.server.api.admin.BackupCall;
 import tideline.server.api.admin.Metrics;
 import tideline.server.api.auth.CrossOrigin;
 import tideline.server.api.call.BlockingReplica;
@@ -190,6 +191,7 @@ public final class Server implements AutoCloseable {
                 feedEpochs,
                 new PutsWhileRestoring(folder.putsWhileRestoring(), replica::restoringSpell),
                 guard::tokens,
+                new BackupCall(blockingReplica, guard::revocationsToBackUp),
                 new Metrics(this::vitals),
                 answers);
         http = clients.serveWith(

@@ -14,9 +14,12 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tideline.base.disk.FileTrees;
 import tideline.server.Config.Security;
+import tideline.server.backup.BackupReader;
 import tideline.server.certs.CertificateAuthority;
 import tideline.server.certs.Credentials;
+import tideline.server.offline.Restore;
 import tideline.sync.model.Role;
 
 /** Each replica has a certificate folder of its own here, which the authority does not update. */
@@ -56,6 +59,28 @@ class RevocationTest {
         }
         try (var alone = start("depot-2", Role.DEPOT, secondsFolder);
                 var stolen = start("stolen", Role.TRAIN, stolenFolder, alone.listenAddress())) {
+            awaitDownReason(stolen, "revoked");
+        }
+    }
+
+    @Test
+    void aRestoredDepotStillRefusesATrainThatOnlyAPeerHadToldItOf() throws Exception {
+        Path depotsFolder = issue("depot-1", DAY);
+        Path stolenFolder = issue("stolen", DAY);
+        authority.revoke(List.of("stolen"));
+        try (var depot = start("depot-1", Role.DEPOT, depotsFolder);
+                var _ = start("honest", Role.TRAIN, issue("honest", DAY), depot.listenAddress())) {
+            eventually(
+                    "it learns", () -> status(depot).get("revoked_certificates").asInt() == 1);
+            try (var backup = depot.uri("/v1/backup").toURL().openStream()) {
+                Restore.run(new BackupReader(backup, _ -> {}), dir.resolve("restored"), "depot-1");
+            }
+        }
+        FileTrees.delete(dir.resolve("depot-1"));
+        Files.move(dir.resolve("restored"), dir.resolve("depot-1"));
+
+        try (var depot = start("depot-1", Role.DEPOT, depotsFolder);
+                var stolen = start("stolen", Role.TRAIN, stolenFolder, depot.listenAddress())) {
             awaitDownReason(stolen, "revoked");
         }
     }

@@ -75,6 +75,7 @@ public final class HttpApi implements Handler {
             FeedEpochs feedEpochs,
             PutsWhileRestoring ownPuts,
             Supplier<Tokens> tokens,
+            BackupCall backups,
             Metrics metrics,
             SpoolSpace spools) {
         this.replica = replica;
@@ -88,7 +89,6 @@ public final class HttpApi implements Handler {
         var writes = new RecordWrites(replica, repeats, new PreconditionCost(store, scheduler), ownPuts, metrics);
         var indexes = new IndexCalls(engine, writes);
         var changeFeeds = new ChangeFeeds(replica, name, replica::confirmed, feedEpochs, spools);
-        var backups = new BackupCall(replica);
         var statusCalls = new StatusCalls(replica, metrics);
         var fleetCalls = new FleetCalls(replica);
         routes = List.of(

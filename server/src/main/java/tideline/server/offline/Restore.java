@@ -55,6 +55,7 @@ public final class Restore {
     private static void install(BackupReader backup, DataFolder folder) throws IOException {
         var disk = new FileDisk(folder.log());
         var lineage = new Lineage();
+        folder.restoreRevocations(backup.header().revocations());
         if (MetadataFormats.parse(backup.header().metadata()) instanceof ReplicaMetadata metadata) {
             metadata.forNewLog().save(disk);
         }

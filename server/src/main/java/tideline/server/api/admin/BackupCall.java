@@ -3,7 +3,9 @@ package tideline.server.api.admin;
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 import tideline.clock.ClockMap;
 import tideline.server.api.call.BlockingReplica;
 import tideline.server.api.call.Call;
@@ -17,11 +19,13 @@ import tideline.sync.metadata.ReplicaMetadata;
 /** Streams a backup of one instant, while reads and writes go on. */
 public final class BackupCall {
     private final BlockingReplica replica;
+    private final Supplier<List<byte[]>> revocations;
 
     /** A backup reads far ahead of its client, on threads of its own, so there is memory for only one at a time. */
     private final Semaphore running = new Semaphore(1, true);
 
-    public BackupCall(BlockingReplica replica) {
+    public BackupCall(BlockingReplica replica, Supplier<List<byte[]>> revocations) {
+        this.revocations = revocations;
         this.replica = replica;
     }
 
@@ -35,7 +39,9 @@ public final class BackupCall {
                 replica.noteBackedUp(source.writes());
                 ClockMap map = source.snapshot().map();
                 BackupWriter.write(
-                        new BackupHeader(name, System.currentTimeMillis(), metadata, map, true), source, out);
+                        new BackupHeader(name, System.currentTimeMillis(), metadata, map, true, revocations.get()),
+                        source,
+                        out);
             }
         });
     }
