@@ -3,6 +3,7 @@ package tideline.simulator.audit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import tideline.simulator.model.WriteSet;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.Role;
@@ -25,6 +26,7 @@ public final class PeerClaims {
 
     private final String peerName;
     private final BooleanSupplier mayHaveLapsed;
+    private final Supplier<WriteSet> heldByPeer;
     private final Role peerRole;
     private final boolean isTrainsOwnDepot;
 
@@ -49,7 +51,13 @@ public final class PeerClaims {
     private boolean hasHadStanding;
     private boolean vouched;
 
-    PeerClaims(Role ownRole, String peerName, Role peerRole, BooleanSupplier mayHaveLapsed) {
+    PeerClaims(
+            Role ownRole,
+            String peerName,
+            Role peerRole,
+            BooleanSupplier mayHaveLapsed,
+            Supplier<WriteSet> heldByPeer) {
+        this.heldByPeer = heldByPeer;
         this.peerName = peerName;
         this.mayHaveLapsed = mayHaveLapsed;
         isTrainsOwnDepot = ownRole == Role.TRAIN && peerRole == Role.DEPOT;
@@ -118,6 +126,11 @@ public final class PeerClaims {
     /** Whether what it held at the start of this link may have been lost since. */
     boolean mayHaveLapsed() {
         return mayHaveLapsed.getAsBoolean();
+    }
+
+    /** Of some writes that the peer held at the start of this link, all but those that a fault has taken from it. */
+    WriteSet notLostOf(WriteSet writes) {
+        return mayHaveLapsed() ? writes.within(heldByPeer.get()) : writes;
     }
 
     boolean isPeerOffline() {

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import tideline.simulator.audit.TappedMessage.Lacked;
 import tideline.simulator.model.Ledger;
@@ -46,8 +47,9 @@ public final class StateAudit {
         this.neverRestored = neverRestored && !settings.newFleet();
     }
 
-    public PeerClaims listenTo(String peerName, Role peerRole, BooleanSupplier mayHaveLapsed) {
-        PeerClaims link = new PeerClaims(settings.role(), peerName, peerRole, mayHaveLapsed);
+    public PeerClaims listenTo(
+            String peerName, Role peerRole, BooleanSupplier mayHaveLapsed, Supplier<WriteSet> heldByPeer) {
+        PeerClaims link = new PeerClaims(settings.role(), peerName, peerRole, mayHaveLapsed, heldByPeer);
         // What a neighbour says has no bearing on the state, but that it can restore a train which lists no depot.
         if (settings.role() == Role.DEPOT || peerRole == Role.DEPOT) {
             links.add(link);
@@ -85,7 +87,8 @@ public final class StateAudit {
                     && link.isOverdue(nowMillis)) {
                 link.crossOff(shown);
                 if (!link.backlog().isEmpty()) {
-                    return new Lacked(link.peerName(), link.backlog().minus(shown));
+                    WriteSet lacked = link.backlog().minus(shown);
+                    return new Lacked(link.peerName(), () -> link.notLostOf(lacked));
                 }
             }
         }
@@ -150,8 +153,8 @@ public final class StateAudit {
         boolean hearsHolder = settings.role() == Role.DEPOT
                 && (lastUpMillis.getOrDefault(lacked.holder(), Long.MIN_VALUE) > nowMillis - TELLING_MILLIS
                         || link.mayHaveLapsed());
-        if (!lacked.writes().isEmpty() && !hearsHolder) {
-            ledger.requireWithin(lacked.writes(), shown, "it says current while its depot lacks a backlog");
+        if (!hearsHolder) {
+            ledger.requireWithin(lacked.writes().get(), shown, "it says current while its depot lacks a backlog");
         }
         if (link.isOverdue(nowMillis)) {
             link.crossOff(shown);

@@ -1,5 +1,6 @@
 package tideline.simulator.audit;
 
+import java.util.function.Supplier;
 import tideline.simulator.model.WriteSet;
 import tideline.sync.wire.Message;
 
@@ -10,7 +11,8 @@ import tideline.sync.wire.Message;
  * @param lacked a backlog that it was owed by a third depot
  */
 public record TappedMessage(Message message, WriteSet announced, Lacked lacked) {
-    public record Lacked(String holder, WriteSet writes) {
-        public static final Lacked NOTHING = new Lacked("", WriteSet.EMPTY);
+    /** @param writes fewer later on, if their holder has lost some since */
+    public record Lacked(String holder, Supplier<WriteSet> writes) {
+        public static final Lacked NOTHING = new Lacked("", () -> WriteSet.EMPTY);
     }
 }

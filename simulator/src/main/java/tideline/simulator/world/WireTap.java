@@ -54,7 +54,8 @@ final class WireTap {
         this.hasEndWithoutDepot =
                 machine.settings().peers().isEmpty() || peer.settings().peers().isEmpty();
         this.peerName = peer.settings().name();
-        this.claims = process.stateAudit().listenTo(peerName, peer.settings().role(), mayHaveLapsed(fleet, peer));
+        this.claims =
+                process.stateAudit().listenTo(peerName, peer.settings().role(), mayHaveLapsed(fleet, peer), peer::held);
     }
 
     TappedMessage sent(byte[] frame) {
@@ -103,8 +104,11 @@ final class WireTap {
         if (tapped.message() instanceof Message.Request) {
             requesterHolds = tapped.announced();
         }
-        boolean isLive =
-                !isOnTrain && !isToTrain && tapped.message() instanceof Message.MapAnnouncement map && map.restoring();
+        boolean isLive = !isOnTrain
+                && !isToTrain
+                && tapped.message() instanceof Message.MapAnnouncement map
+                && map.restoring()
+                && !map.urgent();
         claims.heard(tapped, isLive, nowMillis);
         if (tapped.message() instanceof Message.CommonHeads) {
             process.stateAudit()
