@@ -50,6 +50,9 @@ public final class Link implements Connection.Listener, Peer {
         /** See {@link tideline.sync.wire.Message.MapAnnouncement#restoring}. */
         boolean withholdsWord();
 
+        /** See {@link tideline.sync.state.StateMemory#hasJustStartedEmpty}. */
+        boolean hasJustStartedEmpty();
+
         /** Whether this name has answered at one of the addresses that the operator gave. */
         boolean isNamedPeer(String name);
 
@@ -145,12 +148,7 @@ public final class Link implements Connection.Listener, Peer {
         arrivals = new ArrivalReports(env, this);
         membership = new MembershipExchange(fleet, this, address);
         handshake = new Handshake(
-                env,
-                this,
-                codec,
-                membership,
-                owner::withholdsWord,
-                address == null ? () -> owner.makeRoomFor(this) : null);
+                env, this, codec, membership, owner, address == null ? () -> owner.makeRoomFor(this) : null);
         openedMillis = env.nowMillis();
         heardMillis = openedMillis;
         connection = connect.apply(this);

@@ -205,6 +205,11 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
     }
 
     @Override
+    public long run() {
+        return isDepot() ? link.instance() : 0;
+    }
+
+    @Override
     public boolean isAnswering() {
         return link.isAnswering();
     }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.MalformedException;
 import tideline.clock.ClockMap;
 import tideline.sync.host.Environment;
+import tideline.sync.model.ReplicaState;
 import tideline.sync.roster.RollCalls;
 import tideline.sync.roster.Roster;
 import tideline.sync.roster.TrainsNews;
@@ -33,8 +34,8 @@ import tideline.sync.wire.Target;
 import tideline.sync.wire.UpstreamLag;
 
 /**
- * Passes targets, the roster and the answers to roll calls over one link, always in that order. A new edition of a depot's
- * entry ends its old target, so the new target must be there first. An answer means nothing without its call.
+ * Passes targets, the roster and the answers to roll calls over one link, always in that order. The entry of a depot's new
+ * run ends its old target, so the new target must be there first. An answer means nothing without its call.
  */
 public final class StateExchange implements StateFeature {
     /** Until then a train is told only that its depot is behind. Most targets are met sooner, and each is a whole map. */
@@ -53,6 +54,9 @@ public final class StateExchange implements StateFeature {
     private final RollCalls rollCalls;
     private final TrainsNews trainsNews;
 
+    /** No edition that was known by then is later than the peer's run, whatever the peer's clock says. */
+    private final long sequenceAtLinkUp;
+
     // What the peer has said.
     private @Nullable Standing theirs;
     private @Nullable RosterDigest theirDigest;
@@ -70,6 +74,9 @@ public final class StateExchange implements StateFeature {
     private int turn;
     private boolean wasCutOff;
 
+    /** Whether the last heartbeat left out a lag, because the peer had yet to say which depots it hears itself. */
+    private boolean isLagWithheld;
+
     /** Those that had a target here before the peer could be told. */
     private final Set<String> untoldHolders = new HashSet<>();
 
@@ -85,11 +92,11 @@ public final class StateExchange implements StateFeature {
         rollCalls = memory.rollCalls();
         trainsNews = new TrainsNews(roster, session.name());
         isWordWithheld = session.told().isWordWithheld();
-        // A depot on a new disk takes writes from its start. Those few are no backlog, and must not hold up the fleet.
+        sequenceAtLinkUp = roster.listingOf(session.name()).sequence();
+        // A grace keeps a depot current, and never makes it so.
         if (env.isDepot()
                 && session.isDepot()
-                && !isLevel()
-                && !memory.backlogs().isAnyHeldBy(session.name())
+                && tracker.state() == ReplicaState.CURRENT
                 && session.heard().missingFromMap() <= env.tuning().liveWrites()) {
             session.heard().allowGraceForFirstMap();
         }
@@ -110,7 +117,11 @@ public final class StateExchange implements StateFeature {
             case Listings(var listings) -> on(listings);
             case Unmet(var target) -> {
                 MalformedException.unless(session.isDepot(), "a train has no targets to pass on");
-                memory.backlogs().add(target);
+                if (memory.backlogs().add(target)) {
+                    // What the holder still has of the earlier target, and the new one leaves out, is in this depot's
+                    // map.
+                    session.heard().makeLatestMapDue();
+                }
             }
             case Answers(var answers, var writes) ->
                 rollCalls.offer(
@@ -129,10 +140,12 @@ public final class StateExchange implements StateFeature {
             }
             return;
         }
-        if (env.isDepot() && !(memory.backlogs().isEmpty() && toldTargets.isEmpty())) {
-            tellTargets();
-        }
+        tellTargets(false);
         if (toldRoster < 0) {
+            if (isLagWithheld) {
+                // The first roster tells the peer that it has heard everything, so the next heartbeat goes first.
+                return;
+            }
             if (untoldHolders.stream()
                     .anyMatch(
                             holder -> !isFirstHand(holder) && !memory.backlogs().isAnyHeldBy(holder))) {
@@ -163,6 +176,11 @@ public final class StateExchange implements StateFeature {
     }
 
     @Override
+    public void close() {
+        memory.onLinkDown(session);
+    }
+
+    @Override
     public PeerStatus statusFor(Report report, boolean wantsStream, int root) {
         if (isWordWithheld != tracker.withholdsWord()
                 || isWordWithheld != session.told().isWordWithheld()) {
@@ -179,6 +197,9 @@ public final class StateExchange implements StateFeature {
         }
         wasCutOff = report.cutOff();
         pump();
+        isLagWithheld = theirs == null
+                && session.isDepot()
+                && report.lags().stream().anyMatch(lag -> lag.kind() == Lag.Kind.UNDATED && !isFirstHand(lag.source()));
         List<UpstreamLag> lags = report.lags().stream()
                 .filter(lag -> !session.isDepot() || isNewsToDepot(lag))
                 .limit(UpstreamLag.MOST_IN_A_HEARTBEAT)
@@ -214,7 +235,9 @@ public final class StateExchange implements StateFeature {
 
     @Override
     public long sequence() {
-        return theirs == null ? roster.listingOf(session.name()).sequence() : theirs.sequence();
+        return theirs == null
+                ? roster.listingOf(session.name()).sequence()
+                : Math.max(sequenceAtLinkUp, theirs.sequence());
     }
 
     @Override
@@ -266,26 +289,43 @@ public final class StateExchange implements StateFeature {
 
     private void tellStanding() {
         boolean isBetweenDepots = env.isDepot() && session.isDepot();
-        if (told != null && !isBetweenDepots && toldRoster == roster.revision()) {
+        if (told != null && env.isDepot() && !isBetweenDepots && toldRoster == roster.revision()) {
             return;
         }
         var standing = new Standing(
                 roster.listingOf(env.name()).sequence(),
                 isBetweenDepots && tracker.relaysWrites(),
                 isBetweenDepots ? memory.depots().heard() : List.of(),
+                isBetweenDepots ? memory.depots().heardRuns() : List.of(),
+                !env.isDepot()
+                        && memory.backlogs().all().stream()
+                                .anyMatch(each -> !each.holder().equals(session.name())),
                 env.isDepot() && told == null ? session.certificate() : "");
         if (told == null) {
             session.link().send(standing);
             session.link().send(roster.digest());
-            told = new Standing(standing.sequence(), standing.relaysWrites(), standing.linkedDepots(), "");
+            told = new Standing(
+                    standing.sequence(),
+                    standing.relaysWrites(),
+                    standing.linkedDepots(),
+                    standing.linkedRuns(),
+                    standing.awaitsOthers(),
+                    "");
         } else if (!standing.equals(told)) {
             session.link().send(standing);
             told = standing;
         }
     }
 
-    /** A depot is sent a new target at once, unless it hears the holder itself. All others go one at a time, in turn. */
-    private void tellTargets() {
+    /**
+     * A depot is sent a new target at once, unless it hears the holder itself. All others go one at a time, in turn.
+     *
+     * @param areAllUrgent whether news that may end the peer's targets is about to follow
+     */
+    private void tellTargets(boolean areAllUrgent) {
+        if (!env.isDepot() || (memory.backlogs().isEmpty() && toldTargets.isEmpty())) {
+            return;
+        }
         toldTargets.keySet().removeIf(holder -> !memory.backlogs().isAnyHeldBy(holder));
         List<Target> targets = memory.backlogs().all();
         for (int i = 0; i < targets.size(); i++) {
@@ -293,16 +333,19 @@ public final class StateExchange implements StateFeature {
             Target target = targets.get(index);
             long round = memory.backlogs().roundOf(target);
             ToldTarget before = toldTargets.get(target.holder());
-            if (isFirstHand(target.holder()) || (before != null && target.equals(before.target()))) {
+            if (isFirstHand(target) || (before != null && target.equals(before.target()))) {
                 continue;
             }
-            boolean isUrgent = before == null
-                    ? session.isDepot()
-                    : before.target().sequence() != target.sequence() || (session.isDepot() && before.round() != round);
+            boolean isOfNewRun = before == null || !before.target().isOfSameRunAs(target);
+            boolean isUrgent =
+                    areAllUrgent || (session.isDepot() && (isOfNewRun || before == null || before.round() != round));
             boolean isDue = env.nowMillis() >= nextTargetMillis
                     && memory.backlogs().ageMillis(target) >= LASTING_MILLIS
                     && session.link().isWritable();
             if (isUrgent || isDue) {
+                if (isOfNewRun) {
+                    tellMap();
+                }
                 session.link().send(new Unmet(target));
                 toldTargets.put(target.holder(), new ToldTarget(target, round));
                 nextTargetMillis = env.nowMillis() + PACE_MILLIS;
@@ -314,14 +357,23 @@ public final class StateExchange implements StateFeature {
     private void tell(List<Listing> listings) {
         boolean mayEndTargets =
                 listings.stream().anyMatch(each -> each.disks().stream().anyMatch(Member::isDepot));
-        if (env.isDepot() && mayEndTargets && !session.told().isMapCurrent()) {
-            session.told().sendMap(false);
+        tellStanding();
+        if (env.isDepot() && mayEndTargets) {
+            // Most trains have no target that this could end, and are spared a map for each of this depot's.
+            tellTargets(session.isDepot() || !toldTargets.isEmpty() || (theirs != null && theirs.awaitsOthers()));
+            tellMap();
         }
         if (toldRoster < 0 || !listings.isEmpty()) {
             session.link().send(new Listings(listings));
             nextRosterMillis = env.nowMillis() + (env.isDepot() && !session.isDepot() ? PACE_MILLIS : 0);
         }
         toldRoster = roster.revision();
+    }
+
+    private void tellMap() {
+        if (!session.told().isMapCurrent()) {
+            session.told().sendMap(false);
+        }
     }
 
     /** The peer ignores the answers to a call that it takes to be closed, so all go again when the open calls change. */
@@ -368,6 +420,15 @@ public final class StateExchange implements StateFeature {
             case QUEUED -> !isFirstHand(lag.source());
             case RELAYED -> !lag.source().equals(session.name()) && lag.told().hops() <= UpstreamLag.MAX_HOPS;
         };
+    }
+
+    /** The peer's link to the holder may be to a run that has ended. */
+    private boolean isFirstHand(Target target) {
+        boolean hearsAnotherRun = theirs != null
+                && target.run() != 0
+                && !theirs.linkedRuns().isEmpty()
+                && !theirs.linkedRuns().contains(target.run());
+        return target.holder().equals(session.name()) || (isFirstHand(target.holder()) && !hearsAnotherRun);
     }
 
     private boolean isFirstHand(String depot) {

@@ -127,7 +127,7 @@ final class MetadataOfVersion4 {
             in.fixedLong();
             String certificate = in.string();
             ClockMap writes = ClockMap.readFrom(in).where(head -> !head.equals(UpstreamLag.UNNAMED));
-            var target = new Target(holder, Target.UNDATED, certificate, writes);
+            var target = new Target(holder, Target.UNDATED, 0, certificate, writes);
             switch (kind) {
                 case BACKLOG, RELAYED -> addBacklog(target);
                 case OWN -> ownWrites.add(target);

@@ -38,7 +38,7 @@ public final class OwnEntry {
 
     private final Environment env;
     private final Roster roster;
-    private final long run;
+    private long run;
     private final NavigableSet<String> contacts = new TreeSet<>();
 
     /** The certificates of the peers that have shown a restored disk to be old. Empty if the call has another cause. */
@@ -136,6 +136,10 @@ public final class OwnEntry {
     /** A peer with this certificate has shown that the name has made writes which this disk lacks. */
     public void proveOld(String accuser) {
         boolean restsOnAccusers = isRestored() || !accusers.isEmpty();
+        if (isRestored()) {
+            // A machine that was reverted with its memory may have lost writes that this very run announced.
+            run = 0;
+        }
         if (!isCalling()) {
             openCall();
         }
@@ -227,7 +231,7 @@ public final class OwnEntry {
         }
         if (isChanged || listed == null || listing.isRetired(listed) || !says(listed)) {
             long earlier = Math.max(entry.sequence(), listing.sequence());
-            entry = describe(0).after(Math.max(earlier, env.loop().wallMillis()));
+            entry = describe(0).after(Math.max(earlier, env.loop().wallMillis()), run);
             roster.merge(Listing.of(env.name(), entry));
             env.changed();
         } else {

@@ -17,6 +17,7 @@ public final class PeerDepots {
     private long revisionSeen;
     private List<String> linked = List.of();
     private List<String> heard = List.of();
+    private List<Long> heardRuns = List.of();
     private Set<String> reported = Set.of();
 
     public PeerDepots(Roster roster, String self, boolean hasUnnamed) {
@@ -38,6 +39,10 @@ public final class PeerDepots {
         return names().isEmpty();
     }
 
+    public boolean isLinked(String name) {
+        return linked.contains(name);
+    }
+
     public boolean isAnyLinked() {
         return !linked.isEmpty();
     }
@@ -45,6 +50,11 @@ public final class PeerDepots {
     /** Those that are linked and are not silent. The same list until it changes. */
     public List<String> heard() {
         return heard;
+    }
+
+    /** The runs of those depots. */
+    public List<Long> heardRuns() {
+        return heardRuns;
     }
 
     /** Those to which no chain of links leads. */
@@ -58,7 +68,8 @@ public final class PeerDepots {
         return outOfReach().isEmpty();
     }
 
-    public void noteLinks(List<String> nowLinked, List<String> nowHeard) {
+    public void noteLinks(List<String> nowLinked, List<String> nowHeard, List<Long> theirRuns) {
+        heardRuns = theirRuns;
         linked = nowLinked;
         heard = nowHeard.equals(heard) ? heard : nowHeard;
     }

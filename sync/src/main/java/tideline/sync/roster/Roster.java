@@ -146,11 +146,11 @@ public final class Roster {
         merge(new Listing(name, List.of(), Math.min(Member.MOST, sequence)));
     }
 
-    /** Makes a new edition of the holder's entry, which ends this target on every replica. */
+    /** Makes a new edition of the holder's entry that belongs to no run, and so ends this target on every replica. */
     public void supersede(Target target) {
         Listing listing = listingOf(target.holder());
         long earlier = Math.max(listing.sequence(), target.sequence());
-        listing.disks().stream().limit(1).forEach(disk -> merge(Listing.of(listing.name(), disk.after(earlier))));
+        listing.disks().stream().limit(1).forEach(disk -> merge(Listing.of(listing.name(), disk.after(earlier, 0))));
     }
 
     public void merge(Listing news) {

@@ -28,6 +28,12 @@ public final class PeerAnnouncements {
     private final TrackedMap logged;
     private final TrackedMap readable;
     private final Applier applier;
+
+    // The handshake's map, and when it came.
+    private final MapAnnouncement first;
+    private final long firstMillis;
+    private boolean hadGraceForFirst;
+
     private CatchUpDeadlines deadlines = new CatchUpDeadlines();
     private DueBacklog backlog = new DueBacklog();
     private MapAnnouncement announcement;
@@ -56,6 +62,7 @@ public final class PeerAnnouncements {
             Environment env,
             Role role,
             MapAnnouncement first,
+            long firstMillis,
             TrackedMap logged,
             TrackedMap readable,
             Applier applier) {
@@ -65,7 +72,9 @@ public final class PeerAnnouncements {
         this.env = env;
         this.role = role;
         this.announcement = first;
-        on(first);
+        this.first = first;
+        this.firstMillis = firstMillis;
+        on(new MapAnnouncement(first.newest(), first.restoring(), true, first.needsSnapshot()));
     }
 
     public void on(MapAnnouncement latest) {
@@ -79,11 +88,24 @@ public final class PeerAnnouncements {
         keepIfDue(latest.newest(), latest.urgent() ? Long.MIN_VALUE : dueMillis);
     }
 
-    /** Before anything else is heard: the handshake's map is due only after the grace that live writes have. */
+    /** Before anything else is heard: the handshake's map has the grace of live writes, unless its sender called it urgent. */
     public void allowGraceForFirstMap() {
-        deadlines = new CatchUpDeadlines();
-        backlog = new DueBacklog();
-        on(new MapAnnouncement(announcement.newest(), announcement.restoring(), false, announcement.needsSnapshot()));
+        if (!first.urgent()) {
+            hadGraceForFirst = true;
+            deadlines = new CatchUpDeadlines();
+            backlog = new DueBacklog();
+            // The rest of the handshake may have taken seconds.
+            deadlines.announce(first.newest(), !first.restoring(), firstMillis, firstMillis + GRACE_MILLIS);
+            keepIfDue(first.newest(), firstMillis + GRACE_MILLIS);
+        }
+    }
+
+    /** Returns whether it had any. */
+    boolean endGraceForFirstMap() {
+        if (hadGraceForFirst) {
+            keepIfDue(first.newest(), Long.MIN_VALUE);
+        }
+        return hadGraceForFirst;
     }
 
     public void on(MapAtHeartbeat named) {

@@ -3,6 +3,7 @@ package tideline.sync.state;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
 import tideline.sync.commit.LostWrites;
@@ -28,6 +29,7 @@ public final class StateMemory {
 
     private final Environment env;
     private final long run;
+    private final long freshUntilMillis;
     private final Roster roster;
     private final OwnEntry own;
     private final RollCalls rollCalls;
@@ -60,6 +62,7 @@ public final class StateMemory {
 
         SavedState saved = metadata == null ? SavedState.BLANK : metadata.state();
         run = env.host().random().nextLong();
+        freshUntilMillis = env.nowMillis() + (env.newest().isEmpty() ? Heartbeat.SILENCE_MILLIS : 0);
         roster = new Roster(env.host().revocations(), saved.roster());
         own = new OwnEntry(env, roster, saved.disk().entry(), saved.disk().accusers(), run);
         rollCalls = new RollCalls(roster, readable, saved.answers());
@@ -140,6 +143,11 @@ public final class StateMemory {
         return own.isLevel() && !damage.lacksWrites();
     }
 
+    /** Whether this is a depot that started on an empty disk a moment ago, so that it can hold nothing but fresh news. */
+    public boolean hasJustStartedEmpty() {
+        return env.isDepot() && !isLevel() && env.nowMillis() < freshUntilMillis;
+    }
+
     /** Names the present period of restoring, across restarts. It is 0 outside one. From any thread. */
     public long restoreId() {
         return restoreId;
@@ -186,6 +194,13 @@ public final class StateMemory {
         }
     }
 
+    /** A map that a depot gave in the handshake outlives the link, even if its grace has yet to end. */
+    public void onLinkDown(LinkedPeer peer) {
+        if (peer.heard().endGraceForFirstMap()) {
+            takeTargetFrom(peer);
+        }
+    }
+
     /** Ends every wait but that for lost writes. Returns what was given up, in words. */
     public List<String> acceptLoss() {
         List<String> givenUp = new ArrayList<>();
@@ -217,24 +232,16 @@ public final class StateMemory {
     /** Takes in what the depots have announced, and crosses off what has come. */
     void review(Surroundings around) {
         List<? extends LinkedPeer> linked = around.depots();
+        List<? extends LinkedPeer> heard = linked.stream()
+                .filter(depot -> depot.isAnswering() && !depot.isSuperseded())
+                .toList();
         depots.noteLinks(
                 linked.stream().map(LinkedPeer::name).toList(),
-                linked.stream()
-                        .filter(depot -> depot.isAnswering() && !depot.isSuperseded())
-                        .map(LinkedPeer::name)
-                        .toList());
+                heard.stream().map(LinkedPeer::name).toList(),
+                heard.stream().map(LinkedPeer::run).toList());
         for (LinkedPeer depot : linked) {
             lastHeardMillis = Math.max(lastHeardMillis, depot.heardMillis());
-            long sequence = depot.state().sequence();
-            boolean isFirst = !depot.heard().hasYieldedTarget();
-            if (depot.heard().takeTarget(depot.heardMillis(), sequence) instanceof ClockMap due
-                    && !depot.isSuperseded()) {
-                backlogs.replace(new Target(depot.name(), sequence, depot.certificate(), due));
-                if (isFirst) {
-                    backlogs.startRound(depot.name());
-                }
-                noteOwnWrites(depot, due.notPlainlyIn(env.newest()).writtenBy(env.name(), env.lineage()));
-            }
+            takeTargetFrom(depot);
             if (depot.state().hasGivenWord()) {
                 expectsLateWrites |= own.followsRetirement();
                 if (depots.hasUnnamed()) {
@@ -242,8 +249,11 @@ public final class StateMemory {
                 }
             }
         }
-        backlogs.review(name -> linked.stream().anyMatch(depot -> depot.name().equals(name)));
-        ownWrites.review(around::isLinked);
+        Predicate<Target> isLinked = target -> target.run() == 0
+                ? around.isLinked(target.holder())
+                : linked.stream().anyMatch(depot -> depot.run() == target.run());
+        backlogs.review(isLinked.and(target -> depots.isLinked(target.holder())));
+        ownWrites.review(isLinked);
         joining.review(around);
 
         if (needsRestoring() == (restoreId == 0)) {
@@ -258,6 +268,23 @@ public final class StateMemory {
 
         // A depot that forgot a train in a crash would take it for new, if the train then lost its disk.
         rosterAtTick = env.isDepot() ? roster.revision() + rollCalls.revision() : 0;
+    }
+
+    private void takeTargetFrom(LinkedPeer depot) {
+        boolean isFirst = !depot.heard().hasYieldedTarget();
+        if (depot.heard().takeTarget(depot.heardMillis(), depot.state().sequence()) instanceof ClockMap due
+                && !depot.isSuperseded()) {
+            if (isFirst) {
+                backlogs.replace(targetOf(depot, due));
+            } else {
+                backlogs.extend(targetOf(depot, due));
+            }
+            noteOwnWrites(depot, due.notPlainlyIn(env.newest()).writtenBy(env.name(), env.lineage()));
+        }
+    }
+
+    private static Target targetOf(LinkedPeer holder, ClockMap writes) {
+        return new Target(holder.name(), holder.state().sequence(), holder.run(), holder.certificate(), writes);
     }
 
     private boolean mayBeOld() {
@@ -275,7 +302,7 @@ public final class StateMemory {
                 .filter(head -> !env.logged().covers(head))
                 .limit(MOST_OWN_HEADS)
                 .toList());
-        ownWrites.replace(new Target(peer.name(), peer.state().sequence(), peer.certificate(), lacked));
+        ownWrites.replace(targetOf(peer, lacked));
         // A disk that is joining learns from the roster whether its name is known, or has been retired.
         if (own.isLevel() && !expectsLateWrites) {
             own.proveOld(peer.certificate());

@@ -10,6 +10,9 @@ public interface Surroundings {
 
         String certificate();
 
+        /** See {@link tideline.sync.wire.Target#run}. */
+        long run();
+
         boolean isDepot();
 
         PeerAnnouncements heard();

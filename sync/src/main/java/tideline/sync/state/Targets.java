@@ -10,12 +10,15 @@ import tideline.clock.Tag;
 import tideline.sync.commit.TrackedMap;
 import tideline.sync.host.Environment;
 import tideline.sync.roster.Roster;
+import tideline.sync.wire.Listing;
 import tideline.sync.wire.Membership;
 import tideline.sync.wire.Target;
 
 /**
  * The {@linkplain Target targets} that this replica has yet to meet, one for each holder. They outlive links and restarts.
- * A target ends when its writes are readable, or its holder is retired, revoked or started again, and never by a timer.
+ * A target ends when its writes are readable, and never by a timer. It <em>lapses</em> if its holder is retired or revoked, or
+ * if the holder's entry has a later edition from another run, which may have lost the writes. An operator who gives them up
+ * makes such an edition. The editions of the run that announced the writes end nothing.
  */
 public final class Targets {
     private static final class Unmet {
@@ -46,11 +49,11 @@ public final class Targets {
         this.readable = readable;
         for (Target each : saved) {
             long sequence = each.sequence() == Target.UNDATED ? env.loop().wallMillis() : each.sequence();
-            replace(new Target(each.holder(), sequence, each.certificate(), each.writes()));
+            replace(new Target(each.holder(), sequence, each.run(), each.certificate(), each.writes()));
         }
     }
 
-    /** Grows with each change that must be saved at once. A target that has only grown can wait. */
+    /** Grows with each change. All must be saved at once. */
     long revision() {
         return revision;
     }
@@ -76,12 +79,12 @@ public final class Targets {
         return byHolder.get(target.holder()) instanceof Unmet unmet ? env.nowMillis() - unmet.sinceMillis : 0;
     }
 
-    /** Changes when the holder has come back on a new link. What it then holds is a new backlog, which must be told at once. */
+    /** Changes with all that other depots must be told at once, which is all but the steady growth on a link to the holder. */
     public long roundOf(Target target) {
         return byHolder.get(target.holder()) instanceof Unmet unmet ? unmet.round : 0;
     }
 
-    void startRound(String holder) {
+    private void startRound(String holder) {
         if (byHolder.get(holder) instanceof Unmet unmet) {
             unmet.round = ++rounds;
         }
@@ -93,44 +96,44 @@ public final class Targets {
         return new Tag(target.writes().clock(at), target.writes().tick(at));
     }
 
-    /** What a holder says itself takes the place of all that was known of it. */
+    /** What a holder says as its link comes up takes the place of all that was known of it. */
     void replace(Target target) {
-        ClockMap lacked = target.writes().where(head -> !readable.covers(head));
-        Unmet before = byHolder.get(target.holder());
-        if (lacked.isEmpty() || target.holder().equals(env.name())) {
-            removeIf(each -> each.holder().equals(target.holder()));
-        } else if (before != null) {
-            revision += before.target.sequence() == target.sequence() ? 0 : 1;
-            before.target = target.with(lacked);
-            before.firstUnreadable = 0;
-            all = null;
-        } else if (byHolder.size() < Membership.MOST_DEPOTS) {
-            byHolder.put(target.holder(), new Unmet(target.with(lacked), env.nowMillis()));
-            revision++;
-            all = null;
-            env.changed();
-        }
+        put(target);
+        startRound(target.holder());
     }
 
-    /** For a target that a depot has passed on. */
-    public void add(Target relayed) {
-        Target known = byHolder.get(relayed.holder()) instanceof Unmet unmet ? unmet.target : null;
-        if (hasLapsed(relayed) || (known != null && known.sequence() > relayed.sequence())) {
-            return;
-        }
-        boolean isSameRun = known != null && known.sequence() == relayed.sequence();
-        replace(known != null && isSameRun ? relayed.with(relayed.writes().union(known.writes())) : relayed);
+    /** For a later map on that link. Other depots may have passed on more of that run's writes than the map has. */
+    void extend(Target target) {
+        put(withKnownWrites(target));
     }
 
-    /** @param isLinked a holder that is linked speaks for itself, whatever the roster says of it */
-    void review(Predicate<String> isLinked) {
+    /**
+     * For a target that a depot has passed on, which names only the writes that this depot lacks.
+     *
+     * @return whether it took the place of an earlier run's target
+     */
+    public boolean add(Target relayed) {
+        Target ousted = byHolder.get(relayed.holder()) instanceof Unmet known && !known.target.isOfSameRunAs(relayed)
+                ? known.target
+                : null;
+        if (hasLapsed(relayed) || (ousted != null && ousted.sequence() > relayed.sequence())) {
+            return false;
+        }
+        if (put(withKnownWrites(relayed))) {
+            startRound(relayed.holder());
+        }
+        return ousted != null;
+    }
+
+    /** @param isLinked whether the run that gave a target is linked. It then speaks for itself, whatever the roster says. */
+    void review(Predicate<Target> isLinked) {
         for (Unmet unmet : byHolder.values()) {
             unmet.firstUnreadable = readable.firstMissing(unmet.target.writes(), unmet.firstUnreadable);
         }
         removeIf(target -> byHolder.get(target.holder()) instanceof Unmet unmet
                 && (unmet.firstUnreadable == target.writes().size()
                         || isRevoked(target)
-                        || (hasLapsed(target) && !isLinked.test(target.holder()))));
+                        || (hasLapsed(target) && !isLinked.test(target))));
     }
 
     /** Whether the next review will end some target for its holder's sake. */
@@ -145,8 +148,40 @@ public final class Targets {
         }
     }
 
+    private Target withKnownWrites(Target target) {
+        return byHolder.get(target.holder()) instanceof Unmet known && known.target.isOfSameRunAs(target)
+                ? target.union(known.target)
+                : target;
+    }
+
+    /** Returns whether the target has a new date or run, or names a write that is lacking and was not yet awaited. */
+    private boolean put(Target target) {
+        ClockMap lacked = target.writes().where(head -> !readable.covers(head));
+        Unmet before = byHolder.get(target.holder());
+        if (lacked.isEmpty() || target.holder().equals(env.name())) {
+            removeIf(each -> each.holder().equals(target.holder()));
+            return false;
+        }
+        if (before == null && byHolder.size() >= Membership.MOST_DEPOTS) {
+            return false;
+        }
+        boolean isNews = before == null
+                || !before.target.equals(target.with(before.target.writes()))
+                || !lacked.notPlainlyIn(before.target.writes()).isEmpty();
+        Unmet unmet = byHolder.computeIfAbsent(target.holder(), _ -> new Unmet(target, env.nowMillis()));
+        unmet.target = target.with(lacked);
+        unmet.firstUnreadable = 0;
+        all = null;
+        if (isNews) {
+            revision++;
+            env.changed();
+        }
+        return isNews;
+    }
+
     private boolean hasLapsed(Target target) {
-        return roster.listingOf(target.holder()).sequence() > target.sequence() || isRevoked(target);
+        Listing listing = roster.listingOf(target.holder());
+        return (listing.sequence() > target.sequence() && !listing.wasLastEditedBy(target.run())) || isRevoked(target);
     }
 
     private boolean isRevoked(Target target) {

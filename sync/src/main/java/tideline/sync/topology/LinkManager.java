@@ -200,6 +200,10 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
         return Optional.of(outcome);
     }
 
+    public List<Session> sessions() {
+        return table.sessions();
+    }
+
     public Surroundings surroundings() {
         return around;
     }
@@ -336,6 +340,11 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
     @Override
     public boolean withholdsWord() {
         return stateTracker.withholdsWord();
+    }
+
+    @Override
+    public boolean hasJustStartedEmpty() {
+        return memory.hasJustStartedEmpty();
     }
 
     @Override

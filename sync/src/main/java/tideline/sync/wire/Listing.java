@@ -81,6 +81,12 @@ public record Listing(String name, List<Member> disks, long retiredAt) {
         return disks.stream().mapToLong(Member::sequence).reduce(retiredAt, Math::max);
     }
 
+    /** Whether the latest edition is that of a depot's {@link Member#run}, and no retirement has followed. */
+    public boolean wasLastEditedBy(long run) {
+        long latest = sequence();
+        return run != 0 && disks.stream().anyMatch(disk -> disk.run() == run && disk.sequence() == latest);
+    }
+
     public long hash() {
         return hashOf(this::writeTo);
     }

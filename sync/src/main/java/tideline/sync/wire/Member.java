@@ -17,7 +17,8 @@ import tideline.sync.model.Role;
  * @param generation higher than that of any earlier disk that the member has heard of
  * @param sequence orders the editions of all the name's disks, and its retirements. It is at least the wall time, so that
  *     those which are made in ignorance of each other usually come in their true order too.
- * @param run a depot's {@link Message.Hello#instance}, so that each start makes a new edition; 0 for a train
+ * @param run a depot's {@link Message.Hello#instance}, so that each start makes a new edition. It is 0 for a
+ *     train, and in an edition that must end the targets of every run.
  * @param isLevel whether this disk has once caught up with the fleet. It never becomes false again.
  * @param isCalling whether the roll call is open. Once the disk is level and the call is closed, neither changes.
  * @param awaitsPeers whether this is a depot that is not level, and has yet to hear from some peer that it lists
@@ -66,14 +67,14 @@ public record Member(
         return isLevel && !isCalling;
     }
 
-    /** The next edition, with no other change. */
-    public Member after(long earlierSequence) {
+    /** The next edition, as that run makes it. */
+    public Member after(long earlierSequence, long byRun) {
         return new Member(
                 role,
                 disk,
                 generation,
                 Math.min(MOST, earlierSequence + 1),
-                run,
+                byRun,
                 isLevel,
                 isCalling,
                 awaitsPeers,

@@ -22,9 +22,17 @@ public sealed interface StateMessage extends Message.Tagged {
      * @param sequence that of the sender's own {@link Listing}
      * @param relaysWrites false for a depot that is still catching up, and so must be nobody's parent
      * @param linkedDepots between depots: those that the sender hears, and whose targets it therefore has first-hand
+     * @param linkedRuns the {@link Member#run} of each of those depots; empty from a release that does not say
+     * @param awaitsOthers whether a train has a target that is not the receiver's own
      * @param yourCertificate from a depot: the receiver's, for its entry in the roster
      */
-    record Standing(long sequence, boolean relaysWrites, List<String> linkedDepots, String yourCertificate)
+    record Standing(
+            long sequence,
+            boolean relaysWrites,
+            List<String> linkedDepots,
+            List<Long> linkedRuns,
+            boolean awaitsOthers,
+            String yourCertificate)
             implements StateMessage {
         @Override
         public int kind() {
@@ -36,7 +44,9 @@ public sealed interface StateMessage extends Message.Tagged {
             out.number(1, sequence)
                     .flag(2, relaysWrites)
                     .values(3, linkedDepots, (name, to) -> to.string(name))
-                    .string(4, yourCertificate);
+                    .string(4, yourCertificate)
+                    .values(5, linkedRuns, (run, to) -> to.fixedLong(run))
+                    .flag(6, awaitsOthers);
         }
     }
 
@@ -105,6 +115,8 @@ public sealed interface StateMessage extends Message.Tagged {
                         in.numberUpTo(1, Member.MOST),
                         in.flag(2),
                         in.values(3, Membership.MOST_DEPOTS, Clock::readWriter),
+                        in.values(5, Membership.MOST_DEPOTS, ByteReader::fixedLong),
+                        in.flag(6),
                         Member.readCertificate(in, 4));
             case 2 -> new RosterDigest(in.values(1, RosterDigest.BUCKETS, StateMessage::readBucket));
             case 3 -> new Listings(in.groups(1, MOST_NAMES, Listing::readFrom));

@@ -8,16 +8,29 @@ import tideline.clock.ClockMap;
 /**
  * Writes that a member has announced, and that a replica must hold before it is current.
  *
- * @param sequence that of the holder's {@link Listing} when it announced them. A later retirement ends the target. So does
- *     a later edition, because the holder may have lost the writes since. If it has not, it announces them again.
+ * @param sequence that of the holder's {@link Listing} when it announced them
+ * @param run the {@link Member#run} of the depot that announced them. It is 0 for a train, or if an earlier release saved or
+ *     relayed the target.
  * @param certificate the holder's, whose revocation ends the target too
  */
-public record Target(String holder, long sequence, String certificate, ClockMap writes) {
+public record Target(String holder, long sequence, long run, String certificate, ClockMap writes) {
     /** In place of a sequence that an earlier release did not save. The replica then takes the time of its start. */
     public static final long UNDATED = Member.MOST;
 
     public Target with(ClockMap otherWrites) {
-        return new Target(holder, sequence, certificate, otherWrites);
+        return new Target(holder, sequence, run, certificate, otherWrites);
+    }
+
+    /** Whether one run of the holder is known to have announced both. */
+    public boolean isOfSameRunAs(Target other) {
+        return (run == 0 || other.run == 0) ? sequence == other.sequence : run == other.run;
+    }
+
+    /** For two targets of the same run. */
+    public Target union(Target other) {
+        long knownRun = run == 0 ? other.run : run;
+        return new Target(
+                holder, Math.max(sequence, other.sequence), knownRun, certificate, writes.union(other.writes));
     }
 
     /** @param base a map that the reader has too */
@@ -25,13 +38,15 @@ public record Target(String holder, long sequence, String certificate, ClockMap 
         out.value(1, to -> to.string(holder))
                 .number(2, sequence)
                 .string(3, certificate)
-                .value(4, to -> writes.writeChanges(base, to));
+                .value(4, to -> writes.writeChanges(base, to))
+                .number(5, run);
     }
 
     public static Target readFrom(FieldReader in, ClockMap base) {
         return new Target(
                 in.value(1, Clock::readWriter),
                 in.numberUpTo(2, Member.MOST),
+                in.number(5),
                 Member.readCertificate(in, 3),
                 in.value(4, from -> WireFields.readMap(base, from)));
     }

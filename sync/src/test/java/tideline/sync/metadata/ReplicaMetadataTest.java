@@ -35,7 +35,7 @@ class ReplicaMetadataTest {
                     new Losses(false, WRITES, 1_800_000_000_000L),
                     List.of(new Listing("train-1", List.of(TRAIN), 1)),
                     List.of(new Answer(-1, -3, true)),
-                    List.of(new Target("depot-1", 4, "c3", WRITES)),
+                    List.of(new Target("depot-1", 4, -9, "c3", WRITES)),
                     List.of(),
                     true));
 

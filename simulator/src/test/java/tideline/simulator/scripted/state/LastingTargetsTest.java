@@ -1,0 +1,253 @@
+package tideline.simulator.scripted.state;
+
+import static java.time.Duration.ofHours;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static tideline.sync.model.ReplicaState.CATCHING_UP;
+import static tideline.sync.model.ReplicaState.CURRENT;
+
+import java.util.List;
+import org.junit.jupiter.api.RepeatedTest;
+import tideline.clock.ClockMap;
+import tideline.simulator.model.WriteSet;
+import tideline.simulator.world.DiskImage;
+import tideline.simulator.world.Machine;
+import tideline.simulator.world.NetworkRoute;
+import tideline.simulator.world.Socket;
+import tideline.sync.wire.Message;
+import tideline.sync.wire.StateMessage;
+
+/** Neither news of a backlog's holder nor a crash ends the wait for it, while the holder still has the writes. */
+class LastingTargetsTest extends StateScript {
+    private List<Machine> depots;
+    private Machine holder;
+    private Machine train;
+    private Runnable arrive;
+
+    @RepeatedTest(SEEDS)
+    void aTrainThatWasLinkedWhileItsDepotFinishedRestoringKeepsThatDepotsBacklog() {
+        depots = addDepots(2);
+        holder = fleet.addDepot("depot-3", "depot-1");
+        Runnable join = fleet.network().separate(holder, depots.getFirst());
+        train = fleet.addTrain("train-1", "depot-3", "depot-2");
+        become(CURRENT, train);
+        arrive = fleet.network().separate(train, depots.getLast());
+        fleet.runFor(ofSeconds(20));
+        join.run();
+        become(CURRENT, holder, train);
+        fleet.runFor(ofSeconds(3));
+
+        fleet.network().separate(holder, depots.getFirst());
+        train.leaveRoomFor(0);
+        saveBacklog(holder);
+        fleet.runFor(ofSeconds(8));
+
+        moveOnAndStayCatchingUp();
+    }
+
+    @RepeatedTest(SEEDS)
+    void aTrainThatCrashesKeepsABacklogThatHasJustGrown() {
+        addFleet(3);
+
+        growBacklogAndCrash(train);
+
+        moveOnAndStayCatchingUp();
+    }
+
+    @RepeatedTest(SEEDS)
+    void soDoesADepot() {
+        depots = addChain(4);
+        holder = depots.get(1);
+        fleet.converge();
+
+        growBacklogAndCrash(depots.get(2));
+
+        fleet.runFor(ofSeconds(15));
+        stay(CATCHING_UP, ofSeconds(30), depots.get(2), depots.getLast());
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void aTrainKeepsItsBacklogIfItIsCutOffJustAsItsDepotMeetsTheHolderAgain() {
+        leaveAsTheHoldersEntryArrives(() -> {});
+    }
+
+    @RepeatedTest(SEEDS)
+    void evenIfTheHolderHasRestarted() {
+        leaveAsTheHoldersEntryArrives(() -> restart(holder));
+    }
+
+    @RepeatedTest(SEEDS)
+    void aBacklogOutlivesALinkThatBreaksBeforeItsHolderHasDatedIt() {
+        depots = addDepots(3);
+        fleet.converge();
+        partHolderFromOtherDepots();
+        saveBacklog(holder);
+        train = fleet.addTrain("train-1", "depot-1", "depot-2");
+        arrive = fleet.network().separate(train, depots.get(1));
+
+        runUntilHandshakeEnds();
+
+        moveOnAndStayCatchingUp();
+    }
+
+    @RepeatedTest(SEEDS)
+    void anEarlierRunDoesNotEndTheBacklogOfADepotOnAnOldDiskWhoseClockIsBehind() {
+        depots = addDepots(3);
+        addTrain();
+        DiskImage image = depots.getFirst().backUp();
+        fleet.runFor(ofSeconds(5));
+        restart(depots.getFirst());
+        fleet.runFor(ofSeconds(15));
+        partHolderFromOtherDepots();
+        Runnable meet = fleet.network().separate(train, holder);
+        fleet.runFor(ofSeconds(12));
+        holder.restore(image);
+        holder.jumpWallClock(-ofHours(1).toMillis());
+        holder.start();
+        saveBacklog(holder);
+        fleet.network().setRoute(holder, train, NetworkRoute.slow(1));
+
+        meet.run();
+        runUntilMidDelta(train);
+
+        moveOnAndStayCatchingUp();
+    }
+
+    @RepeatedTest(SEEDS)
+    void aBacklogThatGrowsOnANewLinkIsKnownAtOnceAllDownAChain() {
+        depots = addChain(4);
+        holder = depots.getFirst();
+        fleet.converge();
+        depots.get(1).leaveRoomFor(0);
+        ClockMap[] known = {ClockMap.EMPTY};
+        fleet.network().eavesdrop((_, to, message) -> {
+            if (to == depots.getLast() && message instanceof StateMessage.Unmet unmet) {
+                known[0] = unmet.target().writes();
+            }
+        });
+
+        for (int link = 0; link < 3; link++) {
+            save(holder, 20);
+            List.copyOf(holder.sockets()).forEach(Socket::reset);
+            runUntilReceived(depots.get(1), 1, Message.CommonHeads.class::isInstance);
+            fleet.runFor(ofMillis(50));
+
+            assertEquals(holder.process().log().extent().newest(), known[0]);
+        }
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void acceptingTheLossOnOneDepotEndsTheWaitOfAllThatAreBehindIt() {
+        depots = addChain(4);
+        train = fleet.addTrain("train-1", "depot-4");
+        fleet.converge();
+        cutShort(depots.getFirst(), depots.get(1));
+        fleet.runFor(ofSeconds(15));
+        assertEquals(CATCHING_UP, train.state());
+
+        depots.get(1).acceptLoss();
+
+        become(CURRENT, depots.get(1), depots.get(2), depots.get(3), train);
+        finish();
+    }
+
+    private void growBacklogAndCrash(Machine receiver) {
+        Runnable meet = fleet.network().separate(holder, receiver);
+        fleet.runFor(ofSeconds(12));
+        save(holder, 5);
+        WriteSet first = fleet.clients().saved();
+        meet.run();
+        runUntilReceived(receiver, 1, StateMessage.RosterDigest.class::isInstance);
+        meet = fleet.network().separate(holder, receiver);
+        fleet.runFor(ofSeconds(12));
+        assertFalse(receiver.shown().containsAll(first));
+        receiver.kill();
+        for (int i = 0; i < 4; i++) {
+            saveBacklog(holder);
+        }
+        fleet.network().setRoute(holder, receiver, NetworkRoute.slow(20));
+        receiver.start();
+        // Each run saves its metadata once as it begins.
+        fleet.runFor(ofSeconds(1));
+        meet.run();
+        fleet.runUntil(() -> receiver.shown().containsAll(first));
+        fleet.network().isolate(holder);
+        receiver.cutPower();
+        receiver.start();
+    }
+
+    private void leaveAsTheHoldersEntryArrives(Runnable meanwhile) {
+        depots = addDepots(4);
+        Machine between = depots.getLast();
+        train = fleet.addTrain("train-1", "depot-1", "depot-4", "depot-2");
+        arrive = fleet.network().separate(train, depots.get(1));
+        Runnable visit = fleet.network().separate(train, between);
+        become(CURRENT, fleet.machines().toArray(Machine[]::new));
+        holder = depots.getFirst();
+        for (Machine other : depots.subList(1, 3)) {
+            List.of(holder, between).forEach(parted -> fleet.network().separate(parted, other));
+        }
+        Runnable meet = fleet.network().separate(holder, between);
+        train.leaveRoomFor(0);
+        saveBacklog(holder);
+        fleet.runFor(ofSeconds(12));
+        fleet.network().separate(train, holder);
+        visit.run();
+        fleet.runUntil(() -> sourceOf(train).equals("depot-4"));
+        train.freeDisk();
+        meanwhile.run();
+        fleet.runFor(ofSeconds(5));
+
+        fleet.network().setRoute(holder, between, NetworkRoute.slow(5));
+        meet.run();
+        runUntilReceived(
+                train,
+                1,
+                message -> message instanceof StateMessage.Listings(var listings)
+                        && listings.stream().anyMatch(each -> each.name().equals("depot-1")));
+        fleet.network().separate(train, between);
+
+        moveOnAndStayCatchingUp();
+    }
+
+    private void addFleet(int depotCount) {
+        depots = addDepots(depotCount);
+        addTrain();
+        partHolderFromOtherDepots();
+    }
+
+    private void addTrain() {
+        train = fleet.addTrain("train-1", "depot-1", "depot-2");
+        arrive = fleet.network().separate(train, depots.get(1));
+        become(CURRENT, fleet.machines().toArray(Machine[]::new));
+    }
+
+    private void partHolderFromOtherDepots() {
+        holder = depots.getFirst();
+        depots.subList(1, depots.size()).forEach(other -> fleet.network().separate(holder, other));
+    }
+
+    private static void restart(Machine machine) {
+        machine.kill();
+        machine.start();
+    }
+
+    private void runUntilHandshakeEnds() {
+        fleet.network().setRoute(holder, train, NetworkRoute.slow(1));
+        runUntilReceived(train, 1, Message.CommonHeads.class::isInstance);
+    }
+
+    private void moveOnAndStayCatchingUp() {
+        fleet.network().separate(train, holder);
+        arrive.run();
+        fleet.runUntil(() -> sourceOf(train).equals("depot-2"));
+        fleet.runFor(ofSeconds(3));
+        assertFalse(train.shown().containsAll(fleet.clients().saved()));
+        stay(CATCHING_UP, ofSeconds(30), train);
+        finish();
+    }
+}
