@@ -21,6 +21,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.JsonSerializer;
+import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
@@ -30,6 +31,7 @@ import com.fasterxml.jackson.databind.module.SimpleModule;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.StringWriter;
+import java.math.BigInteger;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -70,7 +72,10 @@ public final class Json {
     private static final JsonMapper EXACT = MAPPER.rebuild()
             .enable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
             .enable(DeserializationFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
-            .addModule(new SimpleModule().setDeserializerModifier(new RequiredPrimitives()))
+            .disable(MapperFeature.ALLOW_COERCION_OF_SCALARS)
+            .addModule(new SimpleModule()
+                    .addDeserializer(BigInteger.class, new ExactNumbers.BigIntegerReader())
+                    .setDeserializerModifier(new RequiredPrimitives()))
             .build();
 
     private static final int MAX_INDENTED_DEPTH = 64;
@@ -117,7 +122,7 @@ public final class Json {
             return type.cast(this);
         }
         return unchecked(() -> {
-            try (JsonParser parser = new WholeNumbers(EXACT.createParser(text))) {
+            try (JsonParser parser = new ExactNumbers(EXACT.createParser(text))) {
                 return EXACT.readValue(parser, type);
             } catch (JsonMappingException e) {
                 throw new IllegalArgumentException(explain(e), e);

@@ -3,6 +3,7 @@ package tideline.client;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import java.math.BigInteger;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -26,6 +27,39 @@ class JsonTest {
         assertEquals(
                 "[{\"wear\":1.5},[0.1],\"NaN\"]",
                 Json.of(List.of(new Reading(1.5), new float[] {0.1f}, "NaN")).toString());
+    }
+
+    @Test
+    void aValueThatDoesNotFitIsNotReadAsAnother() {
+        Map<String, Class<?>> misfits = Map.of(
+                "200",
+                Byte.class,
+                "[200]",
+                byte[].class,
+                "\"200\"",
+                Byte.class,
+                "2.7",
+                BigInteger.class,
+                "1e60",
+                Float.class,
+                "1e-60",
+                Float.class,
+                "[1e400]",
+                double[].class,
+                "2",
+                Boolean.class,
+                "65",
+                Character.class,
+                "\"\"",
+                Integer.class);
+        misfits.forEach((text, type) -> assertThrows(
+                IllegalArgumentException.class, () -> Json.parse(text).as(type), text));
+
+        assertEquals((byte) -128, Json.parse("-128").as(Byte.class));
+        assertEquals(BigInteger.TWO, Json.parse("2.0").as(BigInteger.class));
+        assertEquals(0.1f, Json.parse("0.1").as(Float.class));
+        assertEquals(0, Json.parse("0").as(Double.class));
+        assertEquals(2, Json.parse("2").as(Float.class));
     }
 
     @Test
