@@ -14,7 +14,7 @@ is why any part of a record can be reduced alone: in a fold, in a compaction, or
 - **One tag for a whole write.** If nothing of a clock's is left in the record up to that tick, the write says so once.
   A put over a put of eight fields carries one tag, not eight, and a clock replacing its own value carries none.
 - **By clock, not by writer.** After a restored disk one writer has two concurrent histories, and both must survive. A
-  writer's values from *earlier* clocks are replaced by naming them, like anybody's.
+  writer's values from *earlier* clocks are like anybody's: they are replaced if they are shown or named ([N2](bugs/N2-write-erases-its-replicas-own-conflict.md)).
 - **A removal carries its remover's tag**, and snapshots trim by that. Trimmed by the removed value's tag, a delete would
   be left out for exactly the replicas that hold the record.
 - **Existence rides on values.** Only a write that sets no value (`{}`, or only nulls) makes a separate claim that the

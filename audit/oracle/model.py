@@ -48,7 +48,7 @@ def make(write, held):
         if name is EXISTS:
             gone = values if write.op == "delete" else []
         elif name in write.sets():
-            gone = [values[0]] + [v for v in values if v.writer == write.writer or v in write.resolves]
+            gone = [values[0]] + [v for v in values if v in write.resolves]
         else:
             gone = values if write.touches(name) else []
         write.replaces.update((name, value) for value in gone)

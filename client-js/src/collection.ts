@@ -1,4 +1,4 @@
-import { conflictTags, hasNull, wouldReplaceUnseen } from "./conflicts.js";
+import { conflictTags, fieldLosingUnseen, hasNull, wouldReplaceUnseen } from "./conflicts.js";
 import { isRefusal, Refused } from "./errors.js";
 import { follow } from "./events.js";
 import { answerTo, type Http, paged, requireKnown, waiting } from "./http.js";
@@ -128,6 +128,9 @@ export class Collection<T extends object = Body> {
    * Reads a record and patches it with what `change` makes of it, again and again until no other client of this replica
    * has written in between. That holds for this replica only: if two replicas each add to the same field, one sum hides
    * the other. For a counter, give each replica a field of its own, as docs/modelling.md shows.
+   *
+   * `change` is shown only the body. So if a `null` or `merge: "latest"` would also take other values that are in
+   * conflict, nothing is saved, and this throws a `Refused` with status 409: `resolve` them first.
    */
   async update(
     id: string,
@@ -138,6 +141,11 @@ export class Collection<T extends object = Body> {
     for (;;) {
       const record = await this.get(id, { signal: options.signal, allowPartial: options.allowPartial });
       const fields = await change(record?.body);
+      const disputed = record && fieldLosingUnseen(record, fields, options.merge === "latest");
+      if (disputed !== undefined) {
+        const what = `'${String(disputed)}' of ${this.name}/${id} has conflicting values`;
+        throw new Refused(409, `Nothing was saved, because ${what} that this would remove unseen. Resolve them first.`);
+      }
       try {
         return await this.patch(id, fields, {
           ...options,

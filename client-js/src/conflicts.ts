@@ -21,7 +21,7 @@ export const conflictTags = <T>(record: Stored<T>, field: keyof T): Tag[] =>
 export const hasNull = <T>(record: Stored<T>, field: keyof T): boolean =>
   own(record.body, field) === null || (own(record.conflicts, field) ?? []).some(({ value }) => value === null);
 
-/** A write replaces the value that its field shows when it is saved. A removal, or `latest`, takes the conflicting ones too, and any write takes its own replica's. */
+/** A write replaces the value that its field shows when it is saved. A removal, or `latest`, takes the conflicting ones too. */
 export function wouldReplaceUnseen<T>(seen: Stored<T>, now: Stored<T>, field: keyof T): boolean {
   const known = conflictTags(seen, field);
   if (conflictTags(now, field).some((tag) => !known.includes(tag))) return true;
@@ -30,6 +30,13 @@ export function wouldReplaceUnseen<T>(seen: Stored<T>, now: Stored<T>, field: ke
   if (winner) return winner.tag !== own(now.winners, field)?.tag;
   return JSON.stringify(own(seen.body, field)) !== JSON.stringify(own(now.body, field));
 }
+
+/** A field from which this patch would take a value that is not in the body, if there is one. */
+export const fieldLosingUnseen = <T>(record: Stored<T>, patch: object, isLatest: boolean) =>
+  [...choices(record).keys()].find((field) => {
+    const value = own(patch as Partial<T>, field);
+    return value === null || (isLatest && value !== undefined);
+  });
 
 /** A field may be called "constructor". */
 const own = <Fields extends object>(fields: Fields | undefined, name: keyof Fields) =>

@@ -151,6 +151,10 @@ test("edits made in a tunnel give a choice where they differ, and it is resolved
   const beforeTheLoserCame = { ...record, conflicts: {}, winners: {} };
   await assert.rejects(defects.resolve(beforeTheLoserCame, "severity", 3), { name: "Refused", status: 412 });
 
+  const [removing, raising] = [() => ({ severity: null }), () => ({ severity: 4 })];
+  await assert.rejects(defects.update("D1", removing), { name: "Refused", status: 409 });
+  await assert.rejects(defects.update("D1", raising, { merge: "latest" }), { name: "Refused", status: 409 });
+
   await defects.patch("D1", { severity: 4 });
   await assert.rejects(defects.resolve(record, "severity", 5), { name: "Refused", status: 412 });
   const [again] = (await defects.query({ selector: { _id: "D1" } })).records;

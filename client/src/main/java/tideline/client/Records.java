@@ -129,13 +129,18 @@ public final class Records<T> {
      * update by another client of this replica is lost. That holds for <em>this replica only</em>: if two replicas each
      * add to the same field, one sum hides the other. For a counter, give each replica a field of its own, as
      * docs/modelling.md shows. Gives no tag if there is no such record.
+     *
+     * @throws Refused with status 409 if the change removes a field that has other values in conflict, since those would
+     *     go unseen. {@link #resolve} them first.
      */
     public Optional<Tag> update(String id, Function<T, Map<String, ?>> change) {
         replica.requireNoKey("update");
-        for (Optional<Stored<T>> seen = get(id); seen.isPresent(); seen = get(id)) {
+        for (var seen = reads.get(collection, id); seen.isPresent(); seen = reads.get(collection, id)) {
             String etag = Objects.requireNonNull(seen.get().etag(), "this replica is too old for conditional writes");
-            Optional<Tag> saved = attempt(
-                    Edit.patch(collection, id, change.apply(seen.get().body())).ifUnchanged(etag));
+            Edit patch =
+                    Edit.patch(collection, id, change.apply(typed(seen.get()).body()));
+            requireNoUnseenRemoval(patch, seen.get());
+            Optional<Tag> saved = attempt(patch.ifUnchanged(etag));
             if (saved.isPresent()) {
                 return saved;
             }
@@ -169,6 +174,21 @@ public final class Records<T> {
                 return saved.get();
             }
         }
+    }
+
+    /** A removal takes a field's conflicting values too. */
+    private void requireNoUnseenRemoval(Edit patch, Stored<Json> seen) {
+        Map<String, Json> fields = Objects.requireNonNull(patch.body()).members();
+        Map<String, Json> shown = seen.body().members();
+        seen.conflicts().forEach((field, conflicts) -> {
+            if (Objects.equals(fields.get(field), NULL)
+                    && conflicts.stream().anyMatch(conflict -> !Objects.equals(conflict.value(), shown.get(field)))) {
+                throw new Refused(
+                        409,
+                        "Nothing was saved, because '%s' of %s/%s has conflicting values that this would remove unseen. Resolve them first."
+                                .formatted(field, collection, seen.id()));
+            }
+        });
     }
 
     /** Only a field with conflicts says which write it shows. */

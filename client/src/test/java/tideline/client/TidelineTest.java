@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -139,7 +140,19 @@ class TidelineTest {
         assertTrue(replica.requests.get(2).body().contains("\"if_match\":\"e2\""));
     }
 
-    /** A removal takes every value, and any write takes those of its own replica. */
+    @Test
+    void anUpdateRemovesNoConflictingValueThatItDidNotShow() {
+        replica.answers(200, disputed(2, "a:1:2"));
+        replica.answers(200, "{\"tags\":[\"a:1:3\"]}");
+
+        Refused refused = assertThrows(
+                Refused.class, () -> defects.update("D1", seen -> Collections.singletonMap("severity", null)));
+
+        assertEquals(409, refused.status());
+        assertEquals(1, replica.requests.size());
+    }
+
+    /** A removal takes every value. */
     @Test
     void resolvingReplacesNoValueThatArrivedSinceAndLost() {
         replica.answers(200, disputed(2, "a:1:2"));

@@ -8,8 +8,10 @@ import tideline.clock.Tag;
  * What a client asks for, before its replica makes a {@link Write} of it.
  *
  * @param fields each name at most once
- * @param resolves other writers' conflicting values that this edit settles
+ * @param resolves the conflicting values that this edit settles
  * @param salvaged null unless it is the copy of a stranded write
+ * @param sparesHidden whether it must not be written under a clock that has a conflicting value in a field that it sets,
+ *     unless it resolves that value
  */
 public record Edit(
         Op op,
@@ -18,7 +20,19 @@ public record Edit(
         List<Field> fields,
         List<Tag> resolves,
         Precondition precondition,
-        @Nullable Salvaged salvaged) {
+        @Nullable Salvaged salvaged,
+        boolean sparesHidden) {
+    public Edit(
+            Op op,
+            Merge merge,
+            Key key,
+            List<Field> fields,
+            List<Tag> resolves,
+            Precondition precondition,
+            @Nullable Salvaged salvaged) {
+        this(op, merge, key, fields, resolves, precondition, salvaged, false);
+    }
+
     public Edit(Op op, Merge merge, Key key, List<Field> fields, List<Tag> resolves, Precondition precondition) {
         this(op, merge, key, fields, resolves, precondition, null);
     }
@@ -29,6 +43,10 @@ public record Edit(
 
     public Edit(Op op, Merge merge, Key key, List<Field> fields, List<Tag> resolves) {
         this(op, merge, key, fields, resolves, Precondition.NONE);
+    }
+
+    public Edit sparingHidden() {
+        return new Edit(op, merge, key, fields, resolves, precondition, salvaged, true);
     }
 
     /** Roughly. */

@@ -100,7 +100,7 @@ public final class RocksStore implements Store {
         this.preparedFolder = folder.resolve("prepared");
         this.workers = host.workers("store", budget.foldThreads());
         this.hot = new HotRecordCache(budget.cacheBytes() / 3);
-        this.liveValueCache = new LiveValueCache(lineage, budget.cacheBytes() * 2 / 3, COMMIT_WORK_BYTES);
+        this.liveValueCache = new LiveValueCache(budget.cacheBytes() * 2 / 3, COMMIT_WORK_BYTES);
         this.parallelBlockSorter =
                 new ParallelBlockSorter(workers, budget.backlogBytes() * 2 / 3, liveValueCache.tombstones());
         // RocksDB starts its compaction threads here, and they inherit the worker's low priority.
@@ -151,7 +151,7 @@ public final class RocksStore implements Store {
     public List<Write> prepare(Function<View, List<Edit>> choose, String writer, Tag first, WallTime now) {
         makeRoomForLocalWrites();
         try (StoreView view = openView()) {
-            return liveValueCache.prepare(view, choose.apply(view), writer, first, now);
+            return liveValueCache.prepare(view, choose.apply(view), first, now);
         }
     }
 
@@ -168,7 +168,7 @@ public final class RocksStore implements Store {
         var target = new StoreDraft.Target(
                 lineage, memtables, liveValueCache, this::openView, this::makeRoomForLocalWrites, this::applyLocal);
         try (StoreView view = openView()) {
-            var made = new StoreDraft(target, view, choose.apply(view), writer, clock);
+            var made = new StoreDraft(target, view, choose.apply(view), clock);
             draft = made;
             return made;
         }

@@ -50,7 +50,7 @@ class ContentionTest {
                 List<Write> writes = new ArrayList<>();
                 for (int writer = 0; writer < WRITERS; writer++) {
                     RecordState held = shown;
-                    writes.addAll(new WritePreparer(fleet, "w" + writer, _ -> held)
+                    writes.addAll(new WritePreparer(_ -> held)
                             .prepare(
                                     List.of(put("hot", "n", "" + round)),
                                     new Tag(writer, round),
@@ -177,7 +177,7 @@ class ContentionTest {
     }
 
     private static List<Write> firstWriteOf(int writer, Lineage fleet) {
-        return new WritePreparer(fleet, "w" + writer, _ -> RecordState.EMPTY)
+        return new WritePreparer(_ -> RecordState.EMPTY)
                 .prepare(List.of(put("hot", "n", "" + writer)), new Tag(writer, 1), 0, writer);
     }
 }

@@ -174,17 +174,12 @@ class MergeModelTest {
                         .toList();
                 long highestStamp = highestStamp();
                 List<Write> writes = random.nextBoolean()
-                        ? new WritePreparer(lineage, name, this::stored)
-                                .prepare(edits, next, highestStamp, random.nextInt(20))
+                        ? new WritePreparer(this::stored).prepare(edits, next, highestStamp, random.nextInt(20))
                         : prepareInParts(edits, highestStamp);
                 next = new Tag(next.clock(), next.tick() + writes.size());
                 for (int i = 0; i < writes.size(); i++) {
                     model.record(
-                            edits.get(i),
-                            name,
-                            writes.get(i).tag(),
-                            writes.get(i).stamp(),
-                            held);
+                            edits.get(i), writes.get(i).tag(), writes.get(i).stamp(), held);
                     apply(writes.get(i));
                 }
             }
@@ -201,9 +196,9 @@ class MergeModelTest {
                         entries -> EntrySource.of(entries, 0, entries.length),
                         records -> records.forEach(record -> {
                             if (random.nextBoolean()) {
-                                record.takeInto(stored(record.key()), lineage, name);
+                                record.takeInto(stored(record.key()));
                             } else {
-                                record.takeInParts(stored(record.key()), lineage, name, random.nextInt(3));
+                                record.takeInParts(stored(record.key()), random.nextInt(3));
                             }
                         }));
                 Set<Tag> seen = new HashSet<>(held);
@@ -216,7 +211,7 @@ class MergeModelTest {
                 next = new Tag(next.clock(), next.tick() + writes.size());
                 for (int i = 0; i < writes.size(); i++) {
                     Write write = writes.get(i);
-                    model.record(copies.get(i), name, write.tag(), write.stamp(), seen);
+                    model.record(copies.get(i), write.tag(), write.stamp(), seen);
                     seen.add(write.tag());
                     apply(write);
                     if (!tags.contains(write.tag())) {
@@ -235,8 +230,8 @@ class MergeModelTest {
                         edits,
                         next,
                         new StampChooser().outrankingAll(edits.size(), highestStamp, random.nextInt(20)),
-                        records -> records.forEach(
-                                record -> record.takeInParts(stored(record.key()), lineage, name, random.nextInt(3))));
+                        records ->
+                                records.forEach(record -> record.takeInParts(stored(record.key()), random.nextInt(3))));
             }
 
             void takeDelta(Replica source) {

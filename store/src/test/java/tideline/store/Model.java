@@ -27,7 +27,7 @@ final class Model {
 
     private final Map<Tag, Event> events = new HashMap<>();
 
-    private record Event(Edit edit, String writer, Tag tag, long stamp, Set<Value> removes) {}
+    private record Event(Edit edit, Tag tag, long stamp, Set<Value> removes) {}
 
     /** With no field, an edit's claim that the record exists. */
     private record Value(Tag tag, Field field) {
@@ -37,7 +37,7 @@ final class Model {
     }
 
     /** Notes an edit that was made on a replica which held these writes. */
-    void record(Edit edit, String writer, Tag tag, long stamp, Set<Tag> held) {
+    void record(Edit edit, Tag tag, long stamp, Set<Tag> held) {
         if (held.stream().anyMatch(earlier -> events.get(earlier).stamp() >= stamp)) {
             throw new AssertionError(tag + " does not outrank all that its replica held");
         }
@@ -48,11 +48,11 @@ final class Model {
                     .filter(other -> Objects.equals(other.name(), value.name()))
                     .findFirst()
                     .orElseThrow();
-            if (edit.merge() == Merge.KEEP && removes(edit, writer, value, value.equals(shown))) {
+            if (edit.merge() == Merge.KEEP && removes(edit, tag, value, value.equals(shown))) {
                 removes.add(value);
             }
         }
-        events.put(tag, new Event(edit, writer, tag, stamp, removes));
+        events.put(tag, new Event(edit, tag, stamp, removes));
     }
 
     /** What a replica that holds these writes shows, or null. */
@@ -83,7 +83,7 @@ final class Model {
                         conflicts);
     }
 
-    private boolean removes(Edit edit, String writer, Value value, boolean isShown) {
+    private boolean removes(Edit edit, Tag tag, Value value, boolean isShown) {
         if (edit.op() == Op.DELETE || value.field() == null) {
             return edit.op() == Op.DELETE;
         }
@@ -91,7 +91,7 @@ final class Model {
             if (field.name().equals(value.name())) {
                 return field.json() == null
                         || isShown
-                        || events.get(value.tag()).writer().equals(writer)
+                        || value.tag().clock() == tag.clock()
                         || edit.resolves().contains(value.tag());
             }
         }

@@ -103,12 +103,7 @@ class StoreModelTest {
         }
         List<Write> writes = replica.write(edits, random.nextInt(1000));
         for (int i = 0; i < edits.size(); i++) {
-            model.record(
-                    edits.get(i),
-                    replica.name,
-                    writes.get(i).tag(),
-                    writes.get(i).stamp(),
-                    held);
+            model.record(edits.get(i), writes.get(i).tag(), writes.get(i).stamp(), held);
             held.add(writes.get(i).tag());
         }
     }

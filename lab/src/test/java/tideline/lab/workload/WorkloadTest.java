@@ -97,8 +97,7 @@ class WorkloadTest {
             }
             Write write = writes.get(i);
             String writer = lineage.writerOf(write.tag().clock());
-            WritePreparer preparer =
-                    new WritePreparer(lineage, writer, key -> spread.getOrDefault(key, RecordState.EMPTY));
+            WritePreparer preparer = new WritePreparer(key -> spread.getOrDefault(key, RecordState.EMPTY));
             Edit edit = new Edit(write.op(), write.merge(), write.key(), write.fields(), List.of());
             Write real = preparer.prepare(List.of(edit), write.tag(), 0, 0).getFirst();
             differing += tagsReplacedBy(real).equals(tagsReplacedBy(write)) ? 0 : 1;

@@ -3,7 +3,6 @@ package tideline.record.origin;
 import java.util.ArrayList;
 import java.util.List;
 import tideline.clock.CausalContext;
-import tideline.clock.Lineage;
 import tideline.clock.Tag;
 import tideline.record.Edit;
 import tideline.record.Key;
@@ -33,8 +32,7 @@ public record BlindEdit(Op op, Key key, List<Touch> fields, List<Tag> resolves) 
      */
     public static List<Write> writesOf(
             List<Edit> edits, Tag first, CausalContext needs, long highestStamp, long wallMillis) {
-        List<Write> made = new WritePreparer(new Lineage(), "", _ -> RecordState.EMPTY)
-                .prepare(edits, first, highestStamp, wallMillis);
+        List<Write> made = new WritePreparer(_ -> RecordState.EMPTY).prepare(edits, first, highestStamp, wallMillis);
         List<Write> writes = new ArrayList<>();
         for (Write write : made) {
             List<Replaced> replaces = new ArrayList<>(write.replaces());

@@ -11,7 +11,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import tideline.clock.Lineage;
 import tideline.clock.Tag;
 import tideline.record.Edit;
 import tideline.record.Field;
@@ -40,9 +39,6 @@ public final class LiveValueIndex {
 
     private record Loss(List<Tag> tags, EntrySlice name) {}
 
-    /** The writer's own writes, which stand here under the clocks of its earlier runs. */
-    private final List<Tag> own;
-
     /** Highest stamp last, so the last is the one shown. Under no name are the claims that the record exists. */
     private final Map<EntrySlice, List<Tag>> byField = new LinkedHashMap<>();
 
@@ -53,7 +49,7 @@ public final class LiveValueIndex {
 
     private @Nullable UnreadFields unread;
 
-    LiveValueIndex(RecordState held, Lineage lineage, String writer) {
+    LiveValueIndex(RecordState held) {
         FieldNumbers fields = new FieldNumbers();
         List<List<Tag>> rivals = new ArrayList<>();
         for (RecordVersion version : held.survivors().reversed()) {
@@ -81,10 +77,9 @@ public final class LiveValueIndex {
                 fieldBytes += FIELD_BYTES + fields.name(field).size();
             }
         }
-        own = lineage.writtenBy(writer, List.copyOf(valueCounts.keySet()));
     }
 
-    LiveValueIndex(UnreadFields unread, Lineage lineage, String writer, ReplacedBudget budget) {
+    LiveValueIndex(UnreadFields unread, ReplacedBudget budget) {
         this.unread = unread;
         SortedFieldScan sweep = unread.indexedFields();
         for (FieldEntries field = sweep.next(); field != null; field = sweep.next()) {
@@ -95,7 +90,6 @@ public final class LiveValueIndex {
                 add(List.of(field.name()), shared(value.head().tag()));
             }
         }
-        own = lineage.writtenBy(writer, List.copyOf(valueCounts.keySet()));
     }
 
     /** Whether it knows every field, and so is good for later edits too. */
@@ -116,12 +110,10 @@ public final class LiveValueIndex {
                 edit.op() != Op.DELETE && edit.fields().stream().allMatch(field -> field.json() == null);
         List<Loss> lost = new ArrayList<>();
         Set<Tag> resolves = new HashSet<>(edit.resolves());
-        own.removeIf(earlier -> earlier.clock() == tag.clock() || !valueCounts.containsKey(earlier));
-        resolves.addAll(own);
         for (EntrySlice name : List.copyOf(edit.op() == Op.PATCH ? fields.keySet() : byField.keySet())) {
             Field field = fields.get(name);
             if (edit.merge() == Merge.KEEP && field != null && field.json() != null) {
-                overwrite(name, tag.clock(), resolves, lost);
+                overwrite(name, tag.clock(), resolves, edit.sparesHidden(), lost);
             } else if (!name.isNone() || edit.op() == Op.DELETE || edit.merge() == Merge.LATEST) {
                 noteLoss(remove(name, _ -> true), name, lost);
             }
@@ -142,8 +134,8 @@ public final class LiveValueIndex {
         }
     }
 
-    /** A value replaces the one shown, its own clock's, and those that it resolves, as it does its writer's. */
-    private void overwrite(EntrySlice name, long ownClock, Set<Tag> resolves, List<Loss> losses) {
+    /** A value replaces the one shown, and those that it resolves. It cannot help replacing its own clock's. */
+    private void overwrite(EntrySlice name, long ownClock, Set<Tag> resolves, boolean sparesHidden, List<Loss> losses) {
         List<Tag> rivals = byField.get(name);
         if (rivals == null) {
             return;
@@ -158,6 +150,9 @@ public final class LiveValueIndex {
         Predicate<Tag> goes = rival ->
                 rival.equals(shown) || rival.clock() == ownClock || (!resolves.isEmpty() && resolves.contains(rival));
         List<Tag> lost = remove(name, goes);
+        if (sparesHidden && lost.stream().anyMatch(each -> !each.equals(shown) && !resolves.contains(each))) {
+            throw new HiddenValueException();
+        }
         // A clock's next value replaces its last, so there is no need to say so.
         lost.removeIf(each -> each.clock() == ownClock);
         noteLoss(lost, name, losses);

@@ -27,7 +27,7 @@ import tideline.record.merge.RecordState;
  * added in any order, and more than once. No value of any other write is ever named.
  *
  * <p><b>It names only values that the same edits would have replaced on an undamaged replica, and in doubt none.</b> Where an
- * edit removed a field, those are all the former values. Where it set one, they are the writer's own, those that it
+ * edit removed a field, those are all the former values. Where it set one, they are those that it
  * resolves, and the one that would have been shown to the first such edit. That is the field's highest value now, if
  *
  * <ol>
@@ -91,16 +91,17 @@ public final class OwedRemovals {
     }
 
     /**
-     *
-     * @param choosesShown only if all the former writes are back, and no later write's tombstone may have been reclaimed
+     * @param choosesShown only if all the former writes are back, and no later write's tombstone may have been reclaimed.
+     *     Otherwise the highest value counts as shown only if it is the writer's own.
      */
     public Removal in(StoredRecord record, FormerWrites former, boolean choosesShown) {
         if (record instanceof RecordState state && !hasAnyValueOf(former, state)) {
             return new Removal(List.of(), state.survivors().isEmpty());
         }
         var scan = new Scan(record, former);
-        if (choosesShown && !set.isEmpty()) {
+        if (!set.isEmpty()) {
             scan.chooseShown();
+            scan.shown.values().removeIf(rank -> !choosesShown && !former.isOwn(rank.tag()));
         }
         return scan.removal();
     }
@@ -216,8 +217,7 @@ public final class OwedRemovals {
             }
             return isRemoved(name)
                     || (set.get(name) instanceof Setting setting
-                            && (former.isOwn(tag)
-                                    || setting.resolves.contains(tag)
+                            && (setting.resolves.contains(tag)
                                     || (shown.get(name) instanceof Rank rank
                                             && rank.tag().equals(tag))));
         }

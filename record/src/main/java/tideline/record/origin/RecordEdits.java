@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import tideline.base.bytes.ByteWriter;
-import tideline.clock.Lineage;
 import tideline.clock.Stamps;
 import tideline.clock.Tag;
 import tideline.record.Edit;
@@ -82,10 +81,10 @@ public final class RecordEdits {
     }
 
     /** Of a large record, it reads only the fields that these edits name. */
-    public LiveValueIndex liveValuesIn(StoredRecord held, Lineage lineage, String writer) {
+    public LiveValueIndex liveValuesIn(StoredRecord held) {
         return held instanceof RecordState state
-                ? new LiveValueIndex(state, lineage, writer)
-                : liveValuesIn(LargeRecord.of(held), pending, lineage, writer);
+                ? new LiveValueIndex(state)
+                : liveValuesIn(LargeRecord.of(held), pending);
     }
 
     /** Changes the index to be as after these edits. */
@@ -94,21 +93,21 @@ public final class RecordEdits {
     }
 
     /** For a caller that keeps no index. */
-    public void takeInto(StoredRecord held, Lineage lineage, String writer) {
+    public void takeInto(StoredRecord held) {
         if (isWide()) {
-            takeInParts(held, lineage, writer);
+            takeInParts(held);
         } else {
-            takeInto(liveValuesIn(held, lineage, writer));
+            takeInto(liveValuesIn(held));
         }
     }
 
     /** Each part of the edits meets the record as the store will hold it once the parts before have been applied. */
-    public void takeInParts(StoredRecord held, Lineage lineage, String writer) {
-        takeInParts(held, lineage, writer, MAX_FIELDS_AT_ONCE);
+    public void takeInParts(StoredRecord held) {
+        takeInParts(held, MAX_FIELDS_AT_ONCE);
     }
 
     /** @param partFields the most that a part of more than one edit may name */
-    public void takeInParts(StoredRecord held, Lineage lineage, String writer, int partFields) {
+    public void takeInParts(StoredRecord held, int partFields) {
         List<List<Pending>> parts = new ArrayList<>();
         for (int from = 0; from < pending.size(); from += parts.getLast().size()) {
             parts.add(partFrom(from, partFields));
@@ -126,7 +125,7 @@ public final class RecordEdits {
             // A put or a delete also removes the fields that it does not name.
             boolean needsAll = part.stream().anyMatch(each -> each.edit().op() != Op.PATCH);
             LargeRecord record = buckets.get(i).filter(_ -> !needsAll).orElseGet(() -> new LargeRecord(sources));
-            take(part, liveValuesIn(record, part, lineage, writer));
+            take(part, liveValuesIn(record, part));
             if (i < parts.size() - 1) {
                 List<EntrySource> added = entriesOf(part);
                 sources.addAll(added);
@@ -165,9 +164,9 @@ public final class RecordEdits {
         return pending.subList(from, to);
     }
 
-    private LiveValueIndex liveValuesIn(LargeRecord held, List<Pending> part, Lineage lineage, String writer) {
+    private LiveValueIndex liveValuesIn(LargeRecord held, List<Pending> part) {
         Set<EntrySlice> names = new HashSet<>(List.of(EntrySlice.NONE));
         part.forEach(each -> each.edit().fields().forEach(field -> names.add(EntrySlice.of(field.name()))));
-        return new LiveValueIndex(new UnreadFields(held, names), lineage, writer, out.budgetForIndex());
+        return new LiveValueIndex(new UnreadFields(held, names), out.budgetForIndex());
     }
 }

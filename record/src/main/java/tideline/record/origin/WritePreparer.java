@@ -7,7 +7,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import tideline.base.budget.HeapShare;
-import tideline.clock.Lineage;
 import tideline.clock.Tag;
 import tideline.record.Edit;
 import tideline.record.Key;
@@ -16,14 +15,10 @@ import tideline.record.entry.StoredRecord;
 
 /** Makes writes of a client's edits. This is the only place that reads before it writes, and only for {@code keep}. */
 public final class WritePreparer {
-    private final Lineage lineage;
-    private final String writer;
     private final Function<Key, ? extends StoredRecord> held;
 
     /** @param held all that this replica holds of a record, at one instant */
-    public WritePreparer(Lineage lineage, String writer, Function<Key, ? extends StoredRecord> held) {
-        this.lineage = lineage;
-        this.writer = writer;
+    public WritePreparer(Function<Key, ? extends StoredRecord> held) {
         this.held = held;
     }
 
@@ -77,6 +72,6 @@ public final class WritePreparer {
     }
 
     private void lookUp(RecordEdits record) {
-        record.takeInto(held.apply(record.key()), lineage, writer);
+        record.takeInto(held.apply(record.key()));
     }
 }

@@ -54,13 +54,13 @@ class MergeRulesTest {
     }
 
     @Test
-    void aWriterReplacesItsOwnConflictEvenAfterARestart() {
+    void aWriterSparesItsOwnConflictUnderAnotherClock() {
         ann.write(PATCH, KEEP, "a=1");
         bob.write(PATCH, KEEP, "a=2");
         converged();
         ann.restart();
         ann.write(PATCH, KEEP, "a=3");
-        assertEquals("a=3", converged());
+        assertEquals("a=3 !a=1", converged());
     }
 
     @Test
@@ -172,7 +172,7 @@ class MergeRulesTest {
                     .forEach(parts ->
                             fields.add(parts.length == 1 ? Field.tombstone(parts[0]) : Field.of(parts[0], parts[1])));
             last = new Tag(last.clock(), last.tick() + 1);
-            Write write = new WritePreparer(lineage, name, _ -> state)
+            Write write = new WritePreparer(_ -> state)
                     .prepare(
                             List.of(new Edit(op, merge, KEY, fields, List.of(resolves))),
                             last,

@@ -90,7 +90,7 @@ public final class RandomHistory {
 
         void write() {
             long wallMillis = 1_700_000_000_000L + writes.size() + random.nextInt(30);
-            Write write = new WritePreparer(lineage, "w" + number, _ -> state)
+            Write write = new WritePreparer(_ -> state)
                     .prepare(List.of(anyEdit()), next, highestStamp, wallMillis)
                     .getFirst();
             writes.add(write);

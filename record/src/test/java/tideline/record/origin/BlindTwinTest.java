@@ -185,7 +185,7 @@ class BlindTwinTest {
         }
 
         private Write prepare(Replica replica, Edit edit, Tag tag) {
-            return new WritePreparer(lineage, replica.name, _ -> replica.state())
+            return new WritePreparer(_ -> replica.state())
                     .prepare(List.of(edit), tag, replica.highestStamp(), wallMillisAt(replica))
                     .getFirst();
         }

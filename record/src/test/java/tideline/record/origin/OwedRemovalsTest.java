@@ -166,7 +166,7 @@ class OwedRemovalsTest {
     }
 
     private Write write(Edit edit, RecordState held, Tag tag) {
-        return new WritePreparer(lineage, lineage.require(tag.clock()).writer(), _ -> held)
+        return new WritePreparer(_ -> held)
                 .prepare(List.of(edit), tag, 0, ++millis)
                 .getFirst();
     }

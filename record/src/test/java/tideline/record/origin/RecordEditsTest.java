@@ -59,7 +59,7 @@ class RecordEditsTest {
                 edits,
                 new Tag(2, 1),
                 LongStream.range(2, 2 + parts).toArray(),
-                records -> records.getFirst().takeInParts(held, lineage, "depot", 1));
+                records -> records.getFirst().takeInParts(held, 1));
 
         assertEquals(
                 List.of(new Replaced(OLD, List.of("t" + (parts - 1)), false)),

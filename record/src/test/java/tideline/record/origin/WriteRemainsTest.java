@@ -51,7 +51,7 @@ class WriteRemainsTest {
         for (int n = 1, all = made + random.nextInt(3); n <= all; n++) {
             RecordState held = atWriter;
             Tag tag = n <= made ? new Tag(ORIGINAL, n) : new Tag(OTHER, n - made);
-            Write write = new WritePreparer(lineage, "w" + tag.clock(), _ -> held)
+            Write write = new WritePreparer(_ -> held)
                     .prepare(List.of(anyEdit(random, n)), tag, n, 0)
                     .getFirst();
             atWriter = atWriter.merge(RecordState.of(write));
@@ -88,8 +88,7 @@ class WriteRemainsTest {
         for (int n = 1, all = 1 + random.nextInt(8); n <= all; n++) {
             RecordState held = random.nextInt(4) == 0 ? RecordState.EMPTY : record;
             Tag tag = new Tag(random.nextInt(3) == 0 ? OTHER : ORIGINAL, n);
-            writes.addAll(new WritePreparer(lineage, "w" + tag.clock(), _ -> held)
-                    .prepare(List.of(anyEdit(random, n)), tag, n, 0));
+            writes.addAll(new WritePreparer(_ -> held).prepare(List.of(anyEdit(random, n)), tag, n, 0));
             record = record.merge(RecordState.of(writes.getLast()));
         }
 

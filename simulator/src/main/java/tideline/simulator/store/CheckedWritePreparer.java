@@ -4,7 +4,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import tideline.clock.Lineage;
 import tideline.clock.Tag;
 import tideline.clock.WallTime;
 import tideline.record.Edit;
@@ -28,24 +27,22 @@ final class CheckedWritePreparer {
     private static final int CACHE_BYTES = 20_000;
 
     private final Ledger ledger;
-    private final Lineage lineage;
     private final StampAudit stampAudit;
     private final LiveValueCache liveValueCache;
     private final Map<Long, WriteSet> shownAtStep = new HashMap<>();
 
-    CheckedWritePreparer(Ledger ledger, Lineage lineage) {
+    CheckedWritePreparer(Ledger ledger) {
         this.ledger = ledger;
-        this.lineage = lineage;
         stampAudit = new StampAudit(ledger, false);
-        liveValueCache = new LiveValueCache(lineage, CACHE_BYTES, Long.MAX_VALUE);
+        liveValueCache = new LiveValueCache(CACHE_BYTES, Long.MAX_VALUE);
     }
 
-    List<Write> prepare(StoreContents shown, List<Edit> edits, String writer, Tag first, WallTime now) {
+    List<Write> prepare(StoreContents shown, List<Edit> edits, Tag first, WallTime now) {
         Records records = new Records(shown);
         shownAtStep.put(records.step(), shown.writes());
-        List<Write> writes = liveValueCache.prepare(records, edits, writer, first, now);
-        List<Write> afresh = new WritePreparer(lineage, writer, shown::stateOf)
-                .prepare(edits, first, stampAudit.check(writes, shown, now));
+        List<Write> writes = liveValueCache.prepare(records, edits, first, now);
+        List<Write> afresh =
+                new WritePreparer(shown::stateOf).prepare(edits, first, stampAudit.check(writes, shown, now));
         Violation.unless(writes.equals(afresh), "the cache made %s, and the records make %s", writes, afresh);
         return writes;
     }

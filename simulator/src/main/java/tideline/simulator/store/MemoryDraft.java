@@ -68,10 +68,10 @@ public final class MemoryDraft implements Draft {
         List<Edit> readingNothing = edits.stream()
                 .map(edit -> new Edit(edit.op(), Merge.LATEST, edit.key(), edit.fields(), List.of()))
                 .toList();
-        long[] stamps = preparer.prepare(store.shown(), readingNothing, writer, first, now).stream()
+        long[] stamps = preparer.prepare(store.shown(), readingNothing, first, now).stream()
                 .mapToLong(Write::stamp)
                 .toArray();
-        writes = new WritePreparer(lineage, writer, seen::stateOf).prepare(edits, first, stamps);
+        writes = new WritePreparer(seen::stateOf).prepare(edits, first, stamps);
         ledger.propose(writes, writer, store.shown().writes());
         blocks = Blocks.encode(writes, lineage);
         return new Finished(blocks, writes.stream().map(Write::tag).toList());

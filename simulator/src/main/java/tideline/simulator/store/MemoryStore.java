@@ -58,7 +58,7 @@ public final class MemoryStore implements AuditedStore {
         this.lineage = lineage;
         this.batchLimitBytes = batchLimitBytes;
         this.touchDisk = touchDisk;
-        this.standings = new CheckedWritePreparer(ledger, lineage);
+        this.standings = new CheckedWritePreparer(ledger);
         this.shown = onDisk;
         this.flushed = onDisk;
     }
@@ -108,7 +108,7 @@ public final class MemoryStore implements AuditedStore {
         flushIfCrowded();
         List<Edit> edits = choose.apply(shown);
         MemoryDraft.refuseHeavy(edits);
-        List<Write> writes = standings.prepare(shown, edits, writer, first, now);
+        List<Write> writes = standings.prepare(shown, edits, first, now);
         ledger.propose(writes, writer, shown.writes());
         return writes;
     }

@@ -6,7 +6,6 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import tideline.clock.Lineage;
 import tideline.clock.Tag;
 import tideline.clock.WallTime;
 import tideline.record.Edit;
@@ -26,7 +25,6 @@ final class CheckedDraft implements Draft {
     private final Supplier<StoreContents> shown;
     private final Fleet fleet;
     private final StampAudit stampAudit;
-    private final Lineage lineage;
     private final String writer;
     private final StoreContents seen;
     private final List<Edit> edits = new ArrayList<>();
@@ -37,14 +35,12 @@ final class CheckedDraft implements Draft {
             Supplier<StoreContents> shown,
             Fleet fleet,
             StampAudit stampAudit,
-            Lineage lineage,
             Function<View, List<Edit>> choose,
             String writer,
             long clock) {
         this.shown = shown;
         this.fleet = fleet;
         this.stampAudit = stampAudit;
-        this.lineage = lineage;
         this.writer = writer;
         seen = shown.get();
         draft = store.draft(
@@ -81,8 +77,8 @@ final class CheckedDraft implements Draft {
                 copies.add(edits.get(i));
             }
         }
-        List<Write> wanted = new WritePreparer(lineage, writer, seen::stateOf)
-                .prepare(copies, first, stampAudit.check(writes, before, now));
+        List<Write> wanted =
+                new WritePreparer(seen::stateOf).prepare(copies, first, stampAudit.check(writes, before, now));
         ReadAudit.requireSameEffect(writes, wanted, seen);
         ReadAudit.requireSameEffect(writes, wanted, before);
         fleet.ledger().propose(writes, writer, before.writes());

@@ -185,8 +185,8 @@ final class ShippedStore implements AuditedStore {
                 writer,
                 first,
                 now);
-        List<Write> wanted = new WritePreparer(lineage, writer, shown::stateOf)
-                .prepare(edits, first, stampAudit.check(writes, shown, now));
+        List<Write> wanted =
+                new WritePreparer(shown::stateOf).prepare(edits, first, stampAudit.check(writes, shown, now));
         ReadAudit.requireSameEffect(writes, wanted, shown);
         fleet.ledger().propose(writes, writer, shown.writes());
         return writes;
@@ -202,7 +202,7 @@ final class ShippedStore implements AuditedStore {
 
     @Override
     public Draft draft(Function<View, List<Edit>> choose, String writer, long clock) {
-        return new CheckedDraft(store, this::shown, fleet, stampAudit, lineage, choose, writer, clock);
+        return new CheckedDraft(store, this::shown, fleet, stampAudit, choose, writer, clock);
     }
 
     @Override

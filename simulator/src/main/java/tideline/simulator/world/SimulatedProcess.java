@@ -164,7 +164,7 @@ public final class SimulatedProcess {
         return loop;
     }
 
-    Lineage lineage() {
+    public Lineage lineage() {
         return lineage;
     }
 

@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 import tideline.base.budget.HeapShare;
 import tideline.base.budget.Thresholds;
 import tideline.base.budget.WeightedCache;
-import tideline.clock.Lineage;
 import tideline.clock.Tag;
 import tideline.clock.WallTime;
 import tideline.record.Edit;
@@ -74,7 +73,6 @@ public final class LiveValueCache {
     /** @param step when it was last right. It has taken in every local write since. */
     private record Known(LiveValueIndex liveValues, long step, long sizeBytes) {}
 
-    private final Lineage lineage;
     private final long maxBytes;
     private final long maxWorkBytes;
     private final WeightedCache<Key, Known> known;
@@ -87,21 +85,20 @@ public final class LiveValueCache {
     private long stampedClock;
 
     /** @param maxWorkBytes the most that one commit may read, or list as replaced */
-    public LiveValueCache(Lineage lineage, long maxBytes, long maxWorkBytes) {
-        this.lineage = lineage;
+    public LiveValueCache(long maxBytes, long maxWorkBytes) {
         this.maxBytes = maxBytes;
         this.maxWorkBytes = maxWorkBytes;
         this.known = new WeightedCache<>(new LinkedHashMap<>(), maxBytes, Known::sizeBytes);
     }
 
     /** As {@code Store#prepare}. */
-    public List<Write> prepare(Records view, List<Edit> edits, String writer, Tag first, WallTime now) {
+    public List<Write> prepare(Records view, List<Edit> edits, Tag first, WallTime now) {
         // Otherwise the last writes were never logged, or were a draft's, and what is known is not what they left.
         if (!first.equals(next)) {
             known.clear();
         }
         next = null;
-        var reading = new Reading(view, writer, first.clock());
+        var reading = new Reading(view, first.clock());
         List<Write> writes;
         try {
             writes = WritePreparer.prepare(
@@ -173,15 +170,13 @@ public final class LiveValueCache {
     /** What one commit learns of its records. */
     private final class Reading {
         private final Records view;
-        private final String writer;
         private final long clock;
         private final CommitWork work = new CommitWork(maxWorkBytes);
         private final Map<Key, Known> kept = new ConcurrentHashMap<>();
         private final AtomicLong keptBytes = new AtomicLong();
 
-        Reading(Records view, String writer, long clock) {
+        Reading(Records view, long clock) {
             this.view = view;
-            this.writer = writer;
             this.clock = clock;
         }
 
@@ -195,7 +190,7 @@ public final class LiveValueCache {
 
         private void take(RecordEdits record, boolean recurs) {
             if (record.isWide()) {
-                record.takeInParts(read(record), lineage, writer);
+                record.takeInParts(read(record));
                 return;
             }
             Found found = find(record);
@@ -215,7 +210,7 @@ public final class LiveValueCache {
             }
             StoredRecord held = read(record);
             boolean isCostly = held instanceof RecordState state && state.bytes().length >= COSTLY_BYTES;
-            return new Found(record.liveValuesIn(held, lineage, writer), isCostly);
+            return new Found(record.liveValuesIn(held), isCostly);
         }
 
         private StoredRecord read(RecordEdits record) {

@@ -60,12 +60,12 @@ public final class StoreDraft implements Draft {
     private long shelvedBytes;
     private @Nullable Runnable showing;
 
-    public StoreDraft(Target target, StoreView view, List<Edit> edits, String writer, long clock) {
+    public StoreDraft(Target target, StoreView view, List<Edit> edits, long clock) {
         this.target = target;
         this.staging = target.memtables().stage();
         try {
             draft = new WriteDraft(
-                    edits, clock, view.highestStamp(), SHARE_BYTES, this::shelve, all -> read(all, view, writer));
+                    edits, clock, view.highestStamp(), SHARE_BYTES, this::shelve, all -> read(all, view));
         } catch (RuntimeException | Error e) {
             staging.close();
             throw e;
@@ -116,17 +116,17 @@ public final class StoreDraft implements Draft {
     }
 
     /** Large records take much memory each, and so are read one at a time. */
-    private void read(List<RecordEdits> records, StoreView view, String writer) {
+    private void read(List<RecordEdits> records, StoreView view) {
         Queue<RecordEdits> large = new ConcurrentLinkedQueue<>();
         LiveValueCache.forEach(records, record -> {
             StoredRecord held = view.find(record.key());
             if (held instanceof RecordState && !record.isWide()) {
-                record.takeInto(held, target.lineage(), writer);
+                record.takeInto(held);
             } else {
                 large.add(record);
             }
         });
-        large.forEach(record -> record.takeInto(view.find(record.key()), target.lineage(), writer));
+        large.forEach(record -> record.takeInto(view.find(record.key())));
     }
 
     private synchronized EntrySource shelve(byte[] entries) {

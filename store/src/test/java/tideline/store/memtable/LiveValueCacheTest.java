@@ -100,7 +100,7 @@ class LiveValueCacheTest {
     @Test
     void aDraftThatIsRefusedUsesUpNoStamps() {
         ann.receive(bob.write(List.of(put("other", "status", "2")), 1L << 40), bob.lineage);
-        var cache = new LiveValueCache(ann.lineage, 0, 0);
+        var cache = new LiveValueCache(0, 0);
         var now = new WallTime(5, 0);
         List<Long> given = new ArrayList<>();
         try (var view = (StoreView) ann.store.view()) {

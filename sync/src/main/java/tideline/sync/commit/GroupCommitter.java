@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import tideline.base.disk.DiskFullException;
 import tideline.clock.ClockMap;
 import tideline.record.Edit;
+import tideline.record.origin.HiddenValueException;
 import tideline.store.api.Draft;
 import tideline.store.api.StoreDamagedException;
 import tideline.store.api.TooHeavyException;
@@ -58,6 +59,7 @@ public final class GroupCommitter {
     private final Applier applier;
     private final Confirmations confirmations;
     private final HeavyRequests heavy;
+    private final SpareClocks spareClocks;
     private final OutboxWriter outbox;
     private final LostWrites lost;
     private final Deque<ClientRequest> requests = new ArrayDeque<>();
@@ -87,13 +89,14 @@ public final class GroupCommitter {
         this.env = env;
         this.logWriter = new LogWriter(env, outbox, lost);
         this.heavy = new HeavyRequests(env);
+        this.spareClocks = new SpareClocks(env);
         this.applier = applier;
         this.gatherUntilMillis = env.nowMillis();
         this.confirmations = confirmations;
     }
 
     public void write(List<Edit> edits, @Nullable String key, Consumer<WriteOutcome> done) {
-        requests.add(new ClientRequest(edits, key, done));
+        requests.add(new ClientRequest(spareClocks.allowFor(edits), key, done));
         commitNext();
     }
 
@@ -208,6 +211,10 @@ public final class GroupCommitter {
                 case Committed(var commit) -> announce(group, slice, commit);
                 case NoRoom(long roomBytes) -> refuse(group, slice, roomBytes);
                 case Faulted(TooHeavyException found) -> putBack(heavy.takeHeaviest(group, found), slice);
+                case Faulted(HiddenValueException _) -> {
+                    spareClocks.open();
+                    putBack(group, slice);
+                }
                 case Faulted(var cause) -> isolate(group, slice, cause);
                 case StaleDraft _, UnshownDraft _ -> throw new IllegalStateException("there was no draft");
                 case AllCopied _ -> throw new IllegalStateException("nothing was being copied");
@@ -235,6 +242,10 @@ public final class GroupCommitter {
             switch (attempt) {
                 case Committed(var commit) -> announce(group, List.of(), commit);
                 case NoRoom(long roomBytes) -> refuse(group, List.of(), roomBytes);
+                case Faulted(HiddenValueException _) -> {
+                    spareClocks.open();
+                    heavy.retry(group);
+                }
                 case Faulted(var cause) when group.size() == 1 -> isolate(group, List.of(), cause);
                 case Faulted _ -> group.reversed().forEach(request -> heavy.retry(List.of(request)));
                 case StaleDraft _, UnshownDraft _ -> heavy.retry(group);

@@ -67,6 +67,11 @@ public final class RunningClock {
         return ofThisRun.contains(clock);
     }
 
+    /** For a write that cannot be made under this clock. */
+    public synchronized void spend() {
+        isSpent = true;
+    }
+
     public synchronized boolean isSpent() {
         return isSpent;
     }

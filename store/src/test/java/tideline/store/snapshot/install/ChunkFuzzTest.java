@@ -110,7 +110,7 @@ class ChunkFuzzTest {
             Key key = new Key("c", "id" + random.nextInt(1 + writes / 4));
             RecordState held = states.getOrDefault(RowKeys.of(key), RecordState.EMPTY);
             List<Edit> edit = List.of(new Edit(any.op(), any.merge(), key, any.fields(), List.of()));
-            WritePreparer preparer = new WritePreparer(new Lineage(), "fuzzer", _ -> held);
+            WritePreparer preparer = new WritePreparer(_ -> held);
             states.put(
                     RowKeys.of(key),
                     held.merge(RecordState.of(preparer.prepare(edit, new Tag(tick % 3, tick), 0, tick)

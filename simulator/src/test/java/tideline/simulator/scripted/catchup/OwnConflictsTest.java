@@ -1,0 +1,106 @@
+package tideline.simulator.scripted.catchup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.RepeatedTest;
+import tideline.clock.Clock;
+import tideline.clock.Lineage;
+import tideline.clock.Tag;
+import tideline.record.Edit;
+import tideline.record.Field;
+import tideline.record.Key;
+import tideline.record.Merge;
+import tideline.record.Op;
+import tideline.record.Precondition;
+import tideline.simulator.scripted.Script;
+import tideline.simulator.store.MemoryDraft;
+import tideline.simulator.world.Machine;
+
+/** A write spares a conflicting value that it does not name, even if its own replica made that value. */
+class OwnConflictsTest extends Script {
+    private Machine depot;
+    private Machine train;
+
+    @BeforeEach
+    void link() {
+        depot = fleet.addDepot("depot-1");
+        train = fleet.addTrain("train-1", "depot-1");
+        fleet.converge();
+    }
+
+    @RepeatedTest(SEEDS)
+    void underTheSameClockWhetherOrNotItIsDrafted() {
+        for (String id : List.of("light", MemoryDraft.HEAVY_ID)) {
+            loseAConflictIn(id);
+            rate(id, Precondition.NONE);
+            assertEquals(List.of("5"), conflictsIn(id));
+        }
+    }
+
+    @RepeatedTest(SEEDS)
+    void afterARestart() {
+        loseAConflictIn("1");
+        train.kill();
+        fleet.converge();
+        rate("1", Precondition.NONE);
+        assertEquals(List.of("5"), conflictsIn("1"));
+    }
+
+    @RepeatedTest(SEEDS)
+    void aWriteThatNamesTheValueRemovesItAndOpensNoClock() {
+        loseAConflictIn("1");
+        Tag lost = read(train, "1").conflicts().getFirst().tag();
+        rate("1", Precondition.NONE, lost);
+        assertEquals(List.of(), conflictsIn("1"));
+        assertEquals(lost.clock(), read(depot, "1").tag().clock());
+    }
+
+    @RepeatedTest(1)
+    void amongManyClocksPlainWritesOpenOnlyAFewAndAConditionalWriteStillSparesTheValue() {
+        Lineage lineage = train.process().lineage();
+        IntStream.range(0, 1_000)
+                .forEach(n -> lineage.add(
+                        new Clock(Clock.idFor("old-" + n, fleet.random().nextLong()), "old-" + n, List.of())));
+        for (int i = 0; i < 12; i++) {
+            loseAConflictIn("plain-" + i);
+            rate("plain-" + i, Precondition.NONE);
+        }
+        assertEquals(1_000 + 2 + 8, lineage.size());
+
+        loseAConflictIn("conditional");
+        rate("conditional", new Precondition.Present());
+        assertEquals(List.of("5"), conflictsIn("conditional"));
+    }
+
+    private void loseAConflictIn(String id) {
+        Runnable exit = fleet.network().isolate(train);
+        save(train, Op.PATCH, Merge.KEEP, id, Field.of("severity", "5"));
+        fleet.runFor(ofSeconds(5));
+        save(depot, Op.PATCH, Merge.KEEP, id, Field.of("severity", "1"));
+        exit.run();
+        assertEquals(List.of("5"), conflictsIn(id));
+    }
+
+    private void rate(String id, Precondition condition, Tag... resolves) {
+        var fields = List.of(Field.of("severity", "2"));
+        fleet.clients()
+                .write(
+                        train,
+                        List.of(new Edit(
+                                Op.PUT, Merge.KEEP, new Key("notes", id), fields, List.of(resolves), condition)));
+        fleet.runUntil(fleet.clients()::allAnswered);
+        assertEquals(fields, read(train, id).body());
+    }
+
+    private List<String> conflictsIn(String id) {
+        finish();
+        return read(depot, id).conflicts().stream()
+                .map(conflict -> new String(conflict.field().json(), UTF_8))
+                .toList();
+    }
+}
