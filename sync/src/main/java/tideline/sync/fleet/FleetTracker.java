@@ -40,6 +40,7 @@ public final class FleetTracker {
     private final DepotReport own;
     private final ReportFile file;
     private final LatestSightings sightings;
+    private final HiddenCopy hiddenCopy;
     private final Map<Session, ReportExchange> exchanges = new LinkedHashMap<>();
     private final Map<Long, Long> askedMillis = new HashMap<>();
     private boolean hasRunBefore;
@@ -54,6 +55,7 @@ public final class FleetTracker {
         file = new ReportFile(env, table);
         sightings = new LatestSightings(env, table);
 
+        hiddenCopy = new HiddenCopy(table);
         file.load();
         review();
     }
@@ -102,6 +104,7 @@ public final class FleetTracker {
         review();
         askedMillis.values().removeIf(millis -> env.nowMillis() - millis >= ANSWER_MILLIS);
         exchanges.forEach((session, exchange) -> exchange.tick(LinkObserver.isHeard(session)));
+        hiddenCopy.tick(exchanges.keySet(), env.nowMillis());
         file.saveIfDue();
     }
 
