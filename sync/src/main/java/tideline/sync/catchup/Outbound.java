@@ -114,6 +114,7 @@ public final class Outbound {
         frontier = new PeerFrontier(env);
         custody = new PeerCustody(env, peer, confirmations.unsettled());
         footnotes = new MapFootnotes(env.lineage());
+        confirmations.checkOnceExplained(peer, common.yours());
     }
 
     public void on(ToSource message) {
@@ -265,6 +266,9 @@ public final class Outbound {
     }
 
     public void pump() {
+        if (confirmations.canExplainMapOf(peer)) {
+            confirmations.noteExplained(peer, heldBy(lastMap));
+        }
         if (phase instanceof Judging judging
                 && !suspended
                 && !confirmations.isChecking(peer)
@@ -372,6 +376,7 @@ public final class Outbound {
         phase = new Idle();
         frontier.moveToEndOfLog();
         ownAtLastRequest = request.yours();
+        confirmations.noteExplained(peer, held);
         confirmations.confirm(peer, held);
         if (confirmations.isChecking(peer)) {
             // Its ancestry has shown that it holds tags which never left this disk.

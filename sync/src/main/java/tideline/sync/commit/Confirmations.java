@@ -54,6 +54,8 @@ public final class Confirmations {
     /** Writes whose tags a peer holds, and which it has yet to show to be the same. */
     private final Map<Peer, ClockMap> unchecked = new LinkedHashMap<>();
 
+    private final UnknownOwnClocks unknownClocks;
+
     /** From those peers, and from all while a fork is open. Counting these would let the log drop what peers only seem to hold. */
     private final Map<Peer, ClockMap> withheld = new LinkedHashMap<>();
 
@@ -89,6 +91,7 @@ public final class Confirmations {
         sent = written;
         delivered = this.confirmed;
         forks = new Forks(env);
+        unknownClocks = new UnknownOwnClocks(env.lineage());
     }
 
     public UnsettledWrites unsettled() {
@@ -251,7 +254,7 @@ public final class Confirmations {
             return;
         }
 
-        if (isChecking(peer) || forks.open() != null) {
+        if (mayHoldOnlyTags(peer) || forks.open() != null) {
             withheld.merge(peer, own, this::join);
         } else {
             count(peer, own);
@@ -274,6 +277,32 @@ public final class Confirmations {
         if (!needsNoCheck().covers(own)) {
             unchecked.put(peer, own);
         }
+    }
+
+    /** Likewise, for a depot that says which heads of this replica's name it holds. They may hide more such tags. */
+    public void checkOnceExplained(Peer peer, ClockMap ownHeads) {
+        if (peer.role() == Role.DEPOT && !needsNoCheck().covers(written)) {
+            unknownClocks.note(peer, ownHeads);
+        }
+    }
+
+    /** Whether the lineage has just learnt what those heads stand for. */
+    public boolean canExplainMapOf(Peer peer) {
+        return unknownClocks.areLearnt(peer);
+    }
+
+    /** The peer's map stands for all this, and hides no more of this replica's writes. */
+    public void noteExplained(Peer peer, CausalContext held) {
+        if (unknownClocks.forget(peer)) {
+            checkFirst(peer, held);
+            reviewWithheld();
+            env.changed();
+        }
+    }
+
+    /** If so, the peer is offered no parcels, since its receipt would confirm tags and not writes. */
+    public boolean mayHoldOnlyTags(Peer peer) {
+        return isChecking(peer) || unknownClocks.areHeldBy(peer);
     }
 
     /** Whether the peer holds tags whose writes have yet to be compared. Streams could then remove what must be copied. */
@@ -302,20 +331,26 @@ public final class Confirmations {
 
     /** Its link has ended, and its word with it. */
     public void forgetUnchecked(Peer peer) {
-        if (unchecked.remove(peer) != null) {
+        if (mayHoldOnlyTags(peer)) {
             withheld.remove(peer);
         }
+        unchecked.remove(peer);
+        unknownClocks.forget(peer);
     }
 
     /** Whether a peer may say that it holds this replica's writes, and hold only their tags. */
     public boolean areInDoubt() {
+        return isComparing() || !unknownClocks.isEmpty();
+    }
+
+    private boolean isComparing() {
         return !unchecked.isEmpty() || forks.open() != null;
     }
 
     /** A snapshot takes the place of the writes whose tags it has, so any of those must be compared first. */
     public boolean allowInstalling(ClockMap map) {
         env.runningClock().notePeerHolds(env.causalContext(map));
-        return !areInDoubt() || covers(confirmed, written.meet(env.causalContext(map)));
+        return !isComparing() || covers(confirmed, written.meet(env.causalContext(map)));
     }
 
     void copied(Tag last) {
@@ -326,11 +361,11 @@ public final class Confirmations {
     void reviewWithheld() {
         if (forks.open() == null) {
             withheld.forEach((peer, own) -> {
-                if (!unchecked.containsKey(peer)) {
+                if (!mayHoldOnlyTags(peer)) {
                     count(peer, own);
                 }
             });
-            withheld.keySet().retainAll(unchecked.keySet());
+            withheld.keySet().removeIf(peer -> !mayHoldOnlyTags(peer));
         }
     }
 

@@ -100,7 +100,9 @@ final class ParcelSender {
             reviewMillis = env.nowMillis() + INTERVAL_MILLIS;
             confirmations.noteLoggedByPeerDepot(session.heldByPeer());
         }
-        if (!(phase instanceof Ready) || (offered.isEmpty() && !route.isOpen()) || confirmations.isChecking(peer)) {
+        if (!(phase instanceof Ready)
+                || (offered.isEmpty() && !route.isOpen())
+                || confirmations.mayHoldOnlyTags(peer)) {
             return;
         }
         boolean isDue = env.nowMillis() >= offerMillis;

@@ -156,6 +156,36 @@ class ForksTest extends Script {
         finish();
     }
 
+    /** The depot's map then names only a clock that the reverted machine has never heard of. */
+    @RepeatedTest(SEEDS)
+    void aMachineThatRestartedAndWroteBeforeItsRevertLosesNothing() {
+        for (int secondWrites : List.of(3, 12)) {
+            for (boolean restartsAfterRevert : List.of(false, true)) {
+                startAfresh();
+                Machine train = addFleet();
+                var revert = new Revert(fleet, train, 2);
+                for (String run : List.of("first", "restarted", "restarted-again")) {
+                    revert.write(run, FIRST_WRITES);
+                    fleet.runUntil(() -> revert.areAllAnswered() && revert.isAtEveryDepot());
+                    train.kill();
+                    train.start();
+                }
+                fleet.network().isolate(train);
+                revert.revert();
+                revert.write("second", secondWrites);
+                fleet.runUntil(revert::areAllAnswered);
+                if (restartsAfterRevert) {
+                    train.kill();
+                    train.start();
+                    save(train, 1);
+                }
+
+                finish();
+                assertTrue(wasReported(ReplicaEvent.ForkFound.class));
+            }
+        }
+    }
+
     private Machine addFleet() {
         addDepots(2);
         fleet.addTrain("train-2", "depot-2");
