@@ -65,6 +65,9 @@ public final class Confirmations {
     /** Own writes that a peer has kept while they were parked here, so that no map of the log could name them. */
     private final TickSet parkedOnPeers = new TickSet();
 
+    /** From a start after damage, until every own write is back in the log and counts as written. */
+    private boolean mayHaveUncounted;
+
     private ClockMap unattributed;
 
     private ClockMap doubted;
@@ -80,6 +83,7 @@ public final class Confirmations {
             ClockMap doubted) {
         this.env = env;
         this.lost = lost;
+        mayHaveUncounted = !lost.areAllBack();
         confirmedAtStart = confirmed;
         unsettled = new UnsettledWrites(env, outbox::mayBeBehind);
         parked = new ParkedParcels(env);
@@ -212,7 +216,19 @@ public final class Confirmations {
     public long unsentWrites() {
         long logged =
                 written.equals(confirmed) ? 0 : env.causalContext(confirmed).countMissing(written);
-        return lost.areAllBack() ? logged : logged + unloggedUnsentWrites();
+        if (!mayHaveUncounted) {
+            return logged;
+        }
+        long uncounted = unloggedUnsentWrites() + justAdmittedWrites();
+        mayHaveUncounted = uncounted > 0 || !lost.areAllBack();
+        return logged + uncounted;
+    }
+
+    /** The log has a parked write a moment before the loop hears of that, and counts it as written. */
+    private long justAdmittedWrites() {
+        TickSet ownLogged = ownAmong(unsettled.all()).within(env.logged());
+        return keptOnlyHere(ownLogged.minus(env.causalContext(written.union(confirmed))))
+                .writeCount();
     }
 
     /** Own writes that are parked here, or that damage has taken, and that no depot is known to keep. */
