@@ -446,7 +446,13 @@ public final class Confirmations {
 
     private CausalContext confirmedOrCut() {
         CausalContext safe = env.causalContext(confirmed);
-        safe.add(ownPartOf(env.log().extent().oldest()));
+        // A refill that ran out of room puts the cutoff above unsent writes which the log still has.
+        for (TickSpan cut : TickSpan.between(safe, ownPartOf(env.log().extent().oldest()), env)) {
+            if (unsettled.settledTick(cut.clock(), cut.lastTick()) < cut.lastTick()) {
+                break;
+            }
+            safe.add(new Tag(cut.clock(), cut.lastTick()));
+        }
         return safe;
     }
 
