@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.MalformedException;
 import tideline.clock.CausalContext;
+import tideline.clock.Clock;
 import tideline.clock.ClockMap;
 import tideline.clock.Tag;
 import tideline.clock.TickRanges;
@@ -80,6 +81,9 @@ public final class Outbound {
 
     /** The peer may have admitted parcels of this replica's since its last announcement, and before this replica has. */
     private ClockMap ownAtLastRequest = ClockMap.EMPTY;
+
+    /** This replica's own writes that the peer has given back in parcels. The stream leaves them out, so it confirms none. */
+    private ClockMap ownInParcels = ClockMap.EMPTY;
 
     private final MapFootnotes footnotes;
     private final PeerCustody custody;
@@ -167,8 +171,8 @@ public final class Outbound {
     /** All that the peer is known to hold, given its newest map. */
     public CausalContext heldBy(ClockMap newest) {
         CausalContext held = env.causalContext(footnotes.safePartOf(newest));
-        for (ClockMap more :
-                List.of(common.heads(), common.yours(), ownAtLastRequest, superseded, footnotes.alsoHeld())) {
+        for (ClockMap more : List.of(
+                common.heads(), common.yours(), ownAtLastRequest, ownInParcels, superseded, footnotes.alsoHeld())) {
             held.add(footnotes.safePartOf(more));
         }
         return held;
@@ -217,6 +221,7 @@ public final class Outbound {
 
     /** The peer has logged these writes too, and has sent them as parcels. */
     public void noteAlsoHeld(ClockMap writes) {
+        ownInParcels = ownInParcels.union(writes.where(last -> Clock.isBound(last.clock(), env.name())));
         if (tracksFrontier()) {
             frontier.peerHolds(writes);
         }
