@@ -153,9 +153,11 @@ public final class RollCalls {
                 .toList();
     }
 
-    /** The ids of a name's open calls. */
+    /** The ids of a name's open calls, of any generation, since a train may know of a dead disk that its successor has never heard of. */
     public static Stream<Long> callsOf(Listing caller) {
-        return caller.current().stream().filter(Member::isCalling).map(Member::disk);
+        return caller.disks().stream()
+                .filter(disk -> disk.isCalling() && !caller.isRetired(disk))
+                .map(Member::disk);
     }
 
     private void collectUnanswered(String self, String caller, long call, Set<Long> followed, Set<String> missing) {

@@ -96,4 +96,24 @@ class RollCallAmidFaultsTest extends StateScript {
         become(CURRENT, first, second, train);
         finish();
     }
+
+    @RepeatedTest(SEEDS)
+    void aTrainAnswersADepotThoughItAloneKnowsOfALaterGenerationOfThatDepotsDisk() {
+        List<Machine> depots = addDepots(2);
+        Machine caller = depots.getFirst();
+        Machine train = fleet.addTrain("train-1", "depot-1", "depot-2");
+        fleet.converge();
+        fleet.runFor(ofSeconds(10));
+        Runnable back = fleet.network().isolate(depots.getLast());
+        for (int disk = 0; disk < 2; disk++) {
+            wipe(caller);
+            fleet.runFor(ofSeconds(15));
+        }
+
+        fleet.network().separate(train, caller);
+        wipe(caller);
+        back.run();
+
+        become(CURRENT, caller);
+    }
 }
