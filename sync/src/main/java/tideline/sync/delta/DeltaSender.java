@@ -244,6 +244,11 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
     }
 
     @Override
+    public boolean isSnapshot() {
+        return false;
+    }
+
+    @Override
     public boolean isReading() {
         return phase == Phase.READING;
     }

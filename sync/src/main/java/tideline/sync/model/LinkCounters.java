@@ -18,6 +18,7 @@ public final class LinkCounters {
     public long leasesBroken;
     public long writesSent;
     public long bytesSent;
+    public long snapshotBytesSent;
     public long highestStampReceived;
 
     /** For remote blocks that have been logged. */

@@ -189,6 +189,11 @@ public final class SnapshotSender extends StreamSender<Integer> implements Snaps
     }
 
     @Override
+    public boolean isSnapshot() {
+        return true;
+    }
+
+    @Override
     public boolean isReading() {
         return phase instanceof Serving serving && serving.step() == Step.READING;
     }
@@ -231,6 +236,7 @@ public final class SnapshotSender extends StreamSender<Integer> implements Snaps
         if (phase instanceof Serving(var snapshot, var _)) {
             phase = new Serving(snapshot, Step.READY);
             window.sent(chunk.bytes().length, env.nowMillis(), nextChunk++);
+            env.counters().snapshotBytesSent += chunk.bytes().length;
             peer.send(new Chunk(
                     stream(), snapshot.isComplete() ? snapshot.chunks().count() : 0, chunk.bytes()));
             if (chunk.completeBefore() instanceof byte[] key) {

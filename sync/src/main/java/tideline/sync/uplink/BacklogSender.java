@@ -14,6 +14,8 @@ public interface BacklogSender {
     /** Whether it goes before every train's catch-up: it is for a depot, or is a live stream that has fallen behind. */
     boolean isUrgent();
 
+    boolean isSnapshot();
+
     /** Whether it is reading a message that it was let send. */
     boolean isReading();
 

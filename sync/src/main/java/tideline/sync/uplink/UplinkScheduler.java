@@ -47,10 +47,17 @@ public final class UplinkScheduler {
     /** Each small step may unpack a large block. And where it takes more than these to fill the link, their own are the limit. */
     private static final int MOST_IN_SMALL_STEPS = 10;
 
+    /**
+     * Snapshots get one part in so many of the stated rate, whatever else is sent. A peer that waits for a snapshot is sent
+     * new writes as parcels, which could otherwise use up the rate, and so keep it waiting for ever.
+     */
+    private static final int SNAPSHOTS_ONE_IN = 10;
+
     private record Interrupted(ScheduledBacklog backlog, long leftMillis) {}
 
     private final Environment env;
     private final @Nullable TokenBucket statedRate;
+    private final @Nullable TokenBucket snapshotsFloor;
     private final LinkMeter link;
     private final Map<BacklogSender, ScheduledBacklog> bySender = new HashMap<>();
     private final Map<String, Interrupted> interrupted = new HashMap<>();
@@ -70,6 +77,12 @@ public final class UplinkScheduler {
         long stated = env.tuning().uplinkBytesPerSecond();
         link = new LinkMeter(() -> env.counters().bytesSent, stated, env.nowMillis());
         statedRate = stated == 0 ? null : new TokenBucket(stated, () -> env.counters().bytesSent, env.nowMillis());
+        snapshotsFloor = stated == 0
+                ? null
+                : new TokenBucket(
+                        Math.ceilDiv(stated, SNAPSHOTS_ONE_IN),
+                        () -> env.counters().snapshotBytesSent,
+                        env.nowMillis());
     }
 
     /** Whether the sender may read and send one more message of its backlog. If not, it is pumped when it may. */
@@ -93,7 +106,7 @@ public final class UplinkScheduler {
         if ((isNew || !backlog.isRunning()) && goesInSmallSteps(sender)) {
             sender.startSlowly();
         }
-        if (backlog.isRunning() && !hasTokens()) {
+        if (backlog.isRunning() && !hasTokens() && !isBelowFloor(sender)) {
             backlog.noteHeldBack();
             return false;
         }
@@ -283,6 +296,13 @@ public final class UplinkScheduler {
                 .sorted(Comparator.comparingLong(TrialTurn::dueMillis))
                 .limit(Math.max(0, Math.ceilDiv(waiting + unproven, WAITING_TO_A_TRIAL) - unproven))
                 .forEach(trial -> trial.begin(nowMillis));
+    }
+
+    private boolean isBelowFloor(BacklogSender sender) {
+        return sender.isSnapshot()
+                && snapshotsFloor != null
+                && snapshotsFloor.millisUntilRoom(0, env.nowMillis()) == 0
+                && ranked.stream().noneMatch(each -> each.sender.isSnapshot() && each.sender.isReading());
     }
 
     private boolean hasTokens() {

@@ -1,5 +1,6 @@
 package tideline.simulator.scripted.topology;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -418,6 +419,24 @@ class DepotLinkTest extends Script {
     @RepeatedTest(SEEDS)
     void aCrowdThatHasLeftTheScheduleStillFillsTheLink() {
         returnBesideACrowd(1, 40);
+    }
+
+    /** The depot is cut off from the other, so no write settles. */
+    @RepeatedTest(SEEDS)
+    void snapshotsFinishThoughParcelsUseUpTheStatedRate() {
+        fleet.tune(TUNING.withUplink(5_000));
+        depot = addDepots(2).getFirst();
+        keepWriting(depot);
+        fleet.runFor(BEYOND_RETENTION);
+        fleet.network().isolate(fleet.at("depot-2"));
+        writeEvery(ofMillis(30));
+        fleet.runFor(ofSeconds(5));
+
+        trains = IntStream.range(0, 6)
+                .mapToObj(i -> fleet.addTrain("train-" + i, "depot-1"))
+                .toList();
+
+        assertTrue(fleet.timeline().runUntil(() -> snapshotsInstalled() > 0, 60_000), fleet::toString);
     }
 
     private void returnBesideACrowd(int count, int liveWrites) {
