@@ -20,7 +20,9 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.security.KeyStore;
+import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.Arrays;
@@ -68,7 +70,10 @@ class SecurityTest {
         Path forged = issue(CertificateAuthority.create(dir.resolve("forgers"), "fleet"), "train-2");
         // The forger is happy to trust the real fleet, so it is the depot that has to refuse.
         for (String file : List.of("ca.pem", "revoked.pem")) {
-            Files.copy(dir.resolve("fleet").resolve(file), forged.resolve(file), StandardCopyOption.REPLACE_EXISTING);
+            Files.writeString(
+                    forged.resolve(file),
+                    Files.readString(dir.resolve("fleet").resolve(file)),
+                    StandardOpenOption.APPEND);
         }
         try (var depot = start("depot-1", Role.DEPOT, issue(fleet, "depot-1"));
                 var train = start("train-1", Role.TRAIN, issue(fleet, "train-1"), depot.listenAddress())) {
@@ -102,6 +107,20 @@ class SecurityTest {
                 var train = startIn("west", "train-1", Role.TRAIN, depot.listenAddress())) {
             eventually("it is refused", () -> train.get("/v1/status").text().contains("different fleets"));
         }
+    }
+
+    @Test
+    void aCertificateThatItsOwnFolderDoesNotTrustIsNotUsed() throws Exception {
+        Path tls = issue(fleet, "train-1");
+        Path foreign = CertificateAuthority.create(dir.resolve("other"), "fleet")
+                .issue("train-1", List.of(), Duration.ofDays(1));
+        for (String file : List.of("cert.pem", "key.pem")) {
+            Files.copy(foreign.resolve(file), tls.resolve(file), StandardCopyOption.REPLACE_EXISTING);
+        }
+
+        var refusal = assertThrows(CertificateException.class, () -> new Credentials(tls, "train-1"));
+
+        assertEquals("cert.pem is not signed by an authority in ca.pem", refusal.getMessage());
     }
 
     @Test

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.InvalidKeyException;
 import java.security.PrivateKey;
+import java.security.PublicKey;
 import java.security.SignatureException;
 import java.security.cert.CertificateException;
 import java.security.cert.X509CRL;
@@ -61,6 +62,9 @@ public final class Credentials {
         }
         if (!isKeyOf(key, certificate)) {
             throw new CertificateException(Pem.KEY + " is not the key of " + Pem.CERTIFICATE);
+        }
+        if (!isSigned(certificate::verify, authorities)) {
+            throw new CertificateException(Pem.CERTIFICATE + " is not signed by an authority in " + Pem.AUTHORITY);
         }
         if (!revocations.stream().allMatch(list -> isSigned(list, authorities))) {
             throw new CertificateException(Pem.REVOKED + " is not signed by an authority in " + Pem.AUTHORITY);
@@ -157,9 +161,17 @@ public final class Credentials {
     }
 
     static boolean isSigned(X509CRL list, List<X509Certificate> authorities) {
+        return isSigned(list::verify, authorities);
+    }
+
+    private interface Signed {
+        void verify(PublicKey key) throws GeneralSecurityException;
+    }
+
+    private static boolean isSigned(Signed signed, List<X509Certificate> authorities) {
         for (X509Certificate authority : authorities) {
             try {
-                list.verify(authority.getPublicKey());
+                signed.verify(authority.getPublicKey());
                 return true;
             } catch (GeneralSecurityException _) {
                 // Perhaps by the next.
