@@ -41,6 +41,7 @@ import tideline.sync.host.DiskRoom;
  * revoked.pem          every revocation that it has learnt, if there are any
  * revoked.copy-*       two copies of those, with room for more on a full disk
  * reserve              room for the next start, should the disk fill
+ * restore-unfinished   empty; only while a backup is being restored here, or if that was cut short
  * log/  outbox/  store/
  * indexes/             only if there are any; derived from the store, so it may be deleted while the replica is stopped
  * salvage/             only after damage: what was set aside
@@ -51,6 +52,8 @@ public final class DataFolder implements Closeable {
 
     /** POSIX drops a process's lock when any of its handles on the file closes, so a second must never be opened. */
     private static final Set<Path> HELD_BY_THIS_PROCESS = ConcurrentHashMap.newKeySet();
+
+    private static final String RESTORE_UNFINISHED = "restore-unfinished";
 
     private final Path path;
     private final FileChannel lock;
@@ -150,8 +153,23 @@ public final class DataFolder implements Closeable {
         return new Quarantine(path.resolve("salvage"));
     }
 
-    public void restoreRevocations(List<byte[]> lists) throws IOException {
-        RevocationFiles.restore(path, lists);
+    /** Until {@link #finishRestore}, nothing else can open the folder, even after a crash. */
+    public void beginRestore(List<byte[]> revocations) throws IOException {
+        new FileDisk(path).replace(RESTORE_UNFINISHED, new byte[0]);
+        RevocationFiles.restore(path, revocations);
+    }
+
+    public void finishRestore() throws IOException {
+        Files.delete(path.resolve(RESTORE_UNFINISHED));
+        force(path);
+    }
+
+    /** Such a folder may have a backup's records without its parcels, and could then never deliver them. */
+    public static void requireNoUnfinishedRestore(Path path) throws StartupException {
+        if (FileTrees.children(path).contains(path.resolve(RESTORE_UNFINISHED))) {
+            throw new StartupException("a restore into " + path
+                    + " has not finished. If it was stopped, empty that folder and restore again");
+        }
     }
 
     /** Undoes the setting up of a new folder. */
@@ -163,6 +181,7 @@ public final class DataFolder implements Closeable {
                 outbox(),
                 path.resolve(FolderIdentity.FILE),
                 path.resolve(FolderIdentity.COPY),
+                path.resolve(RESTORE_UNFINISHED),
                 path.resolve("lock"))) {
             FileTrees.delete(part);
         }
@@ -195,6 +214,7 @@ public final class DataFolder implements Closeable {
         if (!folderLock.tryLock(path) || lock.tryLock() == null || isStoreLocked()) {
             throw inUse();
         }
+        requireNoUnfinishedRestore(path);
         if (!Files.exists(path.resolve(FolderIdentity.FILE)) && !Files.exists(log()) && !Files.exists(store())) {
             writeIdentity(name);
         }

@@ -23,7 +23,7 @@ import tideline.sync.metadata.ReplicaMetadata;
 
 /**
  * Makes a data folder from a backup. The replica starts from it as restoring, on a new clock, and its peers send what
- * came since, its own later writes included. The first start migrates it as it would an old folder. A restore that is killed half-way leaves an empty replica.
+ * came since, its own later writes included. The first start migrates it as it would an old folder.
  */
 public final class Restore {
     private static final int BATCH_BYTES = 1 << 20;
@@ -33,11 +33,13 @@ public final class Restore {
 
     /** @param name the backup's own, or another to seed a new replica */
     public static void run(BackupReader backup, Path path, String name) throws IOException, StartupException {
+        DataFolder.requireNoUnfinishedRestore(path);
         if (!FileTrees.children(path).stream().allMatch(child -> child.endsWith("lost+found"))) {
             throw new IOException(path + " is not empty. Move it away first: it may hold writes that no peer has.");
         }
         try (DataFolder folder = DataFolder.open(path, name)) {
             try {
+                folder.beginRestore(backup.header().revocations());
                 install(backup, folder);
             } catch (IOException | RuntimeException failure) {
                 folder.erase();
@@ -47,6 +49,7 @@ public final class Restore {
             if (System.getProperty("user.name").equals("root")) {
                 FileTrees.giveToOwnerOf(path.toRealPath());
             }
+            folder.finishRestore();
         } catch (MalformedException damage) {
             throw new IOException("the backup is damaged: " + damage.getMessage(), damage);
         }
@@ -55,7 +58,6 @@ public final class Restore {
     private static void install(BackupReader backup, DataFolder folder) throws IOException {
         var disk = new FileDisk(folder.log());
         var lineage = new Lineage();
-        folder.restoreRevocations(backup.header().revocations());
         if (MetadataFormats.parse(backup.header().metadata()) instanceof ReplicaMetadata metadata) {
             metadata.forNewLog().save(disk);
         }
