@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.MalformedException;
+import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.sync.host.Environment;
 import tideline.sync.model.ReplicaState;
@@ -68,7 +69,7 @@ public final class StateExchange implements StateFeature {
     private long toldRoster = -1;
     private long toldAnswers;
     private long toldCalls;
-    private boolean hasToldOfParked;
+    private ClockMap promisedBeyondTheLog = ClockMap.EMPTY;
     private long nextTargetMillis = Long.MIN_VALUE;
     private long nextRosterMillis = Long.MIN_VALUE;
     private int turn;
@@ -169,8 +170,15 @@ public final class StateExchange implements StateFeature {
     /** An answer that waited for a parcel which has since been given up would wait for ever. */
     @Override
     public void tick() {
-        if (hasToldOfParked && memory.heldBeyondTheLog().isEmpty()) {
-            hasToldOfParked = false;
+        if (promisedBeyondTheLog.isEmpty()) {
+            return;
+        }
+        // The outbox first, since a parcel may be logged and released between the two readings.
+        ClockMap kept = memory.heldBeyondTheLog();
+        CausalContext logged = env.logged();
+        promisedBeyondTheLog = promisedBeyondTheLog.where(last -> !logged.covers(last));
+        if (!promisedBeyondTheLog.notPlainlyIn(kept).isEmpty()) {
+            promisedBeyondTheLog = ClockMap.EMPTY;
             toldAnswers = 0;
         }
     }
@@ -270,6 +278,13 @@ public final class StateExchange implements StateFeature {
         if (session.isDepot() && memory.backlogs().hasAnyLapsed()) {
             // Whatever the holder still has of those writes is in this depot's map, or in one of its targets.
             session.heard().makeLatestMapDue();
+        }
+        if (!env.isDepot()
+                && session.isDepot()
+                && listings.stream().flatMap(RollCalls::callsOf).findAny().isPresent()) {
+            // A depot does not believe what a train says of other depots, so it may have ignored the answer to this
+            // call.
+            toldAnswers = 0;
         }
         // A neighbour's entry comes before it has confirmed any write. One that never sends it could never answer.
         if (!hasTheirRoster && roster.knows(session.name())) {
@@ -396,7 +411,7 @@ public final class StateExchange implements StateFeature {
             if (!some.isEmpty()) {
                 ClockMap beyond =
                         isOwn ? memory.heldBeyondTheLog() : env.outbox().shown().notPlainlyIn(env.newest());
-                hasToldOfParked |= !beyond.isEmpty();
+                promisedBeyondTheLog = promisedBeyondTheLog.union(beyond);
                 session.link().send(new Answers(some, env.newest().union(beyond)));
             }
         });

@@ -9,11 +9,14 @@ import static tideline.sync.model.ReplicaState.RESTORING;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.RepeatedTest;
+import tideline.log.LogLimits;
+import tideline.log.outbox.Parcel;
 import tideline.simulator.model.WriteSet;
 import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
 import tideline.sync.model.ReplicaSettings;
+import tideline.sync.wire.StateMessage;
 
 /** A roll call neither ends early nor lasts for ever because something else in the fleet is failing too. */
 class RollCallAmidFaultsTest extends StateScript {
@@ -113,6 +116,65 @@ class RollCallAmidFaultsTest extends StateScript {
         fleet.network().separate(train, caller);
         wipe(caller);
         back.run();
+
+        become(CURRENT, caller);
+    }
+
+    @RepeatedTest(SEEDS)
+    void aTrainAnswersAgainOnceItsDepotHasHeardOfTheCall() {
+        List<Machine> depots = addDepots(3);
+        Machine caller = depots.getFirst();
+        Machine unaware = depots.getLast();
+        Machine train = fleet.addTrain("train-1", "depot-3", "depot-1");
+        fleet.converge();
+        fleet.runFor(ofSeconds(10));
+        fleet.network().separate(train, caller);
+        DiskImage image = unaware.backUp();
+        Runnable unblock = fleet.network().block(train, unaware);
+        wipe(caller);
+        fleet.runFor(ofSeconds(5));
+        List<Runnable> joins = depots.subList(0, 2).stream()
+                .map(other -> fleet.network().separate(unaware, other))
+                .toList();
+        unaware.restore(image);
+        unaware.start();
+        unblock.run();
+        runUntilReceived(unaware, 1, StateMessage.Answers.class::isInstance);
+
+        joins.forEach(Runnable::run);
+
+        become(CURRENT, caller);
+    }
+
+    /** The depot's outbox also keeps a logged write of an earlier run, which its map covers and does not name. */
+    @RepeatedTest(SEEDS)
+    void anAnswerIsGivenAgainOnceAParkedWriteThatItPromisedHasBeenReissued() {
+        // With this retention, logged parcels stay for five minutes.
+        fleet.limitLogs(new LogLimits(3_600_000, 1 << 30, 2_000));
+        Machine depot = fleet.addDepot("depot-1");
+        Machine caller = fleet.addTrain("train-1", "depot-1");
+        Machine scrapped = fleet.addTrain("train-2", "depot-1");
+        fleet.converge();
+        fleet.runFor(ofSeconds(10));
+        fleet.network().isolate(scrapped);
+        save(scrapped, 1);
+        save(scrapped, 1);
+        Parcel stranded = scrapped.process()
+                .outbox()
+                .read(0, Integer.MAX_VALUE)
+                .entries()
+                .getLast()
+                .parcel();
+        fleet.scrap(scrapped);
+        save(depot, 1);
+        depot.kill();
+        depot.start();
+        save(depot, 1);
+        depot.process().outbox().keep(List.of(stranded));
+        wipe(caller);
+        stay(RESTORING, ofSeconds(20), caller);
+
+        depot.acceptLoss();
 
         become(CURRENT, caller);
     }
