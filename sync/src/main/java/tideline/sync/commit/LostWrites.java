@@ -75,7 +75,11 @@ public final class LostWrites {
 
     /** All that a blind write must follow. */
     public ClockMap needs() {
-        return env.outbox().shown().union(lost()).union(ownStillKept());
+        ClockMap shown = env.outbox().shown();
+        // The store shows a snapshot before the shown map has it.
+        CausalContext noted = env.causalContext(shown);
+        ClockMap installed = env.store().applied().where(head -> !noted.covers(head));
+        return shown.union(installed).union(lost()).union(ownStillKept());
     }
 
     /** The shown map has been lowered, and own parked writes may have other tags now. On the commit lane. */

@@ -22,8 +22,10 @@ import tideline.record.Precondition;
 import tideline.simulator.scripted.Script;
 import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Machine;
+import tideline.sync.host.Lane;
 import tideline.sync.model.BlindConditionException;
 import tideline.sync.model.ProtocolVersions;
+import tideline.sync.model.ReplicaEvent;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.WriteOutcome;
 
@@ -87,6 +89,22 @@ class BlindWritesTest extends Script {
 
         assertOnlyNewValuesAt(depot);
         assertEquals(ReplicaState.RESTORING, train.state());
+    }
+
+    @RepeatedTest(SEEDS)
+    void aBlindWriteFollowsASnapshotThatTheStoreShowsBeforeTheLogHasIt() {
+        save(depot, Op.PUT, Merge.KEEP, "news", NEW);
+        train.slowDown(Lane.COMMIT, 200, 201);
+        leaveTunnel.run();
+        fleet.runUntil(() -> wasReported(ReplicaEvent.InstallBegun.class));
+        // The write must queue behind the install's first step on the commit lane, and ahead of its last.
+        fleet.runFor(ofMillis(100));
+
+        save(train, Op.DELETE, Merge.KEEP, "news");
+        assertTrue(train.shown().size() > train.held().size());
+        finish();
+
+        assertNull(read(depot, "news"));
     }
 
     @RepeatedTest(SEEDS)
