@@ -62,6 +62,7 @@ import tideline.sync.parcel.Admission;
 import tideline.sync.parcel.ParcelExchange;
 import tideline.sync.previous.PreviousMembers;
 import tideline.sync.previous.PreviousVersion;
+import tideline.sync.refill.CopyFinder;
 import tideline.sync.refill.LossAcceptance;
 import tideline.sync.refill.OutboxLoss;
 import tideline.sync.refill.ReissuedParcels;
@@ -182,8 +183,9 @@ public final class Replica {
 
         fleet = new FleetMembership(env, saved);
         setAside = new SetAsideLogs(env, committer, confirmations, lost);
-        lossAcceptance = new LossAcceptance(env, outboxWriter, lost, setAside, confirmations);
-        reissuedParcels = new ReissuedParcels(env, confirmations);
+        var copies = new CopyFinder(env.lineage());
+        lossAcceptance = new LossAcceptance(env, outboxWriter, lost, setAside, confirmations, copies);
+        reissuedParcels = new ReissuedParcels(env, confirmations, copies);
         oldOutlines = new OldOutlines(env, committer, applier, confirmations);
         memory = new StateMemory(env, readable, fleet, lost, () -> !oldOutlines.isOver(), saved);
         snapshots = new SnapshotPool(env, memory.depots(), confirmations);
@@ -447,7 +449,10 @@ public final class Replica {
         }
         Stream<String> waived =
                 trust.waiveSignatures().stream().map(train -> "signatures for the writes that " + train + " carries");
-        return Optional.of(Stream.of(lossAcceptance.accept(isForced).stream(), memory.acceptLoss().stream(), waived)
+        return Optional.of(Stream.of(
+                        lossAcceptance.accept(isForced, links.sessions()).stream(),
+                        memory.acceptLoss().stream(),
+                        waived)
                 .flatMap(each -> each)
                 .toList());
     }
@@ -530,7 +535,8 @@ public final class Replica {
             if (lost.areAllBack() && !confirmations.areInDoubt()) {
                 forks.seekShadowed();
             }
-            reissuedParcels.tick();
+            reissuedParcels.tick(links::sessions);
+            lossAcceptance.tick(links::sessions);
             logMaintenance.tick(needsRoom, !snapshots.isEmpty());
             snapshots.tick(needsRoom);
             installation.tick(permit.isTaken());

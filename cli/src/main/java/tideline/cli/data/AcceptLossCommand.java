@@ -35,6 +35,8 @@ public final class AcceptLossCommand extends DataCommand {
                         + answer.path("state").asText() + "; writes that a peer does hold will still arrive");
         return answer.path("saved").asBoolean()
                 ? ExitCode.DONE
-                : fail(ExitCode.NOT_YET, "the disk is full or slow, so a restart now would bring the wait back");
+                : fail(
+                        ExitCode.NOT_YET,
+                        "it is still fetching what its peers hold, or its disk is full or slow, so a restart now would bring the wait back");
     }
 }

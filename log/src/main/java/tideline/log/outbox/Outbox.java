@@ -10,12 +10,14 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tideline.base.disk.Disk;
 import tideline.base.disk.DiskFullException;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
+import tideline.clock.TickRanges;
 import tideline.log.UnknownFormatException;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
@@ -242,15 +244,30 @@ public final class Outbox implements AutoCloseable {
         ClockMap before;
         do {
             before = map[0];
-            forEach(entry -> entry.parcel.blocks().stream().map(Block::ranges).forEach(ranges -> {
-                if (!reached.covers(ranges) && reached.admits(ranges)) {
-                    lineage.fitted(ranges.openings()).forEach(lineage::add);
-                    reached.add(ranges);
-                    map[0] = map[0].advance(ranges);
-                }
-            }));
+            forEach(entry -> entry.parcel.blocks().stream()
+                    .flatMap(Outbox::rangesByClock)
+                    .forEach(ranges -> {
+                        if (!reached.covers(ranges) && reached.admits(ranges)) {
+                            lineage.fitted(ranges.openings()).forEach(lineage::add);
+                            reached.add(ranges);
+                            map[0] = map[0].advance(ranges);
+                        }
+                    }));
         } while (!map[0].equals(before));
         return map[0];
+    }
+
+    /** A hole in one clock of a block says nothing against the others. */
+    private static Stream<TickRanges> rangesByClock(Block block) {
+        TickRanges all = block.ranges();
+        return IntStream.range(0, all.size())
+                .mapToObj(i -> new TickRanges(
+                        new long[] {all.clock(i)},
+                        new long[] {all.firstTick(i)},
+                        new long[] {all.lastTick(i)},
+                        all.openings().stream()
+                                .filter(clock -> clock.id() == all.clock(i))
+                                .toList()));
     }
 
     /** For the replica whose outbox this is. Damage may have taken the definition of a clock that it has shown. */

@@ -93,6 +93,28 @@ public final class Blocks {
         return packed;
     }
 
+    /** The same writes, cut wherever the clock changes. */
+    public static List<Block> splitByClock(Block block) {
+        if (block.ranges().size() == 1) {
+            return List.of(block);
+        }
+        Map<Long, Clock> openings = new HashMap<>();
+        block.ranges().openings().forEach(opening -> openings.put(opening.id(), opening));
+        DecodedBlock decoded = block.decoded();
+        List<Block> packed = new ArrayList<>();
+        for (int row = 0, end = 0; row < decoded.size(); ) {
+            while (end < decoded.size() && decoded.clock(end) == decoded.clock(row)) {
+                end++;
+            }
+            BlockBuilder part = new BlockBuilder(end - row);
+            while (row < end && part.offer(decoded, row)) {
+                row++;
+            }
+            pack(part.build(clock -> Objects.requireNonNull(openings.get(clock))), packed);
+        }
+        return packed;
+    }
+
     /** Says of a write, by its tag, whether something holds. */
     public interface TagTest {
         boolean test(long clock, long tick);

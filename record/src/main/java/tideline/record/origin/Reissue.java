@@ -1,9 +1,11 @@
 package tideline.record.origin;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import tideline.clock.CausalContext;
@@ -21,26 +23,14 @@ import tideline.record.Write;
  * the original did among the writes that are held and the copies before it.
  */
 public final class Reissue {
-    private static final class Run {
-        final long clock;
-        final long firstOldTick;
-        long length;
-
-        Run(long clock, long firstOldTick) {
-            this.clock = clock;
-            this.firstOldTick = firstOldTick;
-        }
-
-        long nextOldTick() {
-            return firstOldTick + length;
-        }
-    }
-
     private final CausalContext held;
     private final ToLongFunction<Tag> newClock;
 
     /** By the old clock. */
-    private final Map<Long, List<Run>> runs = new LinkedHashMap<>();
+    private final Map<Long, List<CopiedRun>> runs = new LinkedHashMap<>();
+
+    /** The other runs were copied earlier, perhaps by another replica, so no tick may be added to them. */
+    private final Set<Long> newClocks = new HashSet<>();
 
     /** @param newClock gives the clock for the run that begins with an original */
     public Reissue(CausalContext held, ToLongFunction<Tag> newClock) {
@@ -48,9 +38,13 @@ public final class Reissue {
         this.newClock = newClock;
     }
 
+    /** Its originals get no more copies, and later copies replace its values as they would have the originals'. */
+    public void noteCopied(CopiedRun earlier) {
+        runs.computeIfAbsent(earlier.first().clock(), _ -> new ArrayList<>()).add(earlier);
+    }
+
     public boolean hasCopyOf(Tag original) {
-        return runsOf(original)
-                .anyMatch(run -> run.firstOldTick <= original.tick() && original.tick() < run.nextOldTick());
+        return runsOf(original).anyMatch(run -> run.hasCopyOf(original));
     }
 
     public Write copy(Write original) {
@@ -76,7 +70,11 @@ public final class Reissue {
 
     /** In place of a copy, for a write that is saved in another way: one that changes nothing. */
     public Write mark(Write original) {
-        Tag tag = nextTagFor(original.tag());
+        return mark(nextTagFor(original.tag()), original);
+    }
+
+    /** A write to the original's record that changes nothing, as long as its clock has no earlier value there. */
+    public static Write mark(Tag tag, Write original) {
         return new Write(
                 tag,
                 original.stamp(),
@@ -87,11 +85,12 @@ public final class Reissue {
                 List.of(new Replaced(tag, List.of(), true)));
     }
 
-    /** All the copies so far. */
+    /** All the copies that this has made so far. */
     public ClockMap copies() {
         return ClockMap.of(runs.values().stream()
                 .flatMap(List::stream)
-                .map(run -> new Tag(run.clock, run.length))
+                .filter(run -> newClocks.contains(run.clock()))
+                .map(run -> new Tag(run.clock(), run.length()))
                 .toList());
     }
 
@@ -103,25 +102,25 @@ public final class Reissue {
     }
 
     private Tag nextTagFor(Tag original) {
-        Run run = runsOf(original)
-                .filter(each -> each.nextOldTick() == original.tick())
+        List<CopiedRun> ofClock = runs.computeIfAbsent(original.clock(), _ -> new ArrayList<>());
+        CopiedRun run = ofClock.stream()
+                .filter(each -> newClocks.contains(each.clock()) && each.lastOriginalTick() + 1 == original.tick())
                 .findFirst()
-                .orElse(null);
-        if (run == null) {
-            run = new Run(newClock.applyAsLong(original), original.tick());
-            runs.computeIfAbsent(original.clock(), _ -> new ArrayList<>()).add(run);
-        }
-        return new Tag(run.clock, ++run.length);
+                .orElseGet(() -> new CopiedRun(original, newClock.applyAsLong(original), 0));
+        newClocks.add(run.clock());
+        ofClock.remove(run);
+        ofClock.add(new CopiedRun(run.first(), run.clock(), run.length() + 1));
+        return new Tag(run.clock(), run.length() + 1);
     }
 
     /** The last in each run. */
     private Stream<Tag> copiesUpTo(Tag original) {
         return runsOf(original)
-                .filter(run -> run.firstOldTick <= original.tick())
-                .map(run -> new Tag(run.clock, Math.min(run.length, original.tick() - run.firstOldTick + 1)));
+                .filter(run -> run.first().tick() <= original.tick())
+                .map(run -> run.lastCopyUpTo(original.tick()));
     }
 
-    private Stream<Run> runsOf(Tag original) {
+    private Stream<CopiedRun> runsOf(Tag original) {
         return runs.getOrDefault(original.clock(), List.of()).stream();
     }
 }

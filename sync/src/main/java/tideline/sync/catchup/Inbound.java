@@ -123,6 +123,7 @@ public final class Inbound implements CatchUpPermit.Holder {
     private @Nullable Queued queued;
     private long belowCutoffSinceMillis;
     private boolean hasHadVerdict;
+    private boolean isLastResort;
 
     /** Whether the last verdict was followed by anything but a delta. */
     private boolean lacksDelta;
@@ -195,6 +196,15 @@ public final class Inbound implements CatchUpPermit.Holder {
     /** @param mayCloseGap is given the map to which a snapshot has been offered */
     public void putOffSnapshotsWhile(Predicate<ClockMap> mayCloseGap) {
         mayParcelsCloseGap = mayCloseGap;
+    }
+
+    /** An operator has said not to wait for absent depots, and this peer has writes that would otherwise be given up. */
+    public void makeLastResort() {
+        isLastResort = true;
+    }
+
+    public boolean isLastResort() {
+        return isLastResort;
     }
 
     /** Whether the peer's writes cannot be taken from its log for now. */

@@ -3,17 +3,21 @@ package tideline.sync.refill;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import tideline.clock.TickSet;
 import tideline.sync.commit.Confirmations;
 import tideline.sync.commit.LostWrites;
 import tideline.sync.commit.OutboxWriter;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
+import tideline.sync.link.Session;
 import tideline.sync.model.ReplicaEvent;
 
 /**
  * Carries out an operator's word that the writes which the replica lacks are gone for good. On the loop.
  *
  * <ol>
+ *   <li>Whatever the linked peers hold is {@linkplain LastFetch fetched}.
  *   <li>The logs in {@code salvage/} are abandoned, so that no original comes back beside its copy.
  *   <li>The parked parcels are {@linkplain ParcelRescue freed} from what is gone.
  *   <li>The shown map is lowered to what the log holds. Nothing else ever lowers it.
@@ -24,50 +28,84 @@ import tideline.sync.model.ReplicaEvent;
 public final class LossAcceptance {
     private static final long RETRY_MILLIS = 1_000;
 
+    /** @param forced the parked writes that may be reissued although they are other writers' */
+    private record Command(LastFetch fetch, TickSet forced) {}
+
     private final Environment env;
     private final OutboxWriter outbox;
     private final LostWrites lost;
     private final SetAsideLogs setAside;
     private final Confirmations confirmations;
+    private final CopyFinder copies;
+    private @Nullable Command waiting;
     private int underWay;
 
     public LossAcceptance(
-            Environment env, OutboxWriter outbox, LostWrites lost, SetAsideLogs setAside, Confirmations confirmations) {
+            Environment env,
+            OutboxWriter outbox,
+            LostWrites lost,
+            SetAsideLogs setAside,
+            Confirmations confirmations,
+            CopyFinder copies) {
         this.env = env;
         this.outbox = outbox;
         this.lost = lost;
         this.setAside = setAside;
         this.confirmations = confirmations;
+        this.copies = copies;
     }
 
     public boolean isUnderWay() {
-        return underWay > 0;
+        return waiting != null || underWay > 0;
     }
 
-    /** Returns what is being given up, in words. It goes on until the disk has had room. */
-    public List<String> accept(boolean isForced) {
+    /**
+     * Returns what is being given up, in words. It goes on until the peers have delivered and the disk has had room. It takes
+     * the place of an earlier command that is still waiting for a peer.
+     */
+    public List<String> accept(boolean isForced, List<Session> linked) {
+        TickSet parked = confirmations.parked().writes();
+        var fetch = new LastFetch(env, parked, linked);
+        String proviso = fetch.holders().isEmpty()
+                ? ""
+                : ", but only once it has fetched what these peers hold: " + String.join(", ", fetch.holders());
+        List<String> givenUp = describe(parked.writeCount()).stream()
+                .map(what -> what + proviso)
+                .toList();
+        givenUp.forEach(what -> env.report(new ReplicaEvent.LossAccepted(what)));
+        waiting = givenUp.isEmpty() ? null : new Command(fetch, isForced ? parked : new TickSet());
+        tick(() -> linked);
+        return givenUp;
+    }
+
+    public void tick(Supplier<List<Session>> linked) {
+        if (waiting instanceof Command(LastFetch fetch, TickSet forced)) {
+            fetch.review(linked.get());
+            if (fetch.holders().isEmpty()) {
+                waiting = null;
+                underWay++;
+                setAside.abandon(arePrinted -> rescue(forced, arePrinted));
+            }
+        }
+    }
+
+    private List<String> describe(long parkedWrites) {
         List<String> givenUp = new ArrayList<>();
         if (!lost.lost().isEmpty()) {
             givenUp.add("at least %d of the writes that this disk held before it was damaged"
                     .formatted(Math.max(1, env.causalContext(env.newest()).countMissing(lost.lost()))));
         }
-        long parkedWrites = confirmations.parked().writes().writeCount();
         if (parkedWrites > 0) {
             givenUp.add("what %d saved writes were waiting for, so that those can be shown".formatted(parkedWrites));
-        }
-        givenUp.forEach(what -> env.report(new ReplicaEvent.LossAccepted(what)));
-        if (!givenUp.isEmpty()) {
-            underWay++;
-            setAside.abandon(arePrinted -> rescue(isForced, arePrinted));
         }
         return givenUp;
     }
 
-    private void rescue(boolean isForced, boolean arePrinted) {
+    private void rescue(TickSet forced, boolean arePrinted) {
         long chance = env.host().random().nextLong() ^ env.loop().wallMillis();
         Supplier<ParcelRescue.Result> work = () -> {
             outbox.catchUp();
-            ParcelRescue.Result result = new ParcelRescue(env, isForced, arePrinted, chance).run();
+            ParcelRescue.Result result = new ParcelRescue(env, forced, arePrinted, chance).run(copies);
             confirmations.forgetDiscarded(result.reissued());
             env.outbox().lowerShown(env.newest());
             lost.giveUp(result.own());
@@ -80,7 +118,7 @@ public final class LossAcceptance {
                         result.freed(), result.reissued().writeCount(), result.left()));
                 env.changed();
             } else {
-                env.loop().schedule(RETRY_MILLIS, () -> rescue(isForced, arePrinted));
+                env.loop().schedule(RETRY_MILLIS, () -> rescue(forced, arePrinted));
             }
         });
     }

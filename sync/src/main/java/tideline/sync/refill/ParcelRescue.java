@@ -3,12 +3,8 @@ package tideline.sync.refill;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.function.Function;
-import java.util.stream.Collectors;
 import tideline.base.disk.DiskFullException;
 import tideline.clock.CausalContext;
 import tideline.clock.Clock;
@@ -21,7 +17,6 @@ import tideline.record.Write;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
 import tideline.record.origin.Reissue;
-import tideline.store.api.View;
 import tideline.sync.host.Environment;
 
 /**
@@ -30,7 +25,8 @@ import tideline.sync.host.Environment;
  *
  * <p>A parcel that only lacks needs keeps its writes, and loses those needs. One whose clock lacks earlier ticks can never
  * be admitted, and those ticks must never name other writes. So its writes are {@linkplain Reissue reissued}. That is done
- * for another writer's only if forced, since that writer would do the same.
+ * for another writer's only if forced, since that writer would do the same. Each clock's writes are judged apart from the
+ * rest of their parcel, and a write that has a copy here never gets another.
  */
 final class ParcelRescue {
     private static final int BATCH_PARCELS = 100;
@@ -45,7 +41,7 @@ final class ParcelRescue {
 
     private final Environment env;
     private final Outbox outbox;
-    private final boolean isForced;
+    private final TickSet forced;
     private final boolean arePrinted;
     private final CausalContext logged;
 
@@ -57,35 +53,36 @@ final class ParcelRescue {
     private final Set<Long> replaced = new HashSet<>();
     private final List<Parcel> batch = new ArrayList<>();
     private final TickSet reissued = new TickSet();
+    private final SplittableRandom ids;
+
+    /** The clocks of the marks that the next copies must follow. */
+    private final List<Long> unsavedMarks = new ArrayList<>();
+
     private long freed;
     private long left;
 
     /**
+     * @param forced other writers' writes that may be reissued
      * @param arePrinted whether an operator has printed the stranded writes, own parcels included, and will import them
      * @param chance for the ids of new clocks
      */
-    ParcelRescue(Environment env, boolean isForced, boolean arePrinted, long chance) {
+    ParcelRescue(Environment env, TickSet forced, boolean arePrinted, long chance) {
         this.arePrinted = arePrinted;
         this.env = env;
-        this.isForced = isForced;
+        this.forced = forced;
         outbox = env.outbox();
         logged = env.causalContext(env.newest());
         reachableMap = outbox.reachableFrom(env.newest());
         reachable = env.causalContext(reachableMap);
-        var ids = new SplittableRandom(chance);
-        reissue = new Reissue(reachable, old -> {
-            long named = ReissuedParcels.clockFor(env.name(), old);
-            var clock = new Clock(
-                    env.lineage().knows(named) ? Clock.idFor(env.name(), ids.nextLong()) : named,
-                    env.name(),
-                    List.of());
-            env.lineage().add(clock);
-            return clock.id();
-        });
+        ids = new SplittableRandom(chance);
+        reissue = new Reissue(reachable, this::openRun);
     }
 
     /** @throws DiskFullException with every old parcel still there */
-    Result run() {
+    Result run(CopyFinder copies) {
+        var kept = new TickSet();
+        outbox.forEach(entry -> entry.parcel().blocks().forEach(block -> kept.add(block.ranges())));
+        copies.runsOf(kept.minus(reachable), reachable).forEach(reissue::noteCopied);
         long end = outbox.end();
         try {
             outbox.forEach(entry -> {
@@ -105,36 +102,55 @@ final class ParcelRescue {
 
     private void rescue(Outbox.Entry entry) {
         Parcel parcel = entry.parcel();
-        Map<Boolean, List<Block>> byReach =
-                parcel.blocks().stream().collect(Collectors.partitioningBy(block -> reachable.covers(block.ranges())));
-        List<Block> following = Objects.requireNonNull(byReach.get(true));
-        List<Block> stranded = Objects.requireNonNull(byReach.get(false));
-        if (stranded.isEmpty() && reachable.covers(parcel.needs())) {
-            return;
-        }
-        if (!following.isEmpty()) {
-            freed += Blocks.writeCount(following);
-            Parcel part = stranded.isEmpty()
-                    ? parcel
-                    : Parcel.ofCommit(parcel.needs(), following, Parcel.NO_HASH, parcel.isBlind());
-            batch.add(part.withLoweredNeeds(whatIsLeftOf(parcel.needs(), parcel)));
-        }
-        if (isForced || stranded.isEmpty() || parcel.lastTags().heads().stream().anyMatch(this::mayBeOwn)) {
-            ClockMap needs = stranded.isEmpty()
-                    ? ClockMap.EMPTY
-                    : whatIsLeftOf(parcel.needs().union(parcel.lastTags()), parcel);
-            if (copiesOf(stranded) instanceof List<Block> copies && !copies.isEmpty()) {
-                batch.add(Parcel.ofCommit(needs, copies, Parcel.NO_HASH, parcel.isBlind())
-                        .withLoweredNeeds(needs));
+        if (parcel.blocks().stream().allMatch(block -> reachable.covers(block.ranges()))) {
+            if (reachable.covers(parcel.needs())) {
+                return;
             }
-            replaced.add(entry.position());
+            free(parcel);
         } else {
-            left += Blocks.writeCount(stranded);
+            List<Block> parts = parcel.blocks().stream()
+                    .flatMap(block -> Blocks.splitByClock(block).stream())
+                    .filter(part -> !logged.covers(part.ranges()))
+                    .toList();
+            if (parts.stream().allMatch(this::staysParked)) {
+                left += Blocks.writeCount(parts);
+                return;
+            }
+            ClockMap needs = parcel.needs();
+            for (Block part : parts) {
+                rescuePart(Parcel.ofCommit(needs, List.of(part), Parcel.NO_HASH, parcel.isBlind()));
+                needs = needs.union(ClockMap.of(part.ranges().lastTags()));
+            }
         }
+        replaced.add(entry.position());
         if (batch.size() >= BATCH_PARCELS) {
             outbox.keep(batch);
             batch.clear();
         }
+    }
+
+    /** @param part has one block, of one clock */
+    private void rescuePart(Parcel part) {
+        Block block = part.blocks().getFirst();
+        if (reachable.covers(block.ranges())) {
+            free(part);
+        } else if (staysParked(block)) {
+            left += block.writeCount();
+            batch.add(part);
+        } else {
+            copy(part);
+        }
+    }
+
+    private boolean staysParked(Block part) {
+        return !reachable.covers(part.ranges())
+                && !forced.covers(part.ranges())
+                && !mayBeOwn(part.ranges().lastTags().getFirst());
+    }
+
+    private void free(Parcel parcel) {
+        freed += parcel.writeCount();
+        batch.add(parcel.withLoweredNeeds(whatIsLeftOf(parcel.needs(), parcel)));
     }
 
     private ClockMap whatIsLeftOf(ClockMap needs, Parcel parcel) {
@@ -144,18 +160,54 @@ final class ParcelRescue {
         return parcel.isBlind() ? left : left.union(env.newest());
     }
 
-    private List<Block> copiesOf(List<Block> stranded) {
-        if (stranded.isEmpty()) {
-            return List.of();
-        }
-        Function<View, List<Write>> copy = _ -> stranded.stream()
-                .flatMap(block -> block.writes().stream())
-                .filter(write -> !reachable.covers(write.tag()) && !reissue.hasCopyOf(write.tag()))
-                .filter(write -> isForced || mayBeOwn(write.tag()))
-                .map(write -> arePrinted && mayBeOwn(write.tag()) ? reissue.mark(write) : reissue.copy(write))
+    private void copy(Parcel part) {
+        Block stranded = part.blocks().getFirst();
+        reissued.add(stranded.ranges());
+        List<Write> originals = stranded.writes().stream()
+                .filter(write -> !reissue.hasCopyOf(write.tag()))
                 .toList();
-        stranded.forEach(block -> reissued.add(block.ranges()));
-        return Blocks.encode(env.store().prepareAsGiven(copy, env.name()), env.lineage());
+        if (originals.isEmpty()) {
+            return;
+        }
+        ClockMap needs = whatIsLeftOf(part.needs().union(part.lastTags()), part);
+        List<Block> copies = encode(originals.stream()
+                .map(write -> arePrinted && mayBeOwn(write.tag()) ? reissue.mark(write) : reissue.copy(write))
+                .toList());
+        ClockMap marks = addMarks(originals.getFirst());
+        batch.add(Parcel.ofCommit(needs, copies, Parcel.NO_HASH, part.isBlind()).withLoweredNeeds(needs.union(marks)));
+    }
+
+    private ClockMap addMarks(Write original) {
+        if (unsavedMarks.isEmpty()) {
+            return ClockMap.EMPTY;
+        }
+        List<Write> marks = unsavedMarks.stream()
+                .map(clock -> Reissue.mark(new Tag(clock, 1), original))
+                .toList();
+        unsavedMarks.clear();
+        batch.add(Parcel.of(env.newest(), encode(marks)));
+        return batch.getLast().lastTags();
+    }
+
+    private long openRun(Tag first) {
+        long named = CopyFinder.clockFor(env.name(), first);
+        List<Long> namedMarks = CopyFinder.markClocksFor(env.name(), first, named);
+        boolean isUsed = env.lineage().knows(named) || namedMarks.stream().anyMatch(env.lineage()::knows);
+        long clock = isUsed ? Clock.idFor(env.name(), ids.nextLong()) : named;
+        open(clock);
+        for (long mark : CopyFinder.markClocksFor(env.name(), first, clock)) {
+            open(mark);
+            unsavedMarks.add(mark);
+        }
+        return clock;
+    }
+
+    private void open(long clock) {
+        env.lineage().add(new Clock(clock, env.name(), List.of()));
+    }
+
+    private List<Block> encode(List<Write> writes) {
+        return Blocks.encode(env.store().prepareAsGiven(_ -> writes, env.name()), env.lineage());
     }
 
     private boolean mayBeOwn(Tag tag) {

@@ -76,7 +76,9 @@ final class SnapshotAcceptance {
         }
         long waitedMillis =
                 env.nowMillis() - firstOfferedMillis.merge(offering.link().name(), offeredMillis, Math::min);
-        return (depots.areAllInReach() || (isMixed && waitedMillis >= ONLY_COPIES_MILLIS))
+        return (depots.areAllInReach()
+                        || offering.inbound().isLastResort()
+                        || (isMixed && waitedMillis >= ONLY_COPIES_MILLIS))
                 && (others.isEmpty() || waitedMillis >= TRAIN_LEAD_MILLIS)
                 && others.stream().noneMatch(this::hasBacklog);
     }

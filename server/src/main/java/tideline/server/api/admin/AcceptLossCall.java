@@ -14,7 +14,7 @@ import tideline.sync.model.ReplicaState;
 public record AcceptLossCall(BlockingReplica replica) {
     private static final Duration SAVING = Duration.ofSeconds(10);
 
-    /** @param saved false if the disk is full or slow, so that a restart now would bring the wait back */
+    /** @param saved false while peers are delivering, or the disk is full or slow. A restart would bring the wait back. */
     public record Accepted(List<String> givenUp, boolean saved, ReplicaState state) {}
 
     public Response accept(Call call) throws IOException {

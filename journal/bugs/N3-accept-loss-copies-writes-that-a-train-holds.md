@@ -1,0 +1,29 @@
+# N3. `accept-loss` copies writes that a train holds, and deleted records come back
+
+Status: mended
+
+Scripts: none
+
+## How it showed
+
+A model testing d8a37b6d found it by following the runbook. A depot was restored from a backup while its fellow was away, and the operator ran `accept-loss`. Five records that a train had deleted came back everywhere, and five replaced values returned as conflicts.
+
+## Cause
+
+The train had every write, but could give the older ones only as a snapshot, which a depot refuses while another depot is out of reach. The newer ones came as parcels and were parked behind that gap. `ParcelRescue` took the gap for a loss, and copied the parked writes to new tags. The train's deletes named the originals.
+
+The same code had two more faults, because it judged whole blocks. A write whose own clock had no hole was copied if another clock in its block had one, as the trace of seed 730000000414 shows. And without `--force`, a parcel that mixed writers was discarded after only the replica's own writes had been copied, which lost the others.
+
+## Mend
+
+`LastFetch` holds the command back until the log has all that the linked peers had announced, and lets a depot take a train's snapshot for that. A peer whose link drops meanwhile is still waited for, until the operator repeats the command. `--force` covers only the writes that were parked when it was given.
+
+Reachability is now judged for each clock, and a mixed parcel is split. Another writer's stranded part stays parked.
+
+## Test
+
+`MistakenLossTest`, `ReissuedOnceTest.aWriteKeepsItsTag…` and `reissuingOwnWritesKeeps…` each failed before the fix. The finder's script passes, also with `--one-disk`.
+
+## Cost
+
+The command can take as long as a snapshot does. A train that lists depots takes no neighbour's snapshot, so beside a neighbour that is far ahead it waits for a depot.

@@ -1,0 +1,26 @@
+package tideline.record.origin;
+
+import tideline.clock.Tag;
+
+/**
+ * Consecutive writes of one clock that have been {@linkplain Reissue reissued}.
+ *
+ * @param first the first original
+ * @param clock that of the copies, whose ticks run from 1 to the length
+ */
+public record CopiedRun(Tag first, long clock, long length) {
+    public long lastOriginalTick() {
+        return first.tick() + length - 1;
+    }
+
+    public boolean hasCopyOf(Tag original) {
+        return original.clock() == first.clock()
+                && first.tick() <= original.tick()
+                && original.tick() <= lastOriginalTick();
+    }
+
+    /** The last copy of the originals up to a tick, which must not be below the first. */
+    Tag lastCopyUpTo(long originalTick) {
+        return new Tag(clock, Math.min(length, originalTick - first.tick() + 1));
+    }
+}

@@ -1,0 +1,52 @@
+package tideline.sync.refill;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import tideline.clock.ClockMap;
+import tideline.clock.TickSet;
+import tideline.sync.host.Environment;
+import tideline.sync.link.Session;
+
+/**
+ * What the linked peers hold when an operator accepts a loss. None of that is lost, so the replica fetches it first. A copy
+ * of such a write would outlive the deletes that the peer has made of its original. A peer whose link drops is still waited
+ * for, since it was there after the operator spoke. On the loop.
+ */
+final class LastFetch {
+    private final Environment env;
+    private final TickSet parked;
+    private final Map<String, ClockMap> awaited = new LinkedHashMap<>();
+
+    /** @param parked a peer that links later is waited for only if it holds some of these */
+    LastFetch(Environment env, TickSet parked, List<Session> linked) {
+        this.env = env;
+        this.parked = parked;
+        linked.forEach(peer -> await(peer, peer.heard().announcement().newest()));
+        review(linked);
+    }
+
+    /** The names of the peers that have yet to deliver. */
+    List<String> holders() {
+        return List.copyOf(awaited.keySet());
+    }
+
+    void review(List<Session> linked) {
+        TickSet unlogged = parked.minus(env.logged());
+        for (Session peer : linked) {
+            if (peer.mayBeUnableToServe()) {
+                awaited.remove(peer.name());
+            } else if (!unlogged.isEmpty()) {
+                await(peer, unlogged.within(peer.heldByPeer()).lastTags());
+            }
+        }
+        awaited.values().removeIf(env.logged()::covers);
+        linked.stream()
+                .filter(peer -> awaited.containsKey(peer.name()))
+                .forEach(peer -> peer.inbound().makeLastResort());
+    }
+
+    private void await(Session peer, ClockMap held) {
+        awaited.merge(peer.name(), held.notPlainlyIn(env.newest()), ClockMap::union);
+    }
+}
