@@ -36,6 +36,7 @@ public final class OutboxAudit {
     private @Nullable WriteSet checkedHeld;
     private WriteSet blind = WriteSet.EMPTY;
     private @Nullable ClockMap shownAtStart;
+    private WriteSet takenFromShown = WriteSet.EMPTY;
     private boolean mayLoseWrites;
     private long readThrough;
     private long checkedBytes;
@@ -73,7 +74,7 @@ public final class OutboxAudit {
     public void checkState(ReplicaState state, WriteSet readable) {
         if (state != ReplicaState.RESTORING && shownAtStart != null) {
             ledger.requireWithin(
-                    ledger.claimedBy(shownAtStart).within(ledger.claimedBy(outbox.shown())),
+                    ledger.claimedBy(shownAtStart).minus(takenFromShown),
                     readable,
                     "it is not restoring, but lacks what it had shown");
             shownAtStart = null;
@@ -94,8 +95,8 @@ public final class OutboxAudit {
             ledger.requireWithin(
                     ledger.claimedBy(newest), ledger.claimedBy(shown), "the log is ahead of the shown map");
         }
-        if (!mayLoseWrites && !checkedShown.notPlainlyIn(shown).isEmpty()) {
-            ledger.requireWithin(ledger.claimedBy(checkedShown), ledger.claimedBy(shown), "the shown map has fallen");
+        if (!checkedShown.notPlainlyIn(shown).isEmpty()) {
+            noteTakenFromShown(ledger.claimedBy(checkedShown).minus(ledger.claimedBy(shown)));
         }
         checkedNewest = newest;
         checkedShown = shown;
@@ -106,6 +107,14 @@ public final class OutboxAudit {
             checkedBytes = outbox.sizeBytes();
         }
         checkCustody(held);
+    }
+
+    /** If such a write comes back, it is logged before it is readable, like any new one. */
+    private void noteTakenFromShown(WriteSet taken) {
+        if (!mayLoseWrites) {
+            ledger.requireWithin(taken, WriteSet.EMPTY, "the shown map has fallen");
+        }
+        takenFromShown = takenFromShown.plus(taken);
     }
 
     private void checkCustody(WriteSet held) {

@@ -27,6 +27,7 @@ import tideline.simulator.model.Violation;
 import tideline.simulator.model.WriteSet;
 import tideline.simulator.world.Fleet;
 import tideline.simulator.world.Machine;
+import tideline.sync.model.ReplicaState;
 import tideline.testkit.MemoryDisk;
 
 /** The test changes an outbox itself, so that it can make the mistakes that the audit must catch. */
@@ -35,12 +36,7 @@ class OutboxAuditTest {
     private final Ledger ledger = new Ledger();
     private final Lineage lineage = new Lineage();
     private final Outbox outbox = Outbox.open(new MemoryDisk(), lineage, 4_000);
-    private final OutboxAudit audit = new OutboxAudit(
-            ledger,
-            new MilestoneCounts(),
-            train.settings(),
-            outbox,
-            Log.open(new MemoryDisk(), lineage, train.limits()));
+    private final OutboxAudit audit = startAudit();
 
     @BeforeEach
     void parkAnOriginal() {
@@ -74,6 +70,53 @@ class OutboxAuditTest {
         outbox.discard(1, 0);
 
         assertCatches("the outbox dropped an only copy", WriteSet.EMPTY);
+    }
+
+    @Test
+    void aWriteThatWasGivenUpAndIsLoggedAgainNeedNotBeReadableAtOnce() {
+        ClockMap shown = ClockMap.of(List.of(new Tag(1, 1)));
+        OutboxAudit restarted = restartAndAcceptLossWith(shown);
+        outbox.lowerShown(ClockMap.EMPTY);
+        restarted.check(WriteSet.EMPTY);
+
+        outbox.show(shown, 1);
+
+        restarted.check(WriteSet.EMPTY);
+        restarted.checkState(ReplicaState.CURRENT, WriteSet.EMPTY);
+    }
+
+    @Test
+    void itCatchesAReplicaThatStopsRestoringWithoutAWriteThatStayedInItsShownMap() {
+        OutboxAudit restarted = restartAndAcceptLossWith(ClockMap.of(List.of(new Tag(1, 1))));
+
+        assertThrows(Violation.class, () -> restarted.checkState(ReplicaState.CURRENT, WriteSet.EMPTY));
+    }
+
+    @Test
+    void itCatchesAShownMapThatFallsWithoutAnOperator() {
+        outbox.show(ClockMap.of(List.of(new Tag(1, 1))), 1);
+        audit.check(WriteSet.EMPTY);
+
+        outbox.lowerShown(ClockMap.EMPTY);
+
+        assertCatches("the shown map has fallen", WriteSet.EMPTY);
+    }
+
+    private OutboxAudit restartAndAcceptLossWith(ClockMap shown) {
+        outbox.show(shown, 1);
+        OutboxAudit restarted = startAudit();
+        restarted.check(WriteSet.EMPTY);
+        restarted.excuseLosses(WriteSet.EMPTY);
+        return restarted;
+    }
+
+    private OutboxAudit startAudit() {
+        return new OutboxAudit(
+                ledger,
+                new MilestoneCounts(),
+                train.settings(),
+                outbox,
+                Log.open(new MemoryDisk(), lineage, train.limits()));
     }
 
     private void assertCatches(String problem, WriteSet logged) {
