@@ -27,7 +27,7 @@ public final class LostWrites {
 
     private record Refilling(ClockMap lost) implements Phase {}
 
-    private record Draining(long sinceMillis) implements Phase {}
+    private record Draining(boolean holdsClients) implements Phase {}
 
     private record Whole() implements Phase {}
 
@@ -94,7 +94,7 @@ public final class LostWrites {
     }
 
     boolean holdsClientsBack() {
-        return phase instanceof Draining(long sinceMillis) && (env.nowMillis() - sinceMillis) / HOLD_MILLIS % 2 == 0;
+        return phase instanceof Draining(boolean holdsClients) && holdsClients;
     }
 
     /** Only between commits, or a blind one could still be under way. */
@@ -112,12 +112,22 @@ public final class LostWrites {
         CausalContext readable = env.causalContext(applied);
         if (phase instanceof Refilling) {
             ClockMap lost = lost().where(head -> !readable.covers(head));
-            phase = lost.isEmpty() ? new Draining(env.nowMillis()) : new Refilling(lost);
+            phase = lost.isEmpty() ? takeTurn(true) : new Refilling(lost);
         }
         if (phase instanceof Draining && readable.covers(ownStillKept())) {
             phase = new Whole();
             env.changed();
         }
+    }
+
+    private Phase takeTurn(boolean holdsClients) {
+        env.loop().schedule(HOLD_MILLIS, () -> {
+            if (phase instanceof Draining) {
+                phase = takeTurn(!holdsClients);
+                env.changed();
+            }
+        });
+        return new Draining(holdsClients);
     }
 
     /** A parcel that has left the outbox is either logged or dropped for good, as when another replica has reissued it. */
