@@ -1,5 +1,6 @@
 package tideline.cli;
 
+import java.util.Locale;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
@@ -102,6 +103,8 @@ public final class TidelineCommand {
     }
 
     public static void main(String[] args) {
+        // Formatted numbers go into file names, and into text that programs read.
+        Locale.setDefault(Locale.Category.FORMAT, Locale.ROOT);
         if (Stream.of(args).anyMatch(argument -> argument.contains("\uFFFD")) && !wereGivenInUtf8()) {
             System.err.println(
                     "tideline: an argument is not UTF-8, or this machine has no UTF-8 locale. Nothing was done.");

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
@@ -89,7 +90,22 @@ final class MirroredFile implements AutoCloseable {
     }
 
     static String nameOf(long number) {
-        return "%012d".formatted(number);
+        return String.format(Locale.ROOT, "%012d", number);
+    }
+
+    /** Renames the copies that an earlier build named in the digits of its JVM's language. */
+    static void renameToAsciiDigits(Disk disk) {
+        List<String> names = disk.list();
+        for (String name : names) {
+            if (name.matches("\\p{Nd}{12}\\.[ab]")) {
+                int dot = name.indexOf('.');
+                String ascii = nameOf(Long.parseLong(name.substring(0, dot))) + name.substring(dot);
+                if (!name.equals(ascii) && !names.contains(ascii)) {
+                    disk.rename(name, ascii);
+                    disk.syncFolder();
+                }
+            }
+        }
     }
 
     /** The numbers of those that have at least one copy, in ascending order. */

@@ -63,6 +63,7 @@ public final class Outbox implements AutoCloseable {
         this.disk = disk;
         this.lineage = lineage;
         root = new Root(disk, () -> SPARE_ROOT_BYTES_A_HEAD * shown().size());
+        MirroredFile.renameToAsciiDigits(disk);
         var scan = new JournalScan(disk, Catalog.in(root));
         segments = scan.segments;
         journal = new Journal(disk, root, scan, Math.min(segmentBytes, MOST_SEGMENT_BYTES));
@@ -75,7 +76,7 @@ public final class Outbox implements AutoCloseable {
     }
 
     /**
-     * Reads both copies through, and changes nothing, so it opens on a full disk. An empty folder is an empty outbox.
+     * Reads both copies through, and writes to no file, so it opens on a full disk. An empty folder is an empty outbox.
      *
      * @param segmentBytes at most how much is deleted at a time. A small log wants a small outbox.
      * @throws UnknownFormatException if a later release wrote it

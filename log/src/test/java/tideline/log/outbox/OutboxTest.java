@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -218,6 +219,30 @@ class OutboxTest {
         roomy.prepare(List.of(parcel), large.made(), parcel.highestStamp()).save();
 
         assertTrue(roomy.end() - before < parcel.blocks().getFirst().bytes().length + 100);
+    }
+
+    @Test
+    void parcelsOutliveAChangeOfLanguage() {
+        Locale usual = Locale.getDefault(Locale.Category.FORMAT);
+        List<Parcel> kept;
+        try {
+            Locale.setDefault(Locale.Category.FORMAT, Locale.of("ar", "EG"));
+            kept = save(60);
+        } finally {
+            Locale.setDefault(Locale.Category.FORMAT, usual);
+        }
+
+        assertTrue(disk.list().contains("000000000001.a"));
+        assertEquals(kept, parcelsIn(open(disk)));
+    }
+
+    @Test
+    void segmentsThatAnEarlierBuildNamedInArabicDigitsAreFound() {
+        List<Parcel> kept = save(60);
+        disk.rename("000000000001.a", "\u0660".repeat(11) + "\u0661.a");
+        disk.rename("000000000001.b", "\u0660".repeat(11) + "\u0661.b");
+
+        assertEquals(kept, parcelsIn(open(disk)));
     }
 
     static List<Parcel> parcelsIn(Outbox outbox) {
