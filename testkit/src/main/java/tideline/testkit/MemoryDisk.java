@@ -1,5 +1,6 @@
 package tideline.testkit;
 
+import java.util.function.Predicate;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -27,6 +28,7 @@ public final class MemoryDisk implements Disk {
     private long changesUntilPowerCut = Long.MAX_VALUE;
     private boolean nextSyncFails;
     private @Nullable String failingName;
+    private @Nullable Predicate<String> lacksRoom;
     private long bytesRead;
     private boolean cutsNeedRoom;
     private @Nullable String unreachableName;
@@ -79,6 +81,11 @@ public final class MemoryDisk implements Disk {
     /** As on a file system that copies on writing, where a full disk cannot even shorten a file. */
     public synchronized void makeCutsNeedRoom() {
         cutsNeedRoom = true;
+    }
+
+    /** As on a file system that copies on writing, a write then finds no room wherever this is true of its file's name. */
+    public synchronized void lackRoomFor(Predicate<String> isRefused) {
+        lacksRoom = isRefused;
     }
 
     /** Until this is called with null, such files can be neither opened nor deleted, as if no descriptor were free. */
@@ -235,12 +242,12 @@ public final class MemoryDisk implements Disk {
         public void write(long offset, byte[] bytes) {
             synchronized (MemoryDisk.this) {
                 drawPower();
-                if (failingName instanceof String part
-                        && visible.entrySet().stream()
-                                .anyMatch(file -> file.getValue().equals(inode)
-                                        && file.getKey().contains(part))) {
+                if (failingName instanceof String part && hasName(name -> name.contains(part))) {
                     failingName = null;
                     throw new UncheckedIOException(new IOException("Input/output error"));
+                }
+                if (lacksRoom instanceof Predicate<String> isRefused && hasName(isRefused)) {
+                    throw new DiskFullException("the simulated disk is too full to overwrite");
                 }
                 long room = size() - offset + Math.min(usableBytes(), Integer.MAX_VALUE);
                 inode.write((int) offset, Arrays.copyOf(bytes, Math.clamp(room, 0, bytes.length)));
@@ -276,5 +283,9 @@ public final class MemoryDisk implements Disk {
 
         @Override
         public void close() {}
+
+        private boolean hasName(Predicate<String> matches) {
+            return visible.entrySet().stream().anyMatch(file -> file.getValue().equals(inode) && matches.test(file.getKey()));
+        }
     }
 }

@@ -76,7 +76,12 @@ public interface Disk {
      * copies on write allows that, and none does while a snapshot shares them.
      */
     default void reserve(String name, int sizeBytes) {
-        replace(name, new byte[sizeBytes]);
+        reserve(name, new byte[sizeBytes]);
+    }
+
+    /** Likewise, with these contents. */
+    default void reserve(String name, byte[] contents) {
+        replace(name, contents);
     }
 
     interface File extends AutoCloseable {

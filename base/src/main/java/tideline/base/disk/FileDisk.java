@@ -102,11 +102,11 @@ public final class FileDisk implements Disk {
     }
 
     @Override
-    public void reserve(String name, int sizeBytes) {
+    public void reserve(String name, byte[] contents) {
         delete(name + DRAFT);
         open(name + DRAFT).close();
         CopyOnWrite.turnOff(folder.resolve(name + DRAFT));
-        replace(name, new byte[sizeBytes]);
+        replace(name, contents);
     }
 
     private void createDurably(Path path) {

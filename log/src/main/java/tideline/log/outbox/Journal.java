@@ -93,7 +93,11 @@ final class Journal implements AutoCloseable {
         return () -> {
             Invariant.require(
                     at == segments.end(), "the outbox has moved from %x to %x during a change", at, segments.end());
-            guarded(() -> file.append(payload));
+            if (!guarded(() -> file.append(payload))) {
+                // Resuming the segment mends it, so nothing more is added until both copies are whole.
+                suspect(Position.segment(at));
+                close();
+            }
             // At one instant, or a reader could pass the new end and miss a parcel before it.
             synchronized (segments) {
                 builder.added()

@@ -180,7 +180,7 @@ final class MirroredFile implements AutoCloseable {
             byte[] bytes = frame.toBytes(number);
             System.arraycopy(bytes, 0, image, (int) frame.offset, bytes.length);
         }
-        contents.damaged.forEach(copy -> disk.replace(copy.of(nameOf(number)), image));
+        contents.damaged.forEach(copy -> disk.reserve(copy.of(nameOf(number)), image));
     }
 
     long end() {
@@ -209,17 +209,28 @@ final class MirroredFile implements AutoCloseable {
         paddedEnd = grownEnd;
     }
 
-    /** Durable in both copies on return. If it throws, a restart may still find the frame, unless another replaces it. */
-    Frame append(byte[] payload) {
+    /**
+     * The frame is durable on return. After a failure other than a full disk, a restart may or may not find it.
+     *
+     * @return false if only one copy has it, because the disk had no room to finish it or to erase it
+     * @throws DiskFullException if no restart will find the frame
+     */
+    boolean append(byte[] payload) {
         var frame = new Frame(end, payload);
         byte[] bytes = frame.toBytes(salt);
-        for (Disk.File copy : copies) {
-            copy.write(end, bytes);
-            copy.sync();
+        boolean isMirrored = true;
+        try {
+            copies.forEach(copy -> writeAtEnd(copy, bytes));
+        } catch (DiskFullException full) {
+            // A power cut must not find unsynced changes in both copies.
+            copies.forEach(Disk.File::sync);
+            if (copies.stream().allMatch(copy -> erase(copy, bytes))) {
+                throw full;
+            }
+            isMirrored = false;
         }
-        end = frame.end();
-        paddedEnd = Math.max(paddedEnd, end);
-        return frame;
+        moveTo(frame.end());
+        return isMirrored;
     }
 
     @Override
@@ -240,9 +251,40 @@ final class MirroredFile implements AutoCloseable {
         }
     }
 
+    private void writeAtEnd(Disk.File copy, byte[] bytes) {
+        copy.write(end, bytes);
+        copy.sync();
+    }
+
+    /** Returns whether the copy durably lacks the frame. If not, it durably has it. */
+    private boolean erase(Disk.File copy, byte[] frame) {
+        if (!hasAtEnd(copy, frame)) {
+            return true;
+        }
+        try {
+            copy.write(end, new byte[LogFrame.HEADER_BYTES]);
+        } catch (DiskFullException _) {
+            // Some of the zeros may have been written all the same.
+        }
+        copy.sync();
+        return !hasAtEnd(copy, frame);
+    }
+
+    private boolean hasAtEnd(Disk.File copy, byte[] frame) {
+        return Arrays.equals(frame, copy.read(end, frame.length));
+    }
+
+    private void moveTo(long newEnd) {
+        end = newEnd;
+        paddedEnd = Math.max(paddedEnd, end);
+    }
+
     private MirroredFile startingWith(byte[] payload) {
         try {
-            append(payload);
+            // This may be an old frame that is written again, so it must never be erased.
+            var frame = new Frame(end, payload);
+            copies.forEach(copy -> writeAtEnd(copy, frame.toBytes(salt)));
+            moveTo(frame.end());
             return this;
         } catch (RuntimeException failure) {
             close();

@@ -28,7 +28,7 @@ import tideline.record.block.Blocks;
  * Root}. The log and the store can be rebuilt from these and a peer.
  *
  * <p>It has no threads and no clock. One thread at a time may call the methods that change parcels or the shown map, and
- * any thread the rest. A change is durable in both copies on return. A {@link DiskFullException} means that it must be
+ * any thread the rest. A change is durable on return, in both copies unless the disk filled between them. A {@link DiskFullException} means that it must be
  * tried again. After any other failure of the disk, the outbox takes no more parcels until it is reopened.
  */
 public final class Outbox implements AutoCloseable {
@@ -45,7 +45,7 @@ public final class Outbox implements AutoCloseable {
 
     /** A change for which room has been reserved. No other change may come between. */
     public interface Prepared {
-        /** @throws DiskFullException only on a file system that needs room to overwrite */
+        /** @throws DiskFullException with nothing saved, only on a file system that needs room to overwrite */
         void save();
     }
 

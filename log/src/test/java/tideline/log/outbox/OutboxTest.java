@@ -245,6 +245,35 @@ class OutboxTest {
         assertEquals(kept, parcelsIn(open(disk)));
     }
 
+    @Test
+    void aParcelThatIsRefusedBetweenItsTwoCopiesNeverComesBack() {
+        List<Parcel> kept = save(2);
+        Outbox.Prepared prepared = outbox.prepare(List.of(fleet.next(1)), ClockMap.EMPTY, 0);
+        disk.lackRoomFor(name -> name.endsWith(".b"));
+
+        assertThrows(DiskFullException.class, prepared::save);
+
+        assertEquals(kept, parcelsIn(open(disk)));
+    }
+
+    @Test
+    void aParcelThatCanBeNeitherFinishedNorErasedIsSavedAndItsOtherCopyIsMended() {
+        List<Parcel> kept = save(2);
+        kept.add(fleet.next(1));
+        Outbox.Prepared prepared = outbox.prepare(List.of(kept.getLast()), ClockMap.EMPTY, 0);
+        int[] writes = {0};
+        disk.lackRoomFor(_ -> ++writes[0] > 1);
+
+        prepared.save();
+
+        assertEquals(kept, parcelsIn(open(disk)));
+        assertThrows(DiskFullException.class, () -> outbox.keep(List.of(fleet.next(1))));
+        disk.lackRoomFor(_ -> false);
+        outbox.mend();
+        disk.delete("000000000001.a");
+        assertEquals(kept, parcelsIn(open(disk)));
+    }
+
     static List<Parcel> parcelsIn(Outbox outbox) {
         List<Parcel> parcels = new ArrayList<>();
         outbox.forEach(entry -> parcels.add(entry.parcel()));
