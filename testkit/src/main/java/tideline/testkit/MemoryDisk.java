@@ -1,6 +1,5 @@
 package tideline.testkit;
 
-import java.util.function.Predicate;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -12,6 +11,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import tideline.base.disk.Disk;
@@ -285,7 +285,8 @@ public final class MemoryDisk implements Disk {
         public void close() {}
 
         private boolean hasName(Predicate<String> matches) {
-            return visible.entrySet().stream().anyMatch(file -> file.getValue().equals(inode) && matches.test(file.getKey()));
+            return visible.entrySet().stream()
+                    .anyMatch(file -> file.getValue().equals(inode) && matches.test(file.getKey()));
         }
     }
 }

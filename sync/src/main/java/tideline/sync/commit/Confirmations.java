@@ -115,6 +115,9 @@ public final class Confirmations {
 
     /** On a depot: another has logged these writes. */
     public void noteLoggedByPeerDepot(CausalContext held) {
+        if (!unsettled.unproven().isEmpty()) {
+            settle(env.causalContext(unsettled.unproven().meet(held)));
+        }
         if (!unsettled.isEmpty()) {
             settle(env.causalContext(
                     unsettled.all().within(env.logged()).within(held).lastTags()));

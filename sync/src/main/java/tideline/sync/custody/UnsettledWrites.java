@@ -15,7 +15,8 @@ import tideline.sync.wire.ParcelMessage.Unsettled;
 
 /**
  * The writes in the outbox that are not known to be <em>settled</em>, which a write is once two depots have logged it.
- * No replica logs an unsettled write without keeping its parcel, so every other write in the log is settled.
+ * No replica logs an unsettled write without keeping its parcel, so every other write in the log is settled, unless it
+ * is among the {@link UnprovenWrites}.
  *
  * <p>Nothing of this is saved. After a restart all that the outbox still has is unsettled, until a peer says otherwise.
  * Thread-safe: the outbox adds to it on the commit lane, before the log shows those writes to any stream.
@@ -28,6 +29,7 @@ public final class UnsettledWrites {
 
     private final Environment env;
     private final BooleanSupplier mayLackParcels;
+    private final UnprovenWrites unproven;
 
     /** Has no write that {@link #settled} covers. */
     private TickSet ticks = new TickSet();
@@ -47,6 +49,7 @@ public final class UnsettledWrites {
     public UnsettledWrites(Environment env, BooleanSupplier mayLackParcels) {
         this.mayLackParcels = mayLackParcels;
         this.env = env;
+        unproven = new UnprovenWrites(env);
         env.outbox().listen(entry -> add(entry.parcel()));
     }
 
@@ -95,12 +98,24 @@ public final class UnsettledWrites {
         return first == 0 ? loggedTick : first - 1;
     }
 
+    /** As {@link #settledTick}, for telling a peer, which then lets its own parcels go. */
+    public synchronized long provenTick(long clock, long loggedTick) {
+        return unproven.hasAnyOf(clock) ? 0 : settledTick(clock, loggedTick);
+    }
+
+    /** The heads of the {@link UnprovenWrites}. */
+    public synchronized ClockMap unproven() {
+        return unproven.heads();
+    }
+
     /** Which writes of some logged blocks their receiver must keep as a parcel. */
     public synchronized Unsettled among(List<Block> logged) {
         if (isOnlyDepot || logged.isEmpty()) {
             return Unsettled.NONE;
         }
-        if (mayLackParcels.getAsBoolean() || logged.stream().allMatch(block -> ticks.covers(block.ranges()))) {
+        if (mayLackParcels.getAsBoolean()
+                || logged.stream().anyMatch(block -> unproven.hasAnyOf(block.ranges()))
+                || logged.stream().allMatch(block -> ticks.covers(block.ranges()))) {
             return Unsettled.ALL;
         }
         var found = new TickSet();
@@ -121,6 +136,7 @@ public final class UnsettledWrites {
 
     /** Two depots have logged all of these writes. On the loop. */
     public synchronized void settle(CausalContext known) {
+        unproven.settle(known);
         TickSet newlySettled = ticks.within(known);
         if (!newlySettled.isEmpty()) {
             settled = settled.union(newlySettled.lastTags());

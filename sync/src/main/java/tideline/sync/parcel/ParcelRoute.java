@@ -28,7 +28,8 @@ record ParcelRoute(Environment env, Session session, Confirmations confirmations
         boolean hasRoute = env.isDepot()
                 ? session.isDepot() ? session.isStreaming() : session.outbound().offersSnapshot()
                 : session.isStreaming() || session.isDepot() || !session.allowsDeltas();
-        return hasRoute && !confirmations.unsettled().isEmpty();
+        return hasRoute
+                && !(confirmations.unsettled().isEmpty() && unprovenToAskAbout().isEmpty());
     }
 
     TickSet writesToOffer() {
@@ -36,13 +37,27 @@ record ParcelRoute(Environment env, Session session, Confirmations confirmations
         if (!isOpen()) {
             return new TickSet();
         } else if (!env.isDepot()) {
-            return session.isStreaming() ? unsettled.all() : unsettled.overdue();
+            TickSet writes = session.isStreaming() ? unsettled.all() : unsettled.overdue();
+            unprovenToAskAbout()
+                    .headsIn(session.heldByPeer())
+                    .heads()
+                    .forEach(head -> writes.add(head.clock(), head.tick(), head.tick()));
+            return writes;
         } else if (!session.isDepot()) {
             return unsettled.overdue().within(env.logged());
         }
         TickSet writes = unsettled.overdue();
         writes.add(confirmations.parked().writes().within(unsettled.all()));
         return writes;
+    }
+
+    /** A train has no parcels of these. It names those that the peer holds, since only a receipt says what is settled. */
+    private ClockMap unprovenToAskAbout() {
+        return !env.isDepot() && takesPeersWord() ? confirmations.unsettled().unproven() : ClockMap.EMPTY;
+    }
+
+    private boolean takesPeersWord() {
+        return session.isDepot() || (!env.isDepot() && env.settings().peers().isEmpty());
     }
 
     /** Whether this end wants the logged writes of an offer as parcels too, since no stream will bring them soon. */
@@ -62,7 +77,7 @@ record ParcelRoute(Environment env, Session session, Confirmations confirmations
 
     /** A depot takes only another depot's word. */
     void noteSettled(Receipt receipt) {
-        if (session.isDepot() || (!env.isDepot() && env.settings().peers().isEmpty())) {
+        if (takesPeersWord()) {
             confirmations.settle(env.causalContext(receipt.settled()));
         } else if (!env.isDepot()) {
             // A depot may hold other writes under this train's tags, which only their own link can show.

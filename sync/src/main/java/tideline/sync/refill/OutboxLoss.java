@@ -3,6 +3,7 @@ package tideline.sync.refill;
 import tideline.base.disk.Disk;
 import tideline.log.outbox.Outbox;
 import tideline.sync.commit.OutboxRebuild;
+import tideline.sync.custody.UnprovenWrites;
 import tideline.sync.host.DiskRoom;
 import tideline.sync.host.Storage;
 import tideline.sync.metadata.Memo;
@@ -22,6 +23,7 @@ public final class OutboxLoss {
         if (!outbox.isNew() && outbox.losses().isEmpty()) {
             return;
         }
+        UnprovenWrites.noteOutboxLost(storage);
         Disk disk = storage.disk();
         if (!storage.salvage().stream().allMatch(log -> log.isAbandoned() || log.isAccountedFor())
                 && Memo.load(disk) instanceof ReplicaMetadata saved

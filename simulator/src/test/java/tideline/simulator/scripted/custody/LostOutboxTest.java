@@ -1,0 +1,69 @@
+package tideline.simulator.scripted.custody;
+
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.util.List;
+import org.junit.jupiter.api.RepeatedTest;
+import tideline.simulator.scripted.Script;
+import tideline.simulator.world.DiskImage;
+import tideline.simulator.world.Machine;
+
+/** A replica that has lost its outbox must not take a missing parcel for proof that two depots have the write. */
+class LostOutboxTest extends Script {
+    @RepeatedTest(SEEDS)
+    void aCutOffDepotsTrainsKeepItsWritesUntilASecondDepotHasThem() {
+        List<Machine> depots = addDepots(2);
+        Machine writer = fleet.addTrain("train-1", "depot-1");
+        Machine late = fleet.addTrain("train-2", "depot-1");
+        fleet.converge();
+        fleet.network().isolate(depots.getLast());
+        Runnable back = fleet.network().isolate(late);
+        save(writer, 3);
+        runUntilCaughtUp(depots.getFirst());
+
+        loseOutboxAndStartTwice(depots.getFirst());
+        back.run();
+        runUntilCaughtUp(late);
+        fleet.runFor(ofSeconds(20));
+
+        assertKeptUntilSettled(writer, late);
+    }
+
+    @RepeatedTest(SEEDS)
+    void aTrainsNeighbourKeepsWhatOnlyOneDepotHas() {
+        List<Machine> depots = addDepots(2);
+        fleet.neighbours(List.of("train-1", "train-2"));
+        Machine train = fleet.addTrain("train-1", "depot-1");
+        Machine neighbour = fleet.addTrain("train-2", "depot-1");
+        fleet.converge();
+        fleet.network().isolate(depots.getLast());
+        save(depots.getFirst(), 3);
+        runUntilCaughtUp(train);
+        runUntilCaughtUp(neighbour);
+        fleet.cutOffFromDepots(List.of(train, neighbour));
+
+        loseOutboxAndStartTwice(train);
+        fleet.runFor(ofSeconds(30));
+
+        assertKeptUntilSettled(neighbour);
+    }
+
+    private void loseOutboxAndStartTwice(Machine machine) {
+        machine.kill();
+        machine.disk().list().stream()
+                .filter(name -> name.startsWith(DiskImage.OUTBOX))
+                .forEach(machine.disk()::delete);
+        machine.start();
+        fleet.runFor(ofSeconds(2));
+        machine.restartWith(machine.settings());
+    }
+
+    private void assertKeptUntilSettled(Machine... keepers) {
+        for (Machine keeper : keepers) {
+            assertEquals(3, keeper.status().outbox().unsettledWrites(), keeper.toString());
+        }
+        finish();
+        fleet.machines().forEach(this::runUntilOutboxIsEmpty);
+    }
+}
