@@ -168,7 +168,7 @@ public final class Replica {
 
         committer = new GroupCommitter(env, outboxWriter, applier, confirmations, lost);
         outboxUpkeep = new OutboxUpkeep(env, outboxWriter);
-        outboxRelease = new OutboxRelease(env, confirmations.unsettled(), confirmations.parked());
+        outboxRelease = new OutboxRelease(env, confirmations.unsettled(), confirmations.parked(), confirmations.room());
         admission = new Admission(env, committer, confirmations);
         visible = new VisibleMap(env, confirmations);
         readable = new TrackedMap(storage.lineage(), visible::map);
@@ -355,7 +355,10 @@ public final class Replica {
 
     /** All that keeps it from being current. From any thread. */
     public List<Wait> waitingFor() {
-        return stateTracker.waitingFor();
+        List<Wait> waits = stateTracker.waitingFor();
+        return confirmations.room().holdsStreamsBack()
+                ? Stream.concat(waits.stream(), Stream.of(Wait.forSettling())).toList()
+                : waits;
     }
 
     /** The writes that are both readable and logged. From any thread. */
@@ -385,7 +388,7 @@ public final class Replica {
                 env.settings().role(),
                 state(),
                 stateTracker.currentAsOfMillis(),
-                stateTracker.waitingFor(),
+                waitingFor(),
                 links.isDepotCutOff(),
                 links.source(),
                 maps().newest().size(),
@@ -475,7 +478,7 @@ public final class Replica {
 
     private SessionFactory sessionFactory(CatchUpMethodPolicy methodPolicy) {
         var senders = new SenderFactory(env, scheduler, leases, logMaintenance, broadcast, snapshots, confirmations);
-        var unlogged = new UnloggedBytes(env);
+        var unlogged = new UnloggedBytes(env, confirmations.room()::holdsStreamsBack);
         var methodRule =
                 new CatchUpMethodRule(scheduler, snapshots, env.tuning().longestDeltaMillis());
         return new SessionFactory(
@@ -531,7 +534,7 @@ public final class Replica {
             confirmations.unsettled().tick(isOnlyDepot());
             boolean needsRoom = committer.isDiskFull() || applier.foundDiskFull() || outboxUpkeep.lacksRoom();
             Forks forks = confirmations.forks();
-            outboxRelease.tick(needsRoom || forks.wantsNewStore(), forks.needsOwnParcels() && !needsRoom);
+            outboxRelease.tick(needsRoom, forks.wantsNewStore(), forks.needsOwnParcels() && !needsRoom);
             if (lost.areAllBack() && !confirmations.areInDoubt()) {
                 forks.seekShadowed();
             }
@@ -607,7 +610,9 @@ public final class Replica {
 
         @Override
         public boolean isDiskFull() {
-            return committer.isDiskFull() || applier.foundDiskFull();
+            return committer.isDiskFull()
+                    || applier.foundDiskFull()
+                    || confirmations.room().holdsStreamsBack();
         }
 
         @Override

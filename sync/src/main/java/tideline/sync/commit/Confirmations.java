@@ -11,6 +11,7 @@ import tideline.clock.ClockMap;
 import tideline.clock.Tag;
 import tideline.clock.TickSet;
 import tideline.record.block.Block;
+import tideline.sync.custody.OutboxRoom;
 import tideline.sync.custody.ParkedParcels;
 import tideline.sync.custody.UnsettledWrites;
 import tideline.sync.host.Environment;
@@ -43,6 +44,7 @@ public final class Confirmations {
 
     private final UnsettledWrites unsettled;
     private final ParkedParcels parked;
+    private final OutboxRoom room;
     private final LostWrites lost;
 
     /** With any that damage has taken from the log. */
@@ -87,6 +89,7 @@ public final class Confirmations {
         confirmedAtStart = confirmed;
         unsettled = new UnsettledWrites(env, outbox::mayBeBehind);
         parked = new ParkedParcels(env);
+        room = new OutboxRoom(env, unsettled, parked);
         this.written = ownPartOf(env.newest());
         this.confirmed = confirmed.meet(env.causalContext(written));
         this.unattributed = ClockMap.EMPTY;
@@ -100,6 +103,10 @@ public final class Confirmations {
 
     public UnsettledWrites unsettled() {
         return unsettled;
+    }
+
+    public OutboxRoom room() {
+        return room;
     }
 
     public ParkedParcels parked() {

@@ -44,6 +44,9 @@ public final class GroupCommitter {
 
     private record NoRoom(long roomBytes) implements Attempt {}
 
+    /** These streams must wait, and nothing was tried. */
+    private record ShareSpent(List<RemoteBatch.Origin> origins) implements Attempt {}
+
     /** Its clock has been left since, or a condition has changed. */
     private record StaleDraft() implements Attempt {}
 
@@ -62,6 +65,7 @@ public final class GroupCommitter {
     private final SpareClocks spareClocks;
     private final OutboxWriter outbox;
     private final LostWrites lost;
+    private final ShareWait shareWait;
     private final Deque<ClientRequest> requests = new ArrayDeque<>();
     private final Deque<RemoteBatch> deliveries = new ArrayDeque<>();
     private final Deque<BlindDelivery> blindDeliveries = new ArrayDeque<>();
@@ -91,6 +95,7 @@ public final class GroupCommitter {
         this.heavy = new HeavyRequests(env);
         this.spareClocks = new SpareClocks(env);
         this.applier = applier;
+        this.shareWait = new ShareWait(env, confirmations.room(), deliveries, this::commitNext);
         this.gatherUntilMillis = env.nowMillis();
         this.confirmations = confirmations;
     }
@@ -109,7 +114,7 @@ public final class GroupCommitter {
     }
 
     public void deliver(RemoteBatch batch) {
-        deliveries.add(batch);
+        shareWait.queueFor(batch).add(batch);
         commitNext();
     }
 
@@ -210,6 +215,10 @@ public final class GroupCommitter {
             switch (attempt) {
                 case Committed(var commit) -> announce(group, slice, commit);
                 case NoRoom(long roomBytes) -> refuse(group, slice, roomBytes);
+                case ShareSpent(var origins) -> {
+                    putBack(group, slice);
+                    shareWait.setAside(origins);
+                }
                 case Faulted(TooHeavyException found) -> putBack(heavy.takeHeaviest(group, found), slice);
                 case Faulted(HiddenValueException _) -> {
                     spareClocks.open();
@@ -249,7 +258,7 @@ public final class GroupCommitter {
                 case Faulted(var cause) when group.size() == 1 -> isolate(group, List.of(), cause);
                 case Faulted _ -> group.reversed().forEach(request -> heavy.retry(List.of(request)));
                 case StaleDraft _, UnshownDraft _ -> heavy.retry(group);
-                case AllCopied _ -> throw new IllegalStateException("nothing was being copied");
+                case AllCopied _, ShareSpent _ -> throw new IllegalStateException("it was a draft");
             }
             env.changed();
             commitNext();
@@ -370,7 +379,7 @@ public final class GroupCommitter {
                 }
                 case NoRoom(long roomBytes) -> refuse(group, List.of(), roomBytes);
                 case Faulted(var cause) -> isolate(group, List.of(), cause);
-                case StaleDraft _, UnshownDraft _, AllCopied _ ->
+                case StaleDraft _, UnshownDraft _, AllCopied _, ShareSpent _ ->
                     throw new IllegalStateException("it was a blind commit");
             }
             env.changed();
@@ -448,6 +457,10 @@ public final class GroupCommitter {
     }
 
     private Attempt tryCommit(List<ClientRequest> group, List<RemoteBatch> slice, LogWriter.Moment now) {
+        List<RemoteBatch.Origin> waiting = shareWait.mustWaitAmong(slice);
+        if (!waiting.isEmpty()) {
+            return new ShareSpent(waiting);
+        }
         LogWriter.Commit commit;
         try {
             commit = logWriter.commit(group, slice, now);

@@ -26,7 +26,6 @@ import tideline.store.api.Draft;
 import tideline.store.api.StoreDamagedException;
 import tideline.store.api.StoreFailedException;
 import tideline.store.api.View;
-import tideline.sync.custody.OutboxRoom;
 import tideline.sync.host.Environment;
 import tideline.sync.model.RunningClock;
 import tideline.sync.model.WriteOutcome;
@@ -327,7 +326,6 @@ final class LogWriter {
         parcels.addAll(streamed);
         running.useThrough(lastTick + localWrites);
         try {
-            OutboxRoom.FOR_STREAMS.require(streamed, env);
             appendAfterAllThatIsShown(blocks, parcels);
         } catch (DiskFullException e) {
             running.useThrough(lastTick);

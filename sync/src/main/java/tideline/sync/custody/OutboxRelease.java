@@ -9,6 +9,8 @@ import tideline.sync.host.Lane;
 /**
  * Drops a parcel from the outbox once it is settled, logged here, and flushed to the store. A busy store flushes often by
  * itself. A quiet one is made to, once parcels that wait only for that are large or old. On the loop.
+ *
+ * <p>A flush needs room, so a replica that is short of room does not wait for one. Its log keeps the writes until the flush.
  */
 public final class OutboxRelease {
     private static final int MOST_LOG_SEGMENTS = 4;
@@ -19,24 +21,26 @@ public final class OutboxRelease {
     private final Environment env;
     private final UnsettledWrites unsettled;
     private final ParkedParcels parked;
+    private final OutboxRoom room;
     private boolean isWorking;
     private long unflushedSinceMillis = NOT_WAITING;
 
-    public OutboxRelease(Environment env, UnsettledWrites unsettled, ParkedParcels parked) {
+    public OutboxRelease(Environment env, UnsettledWrites unsettled, ParkedParcels parked, OutboxRoom room) {
+        this.room = room;
         this.env = env;
         this.unsettled = unsettled;
         this.parked = parked;
     }
 
     /** @param isUrgent whether a flush is worth it for any parcel */
-    public void tick(boolean isUrgent, boolean keepsOwn) {
+    public void tick(boolean isDiskFull, boolean isUrgent, boolean keepsOwn) {
         if (isWorking || (env.outbox().sizeBytes() == 0 && !parked.needsReview())) {
             return;
         }
         isWorking = true;
         // Beside a damaged store, a parcel may be the last readable copy of its writes.
         boolean mayRelease = env.storeHealth().damage() == null;
-        env.loop().offload(Lane.COMMIT, () -> release(mayRelease, keepsOwn), awaitsFlush -> {
+        env.loop().offload(Lane.COMMIT, () -> release(mayRelease, isDiskFull, keepsOwn), awaitsFlush -> {
             unflushedSinceMillis = awaitsFlush ? Math.min(unflushedSinceMillis, env.nowMillis()) : NOT_WAITING;
             isWorking = awaitsFlush && env.nowMillis() - unflushedSinceMillis >= patienceMillis(isUrgent);
             if (isWorking) {
@@ -47,7 +51,7 @@ public final class OutboxRelease {
     }
 
     /** Returns whether a flush would let more go, and none has since the last call. */
-    private boolean release(boolean mayRelease, boolean keepsOwn) {
+    private boolean release(boolean mayRelease, boolean isDiskFull, boolean keepsOwn) {
         parked.review();
         if (!mayRelease) {
             return false;
@@ -57,6 +61,11 @@ public final class OutboxRelease {
         ClockMap newest = env.newest();
         CausalContext logged =
                 env.causalContext(keepsOwn ? newest.notPlainlyIn(newest.writtenBy(env.name(), env.lineage())) : newest);
+        if (isDiskFull || room.isShort()) {
+            ClockMap settled = unsettled.settledPartOf(newest.meet(logged));
+            DiskRoom.suffices(() -> env.outbox().release(settled));
+            return false;
+        }
         ClockMap flushed = unsettled.settledPartOf(env.store().flushed().meet(logged));
         DiskRoom.suffices(() -> env.outbox().release(flushed));
         return env.outbox().sizeBytes() == bytesBefore

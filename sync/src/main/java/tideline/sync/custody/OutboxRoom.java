@@ -1,41 +1,89 @@
 package tideline.sync.custody;
 
 import java.util.List;
-import tideline.base.disk.DiskFullException;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tideline.clock.ClockMap;
 import tideline.log.outbox.Parcel;
 import tideline.record.block.Blocks;
 import tideline.sync.host.Environment;
 
 /**
- * How much of the disk other replicas' parcels may take, so that they never cost a client its write. Beyond that the
- * replica falls behind. Each limit says how many times the outbox's two copies must fit in the room that is left.
+ * How much of the disk other replicas' parcels may take, so that they never cost a client its write. Beyond that the replica
+ * falls behind, which is a wait and not a full disk. A share applies only while waiting can help, so it never refuses the
+ * work that would free room. The methods that measure the disk are for the commit lane.
  */
-public enum OutboxRoom {
-    /** Half of the free disk. */
-    FOR_STREAMS(1),
-    /** Less, since parcels whose needs never come must not keep out the writes that can be logged. */
-    FOR_PARKING(2);
-
+public final class OutboxRoom {
     private static final int COPIES = 2;
 
-    private final int times;
+    // Each share says how many times the parcels' two copies must fit in the room that is left.
 
-    OutboxRoom(int times) {
-        this.times = times;
+    /** Half of the free disk. */
+    private static final int FOR_STREAMS = 1;
+
+    /** Less, since parcels whose needs never come must not keep out the writes that can be logged. */
+    private static final int FOR_PARKING = 2;
+
+    /** Much less, since the other depot's snapshot can bring the same writes, and needs the room. */
+    private static final int FOR_PEER_DEPOTS = 8;
+
+    /** Several times as long as a stream waits between tries. */
+    private static final long HELD_BACK_MILLIS = 2_000;
+
+    private final Environment env;
+    private final UnsettledWrites unsettled;
+    private final ParkedParcels parked;
+
+    /** The log's map when a share was first found spent. Clients' later writes must not prolong the wait. */
+    private @Nullable ClockMap awaited;
+
+    private volatile long heldBackUntilMillis = Long.MIN_VALUE;
+
+    public OutboxRoom(Environment env, UnsettledWrites unsettled, ParkedParcels parked) {
+        this.env = env;
+        this.unsettled = unsettled;
+        this.parked = parked;
     }
 
-    /**
-     * Blocks.
-     *
-     * @throws DiskFullException unless these parcels fit
-     */
-    public void require(List<Parcel> parcels, Environment env) {
-        long bytes = env.outbox().sizeBytes()
-                + parcels.stream()
-                        .mapToLong(parcel -> Blocks.sizeBytes(parcel.blocks()))
-                        .sum();
-        if (!parcels.isEmpty() && env.storage().disk().usableBytes() < bytes * COPIES * times) {
-            throw new DiskFullException("unsettled writes have taken their share of the disk");
+    /** Whether to try to log unsettled writes of this size. If they cannot fit at all, the try finds the disk full. */
+    public boolean mayLog(long bytes) {
+        return fits(env.outbox().sizeBytes() + bytes, FOR_STREAMS) || !fits(bytes, 1) || isWaitOver();
+    }
+
+    /** @param isFromPeerDepot whether both ends are depots, so that a parcel is settled as soon as it is admitted */
+    public boolean mayPark(List<Parcel> parcels, boolean isFromPeerDepot) {
+        if (isFromPeerDepot) {
+            return fits(parked.sizeBytes(), FOR_PEER_DEPOTS);
         }
+        long bytes = parcels.stream()
+                .mapToLong(parcel -> Blocks.sizeBytes(parcel.blocks()))
+                .sum();
+        return fits(env.outbox().sizeBytes() + bytes, FOR_PARKING) || (parked.isEmpty() && isWaitOver());
+    }
+
+    /** A stream has just been told to wait. */
+    public void noteHeldBack() {
+        heldBackUntilMillis = env.nowMillis() + HELD_BACK_MILLIS;
+    }
+
+    /** From any thread. */
+    public boolean holdsStreamsBack() {
+        return env.nowMillis() < heldBackUntilMillis;
+    }
+
+    /** Whether the outbox is large enough to keep parcels out. */
+    boolean isShort() {
+        return !fits(env.outbox().sizeBytes(), FOR_PARKING);
+    }
+
+    private boolean fits(long bytes, int times) {
+        return env.storage().disk().usableBytes() >= bytes * COPIES * times;
+    }
+
+    /** Lets one more save through each time that all the writes before it have been settled. */
+    private boolean isWaitOver() {
+        ClockMap logged = Objects.requireNonNullElse(awaited, env.newest());
+        awaited = unsettled.areAllSettled(logged) ? null : logged;
+        return awaited == null;
     }
 }

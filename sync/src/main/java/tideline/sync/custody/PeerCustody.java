@@ -38,7 +38,7 @@ public final class PeerCustody {
 
     /** Goes before a message of writes. A depot settles another depot's by logging them, and so need not be told. */
     public void warnOf(Unsettled writes) {
-        if (hasOutbox && !writes.isNone() && !(env.isDepot() && peer.role() == Role.DEPOT)) {
+        if (hasOutbox && !writes.isNone() && !isBetweenDepots()) {
             peer.send(writes);
         }
     }
@@ -56,7 +56,13 @@ public final class PeerCustody {
     /** Whether the peer could install a snapshot of this map, and hold no unsettled write without its parcel. */
     public boolean keepsParcelsOf(ClockMap map) {
         return !hasOutbox
+                || isBetweenDepots()
                 || unsettled.areAllSettled(map)
                 || unsettled.all().within(env.causalContext(map)).minus(kept).isEmpty();
+    }
+
+    /** Whatever one depot takes from the other's log or store is settled by that. */
+    private boolean isBetweenDepots() {
+        return env.isDepot() && peer.role() == Role.DEPOT;
     }
 }

@@ -49,6 +49,14 @@ public record Wait(Reason reason, @Nullable String peer, String message) {
         return new Wait(Reason.LOST_WRITES, null, "it is applying the writes that it took while it was being refilled");
     }
 
+    public static Wait forSettling() {
+        return new Wait(
+                Reason.DEPOT,
+                null,
+                "writes that two depots do not have yet fill their share of its disk, so it takes no more of them from peers."
+                        + " Bring a second depot within reach, or make room");
+    }
+
     public static Wait forAnyDepot() {
         return new Wait(Reason.DEPOT, null, "no depot is answering");
     }

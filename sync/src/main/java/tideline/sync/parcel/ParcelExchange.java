@@ -25,7 +25,7 @@ public final class ParcelExchange implements LinkFeature {
 
     public static LinkFeatureFactory factory(
             Environment env, Confirmations confirmations, Admission admission, UnloggedBytes unlogged) {
-        var parking = new Parking(env, confirmations.parked());
+        var parking = new Parking(env, confirmations.parked(), confirmations.room());
         return session -> new ParcelExchange(
                 session,
                 new ParcelSender(env, session, confirmations),

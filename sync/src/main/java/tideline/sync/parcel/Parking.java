@@ -18,25 +18,27 @@ import tideline.sync.host.Lane;
  * that a client's commit never waits long for the lane. It waits for nothing else, not even a snapshot's install. On the loop.
  */
 final class Parking {
-    private record Arrival(List<Parcel> parcels, Consumer<Boolean> then) {}
+    private record Arrival(List<Parcel> parcels, boolean isFromPeerDepot, Consumer<Boolean> then) {}
 
     private final Environment env;
     private final ParkedParcels parked;
+    private final OutboxRoom room;
     private final Deque<Arrival> waiting = new ArrayDeque<>();
     private boolean isSaving;
 
-    Parking(Environment env, ParkedParcels parked) {
+    Parking(Environment env, ParkedParcels parked, OutboxRoom room) {
+        this.room = room;
         this.env = env;
         this.parked = parked;
     }
 
     /** @param then is told whether there was room */
-    void park(List<Parcel> parcels, Consumer<Boolean> then) {
+    void park(List<Parcel> parcels, boolean isFromPeerDepot, Consumer<Boolean> then) {
         if (parcels.isEmpty()) {
             then.accept(true);
             return;
         }
-        waiting.add(new Arrival(parcels, then));
+        waiting.add(new Arrival(parcels, isFromPeerDepot, then));
         saveNext();
     }
 
@@ -46,7 +48,12 @@ final class Parking {
         }
         List<Arrival> group = new ArrayList<>();
         List<Parcel> parcels = new ArrayList<>();
-        for (long bytes = 0; bytes < env.tuning().readBytes() && !waiting.isEmpty(); ) {
+        // The two kinds have different limits, so they never share a save.
+        boolean isFromPeerDepot = waiting.element().isFromPeerDepot();
+        for (long bytes = 0;
+                bytes < env.tuning().readBytes()
+                        && waiting.peek() instanceof Arrival next
+                        && next.isFromPeerDepot() == isFromPeerDepot; ) {
             group.add(waiting.remove());
             for (Parcel parcel : group.getLast().parcels()) {
                 parcels.add(parcel);
@@ -54,16 +61,20 @@ final class Parking {
             }
         }
         isSaving = true;
-        env.loop().offload(Lane.COMMIT, () -> DiskRoom.suffices(() -> save(parcels)), isSaved -> {
-            isSaving = false;
-            group.forEach(arrival -> arrival.then().accept(isSaved));
-            saveNext();
-            env.changed();
-        });
+        env.loop()
+                .offload(
+                        Lane.COMMIT,
+                        () -> room.mayPark(parcels, isFromPeerDepot) && DiskRoom.suffices(() -> save(parcels)),
+                        isSaved -> {
+                            isSaving = false;
+                            group.forEach(arrival -> arrival.then().accept(isSaved));
+                            saveNext();
+                            env.changed();
+                        });
     }
 
     private void save(List<Parcel> parcels) {
-        OutboxRoom.FOR_PARKING.require(parcels, env);
+
         env.outbox().keep(parcels);
         parked.review();
     }

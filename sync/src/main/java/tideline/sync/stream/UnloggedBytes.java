@@ -4,8 +4,10 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
+import java.util.function.BooleanSupplier;
 import tideline.base.budget.LinkShare;
 import tideline.sync.host.Environment;
+import tideline.sync.model.Role;
 import tideline.sync.wire.Peer;
 
 /**
@@ -34,6 +36,7 @@ public final class UnloggedBytes {
     private static final long UPLOADING_MILLIS = 5_000;
 
     private final Environment env;
+    private final BooleanSupplier awaitsSettling;
     private final long mostBytes;
     private final SequencedSet<Peer> waiting = new LinkedHashSet<>();
     private final SequencedMap<Peer, Long> expectedSinceMillis = new LinkedHashMap<>();
@@ -44,7 +47,9 @@ public final class UnloggedBytes {
     private long heldBytes;
     private long movedMillis;
 
-    public UnloggedBytes(Environment env) {
+    /** @param awaitsSettling whether streams are held back until more writes are settled */
+    public UnloggedBytes(Environment env, BooleanSupplier awaitsSettling) {
+        this.awaitsSettling = awaitsSettling;
         this.env = env;
         mostBytes = Math.min(
                 LinkShare.UNLOGGED.bytesOf(env.host().heapBytes()),
@@ -61,7 +66,9 @@ public final class UnloggedBytes {
         boolean isInTheWay = !waiting.isEmpty()
                 && heldBytes > mostBytes / 2
                 && env.nowMillis() - movedMillis > LONGEST_STANDSTILL_MILLIS;
-        if ((isInTheWay || heldBytes - ownBytes >= mostBytes) && ownBytes + moreBytes > FREE_BYTES) {
+        if ((isInTheWay || heldBytes - ownBytes >= mostBytes)
+                && ownBytes + moreBytes > FREE_BYTES
+                && !goesFirst(peer)) {
             movedMillis = waiting.isEmpty() ? env.nowMillis() : movedMillis;
             waiting.add(peer);
             return false;
@@ -73,7 +80,7 @@ public final class UnloggedBytes {
     /** For an offer of parcels, which is simply declined if there is no room. */
     public boolean takeIfRoom(Peer peer, long bytes) {
         noteHeld(peer, bytes);
-        boolean hasRoom = heldBytes < mostBytes || bytes <= FREE_BYTES;
+        boolean hasRoom = heldBytes < mostBytes || bytes <= FREE_BYTES || goesFirst(peer);
         heldBytes += hasRoom ? bytes : 0;
         return hasRoom;
     }
@@ -97,7 +104,8 @@ public final class UnloggedBytes {
 
     /** Whether a stream from this peer may be asked for. If it was waiting, this is its turn. */
     public boolean mayAsk(Peer peer) {
-        if (!waiting.contains(peer)) {
+        if (!waiting.contains(peer) || goesFirst(peer)) {
+            forget(peer);
             return true;
         }
         while (!expectedSinceMillis.isEmpty()
@@ -126,6 +134,11 @@ public final class UnloggedBytes {
     /** The peer has many writes still to send, however few bytes it has brought so far. */
     public void noteBacklog(Peer peer) {
         uploadedMillis.putLast(peer, env.nowMillis());
+    }
+
+    /** The streams that are held back may fill the room, and only another depot can end their wait. Its window bounds it. */
+    private boolean goesFirst(Peer peer) {
+        return env.isDepot() && peer.role() == Role.DEPOT && awaitsSettling.getAsBoolean();
     }
 
     private void noteHeld(Peer peer, long bytes) {
