@@ -237,9 +237,7 @@ public final class Inbound implements CatchUpPermit.Holder {
             case Queued news -> queued = news.place() == 0 ? null : news;
             case KeyReached reached -> receiver(SnapshotReceiver.class).on(reached);
             case Offer offer ->
-                stageIfAllowed(
-                        offer.firstChunk() == 0 ? offer.map() : staged.map(),
-                        () -> receiver(SnapshotReceiver.class).on(offer));
+                stageIfAllowed(offer.firstChunk() == 0 ? offer.map() : staged.map(), () -> take(offer, marked));
             case Chunk chunk -> receiver(SnapshotReceiver.class).on(chunk);
             case SnapshotSent _ -> receiver(SnapshotReceiver.class).onLastChunk();
             case End _ -> onEnd();
@@ -424,6 +422,14 @@ public final class Inbound implements CatchUpPermit.Holder {
                         .union(ClockMap.of(tail.blocks().stream()
                                 .flatMap(block -> Block.parseFromPeer(block).ranges().lastTags().stream())
                                 .toList()));
+    }
+
+    private void take(Offer offer, Unsettled marked) {
+        receiver(SnapshotReceiver.class).on(offer);
+        // A depot takes a train's snapshot only with the other depots in reach, so it is soon settled.
+        if (marked.isAll() && !env.isDepot()) {
+            confirmations.unsettled().doubt(offer.map());
+        }
     }
 
     private void onEnd() {

@@ -43,6 +43,11 @@ public final class PeerCustody {
         }
     }
 
+    /** Goes before the offer of a snapshot, if that may hold unsettled writes whose parcels this replica has lost. */
+    public void warnOfUnproven() {
+        warnOf(unsettled.unproven().isEmpty() ? Unsettled.NONE : Unsettled.ALL);
+    }
+
     /** Not a copy. */
     public TickSet kept() {
         return kept;

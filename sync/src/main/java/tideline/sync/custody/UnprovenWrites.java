@@ -10,8 +10,10 @@ import tideline.sync.host.Environment;
 import tideline.sync.host.Storage;
 
 /**
- * The writes that this replica held when it found its outbox lost. They may have had parcels, so none of them counts as
- * settled until that is known again. The map is saved in the outbox's root. {@link UnsettledWrites} guards it.
+ * The writes that this replica held when it found its outbox lost, or that it took in a snapshot from such a replica. They may
+ * have had parcels, so none of them counts as settled until that is known again.
+ *
+ * <p>The map is saved in the outbox's root. {@link UnsettledWrites} guards it.
  */
 public final class UnprovenWrites {
     private static final String KEY = "unproven";
@@ -51,10 +53,18 @@ public final class UnprovenWrites {
     void settle(CausalContext known) {
         ClockMap left = heads.where(head -> !known.covers(head));
         if (left.size() < heads.size()) {
-            heads = left;
-            writes = env.causalContext(left);
-            stage(left, env.outbox().root());
+            changeTo(left);
         }
+    }
+
+    void add(ClockMap more) {
+        changeTo(heads.union(more));
+    }
+
+    private void changeTo(ClockMap next) {
+        heads = next;
+        writes = env.causalContext(next);
+        stage(next, env.outbox().root());
     }
 
     private static void stage(ClockMap heads, Root root) {

@@ -108,6 +108,11 @@ public final class UnsettledWrites {
         return unproven.heads();
     }
 
+    /** A snapshot brings these writes, and its source may have lost their parcels. */
+    public synchronized void doubt(ClockMap snapshot) {
+        unproven.add(snapshot);
+    }
+
     /** Which writes of some logged blocks their receiver must keep as a parcel. */
     public synchronized Unsettled among(List<Block> logged) {
         if (isOnlyDepot || logged.isEmpty()) {

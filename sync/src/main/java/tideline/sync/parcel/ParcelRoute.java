@@ -39,6 +39,7 @@ record ParcelRoute(Environment env, Session session, Confirmations confirmations
         } else if (!env.isDepot()) {
             TickSet writes = session.isStreaming() ? unsettled.all() : unsettled.overdue();
             unprovenToAskAbout()
+                    .headsIn(env.logged())
                     .headsIn(session.heldByPeer())
                     .heads()
                     .forEach(head -> writes.add(head.clock(), head.tick(), head.tick()));

@@ -114,6 +114,7 @@ public final class SnapshotSender extends StreamSender<Integer> implements Snaps
         } else {
             env.counters().snapshotsSent++;
             peer.willSendWrites(env.log().extent().end());
+            custody.warnOfUnproven();
             peer.send(new Offer(
                     stream(), chosen.id(), chosen.scope().base(), chosen.scope().map(), 0));
         }

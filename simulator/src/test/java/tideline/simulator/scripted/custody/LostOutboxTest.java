@@ -49,6 +49,34 @@ class LostOutboxTest extends Script {
         assertKeptUntilSettled(neighbour);
     }
 
+    @RepeatedTest(SEEDS)
+    void aTrainThatTookSuchADepotsSnapshotDoesNotMisleadItsNeighbour() {
+        // The snapshot cannot bring the parcels that its source has lost.
+        fleet.loseOutboxesWithLogs();
+        List<Machine> depots = addDepots(2);
+        fleet.neighbours(List.of("train-1", "train-2"));
+        Machine train = fleet.addTrain("train-1", "depot-1");
+        Machine neighbour = fleet.addTrain("train-2", "depot-1");
+        fleet.converge();
+        Runnable back = fleet.network().isolate(train);
+        save(depots.getFirst(), 5);
+        fleet.runFor(BEYOND_RETENTION);
+        fleet.network().isolate(depots.getLast());
+        save(neighbour, 3);
+        runUntilCaughtUp(depots.getFirst());
+        loseOutboxAndStartTwice(depots.getFirst());
+
+        Runnable neighbourIsBack = fleet.network().isolate(neighbour);
+        back.run();
+        runUntilCaughtUp(train);
+        fleet.cutOffFromDepots(List.of(train, neighbour));
+        neighbourIsBack.run();
+        fleet.runFor(ofSeconds(30));
+
+        assertEquals(1, snapshotsInstalled());
+        assertKeptUntilSettled(neighbour);
+    }
+
     private void loseOutboxAndStartTwice(Machine machine) {
         machine.kill();
         machine.disk().list().stream()
