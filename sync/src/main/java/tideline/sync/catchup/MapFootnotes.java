@@ -32,11 +32,13 @@ final class MapFootnotes {
 
     /** Those of the heads that the peer has yet to be asked about. It now will be. */
     List<Tag> toAskAbout(List<Tag> heads) {
-        List<Tag> unexplained = heads.stream()
-                .filter(head -> explainedHeads.headTick(head.clock()) == 0)
-                .toList();
+        List<Tag> unexplained = heads.stream().filter(this::isUnexplained).toList();
         explainedHeads = unexplained.isEmpty() ? explainedHeads : ClockMap.of(heads);
         return unexplained;
+    }
+
+    boolean explainAll(List<Tag> heads) {
+        return heads.stream().noneMatch(this::isUnexplained);
     }
 
     /** The inquiry was given up before its answer came. */
@@ -84,6 +86,10 @@ final class MapFootnotes {
 
     boolean hasDoubts() {
         return !doubtedWriters.isEmpty();
+    }
+
+    private boolean isUnexplained(Tag head) {
+        return explainedHeads.headTick(head.clock()) == 0;
     }
 
     private boolean isMisleading(Tag head) {

@@ -377,6 +377,11 @@ public final class Outbound {
                 peer.send(new AncestryWanted(stream, doubtful));
                 return;
             }
+        } else if (!footnotes.explainAll(doubtfulHeads(request, held, extent.newest()))) {
+            // It was asked only about own clocks, and another writer's writes have been logged since. It will ask
+            // again.
+            end();
+            return;
         }
         phase = new Idle();
         frontier.moveToEndOfLog();
