@@ -1,0 +1,102 @@
+package tideline.simulator.world;
+
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.RepeatedTest;
+import tideline.record.Field;
+import tideline.record.Merge;
+import tideline.record.Op;
+import tideline.simulator.model.Violation;
+import tideline.simulator.scripted.Script;
+import tideline.sync.model.ProtocolVersions;
+
+/**
+ * Under TLS, a depot's write is lost for good. That depot and a carrier have parked a scrapped neighbour's write that followed
+ * the lost one. The neighbour's signature covers what its write needs, so a carrier that frees the write cannot prove it.
+ */
+class OperatorTest extends Script {
+    private Machine depot;
+    private Machine carrier;
+
+    @BeforeEach
+    void parkANeighboursWriteBehindALostOne() {
+        fleet.issueCertificates();
+        depot = fleet.addDepot("depot-1");
+        fleet.neighbours(List.of("train-1", "train-2"));
+        carrier = fleet.addTrain("train-1", "depot-1");
+        Machine writer = fleet.addTrain("train-2", "depot-1");
+        fleet.converge();
+        fleet.runFor(ofSeconds(10));
+        DiskImage old = depot.backUp();
+        save(depot, 1);
+        finish();
+        fleet.runFor(BEYOND_RETENTION);
+        depot.restore(old);
+        save(writer, Op.PUT, Merge.KEEP, "parked", Field.of("limit", "40"));
+        runUntilCaughtUp(carrier);
+        fleet.scrap(writer);
+        carrier.damageLog(log ->
+                log.list().stream().filter(name -> name.matches("[0-9].*")).forEach(log::delete));
+        carrier.loseStore();
+        fleet.endFaults();
+        fleet.runUntil(() -> depot.status().outbox().parkedWrites() == 1);
+        fleet.retire("train-2", depot);
+    }
+
+    @RepeatedTest(SEEDS)
+    void aLossThatItAcceptedAtATrainIsAcceptedAtTheDepotThatThenAsksForThat() {
+        var operator = new Operator(fleet);
+
+        fleet.convergence().require(operator::stepInIfNeeded);
+
+        assertNotNull(read(depot, "parked"));
+    }
+
+    /** This also shows N90, which is open. */
+    @RepeatedTest(SEEDS)
+    void unsignedWritesThatNoCommandOfItsOwnHasFreedGetNoHelp() {
+        var operator = new Operator(fleet);
+        carrier.acceptLoss();
+
+        assertThrows(Violation.class, () -> fleet.convergence().require(operator::stepInIfNeeded));
+
+        assertFalse(operator.hasSteppedIn());
+        assertNull(read(depot, "parked"));
+    }
+
+    @RepeatedTest(SEEDS)
+    void aLinkedThiefIsRevokedBeforeALossIsAccepted() {
+        linkAThief();
+        var operator = new Operator(fleet);
+
+        fleet.convergence().require(operator::stepInIfNeeded);
+
+        assertTrue(fleet.revocations().isRevoked("stolen-1"));
+    }
+
+    /** N91 is open, so this expects the failure. */
+    @RepeatedTest(SEEDS)
+    void acceptingALossWithoutRevokingALinkedThiefStillLetsItsForgeryIn() {
+        linkAThief();
+        fleet.runFor(ofSeconds(20));
+
+        depot.acceptLoss();
+
+        String message = String.valueOf(
+                assertThrows(Violation.class, () -> fleet.runFor(ofSeconds(10))).getMessage());
+        assertTrue(message.contains("nobody made"), message);
+    }
+
+    private void linkAThief() {
+        save(depot, 1);
+        fleet.runUntil(
+                new StolenTrain(fleet, depot, "stolen-1", Forgery.NEW_CLOCK, ProtocolVersions.NEWEST)::hasForged);
+    }
+}
