@@ -22,6 +22,7 @@ public final class OutboxRelease {
     private final UnsettledWrites unsettled;
     private final ParkedParcels parked;
     private final OutboxRoom room;
+    private ClockMap pickedOut = ClockMap.EMPTY;
     private boolean isWorking;
     private long unflushedSinceMillis = NOT_WAITING;
 
@@ -40,7 +41,7 @@ public final class OutboxRelease {
         isWorking = true;
         // Beside a damaged store, a parcel may be the last readable copy of its writes.
         boolean mayRelease = env.storeHealth().damage() == null;
-        env.loop().offload(Lane.COMMIT, () -> release(mayRelease, isDiskFull, keepsOwn), awaitsFlush -> {
+        env.loop().offload(Lane.COMMIT, () -> release(mayRelease, isDiskFull, isUrgent, keepsOwn), awaitsFlush -> {
             unflushedSinceMillis = awaitsFlush ? Math.min(unflushedSinceMillis, env.nowMillis()) : NOT_WAITING;
             isWorking = awaitsFlush && env.nowMillis() - unflushedSinceMillis >= patienceMillis(isUrgent);
             if (isWorking) {
@@ -51,7 +52,7 @@ public final class OutboxRelease {
     }
 
     /** Returns whether a flush would let more go, and none has since the last call. */
-    private boolean release(boolean mayRelease, boolean isDiskFull, boolean keepsOwn) {
+    private boolean release(boolean mayRelease, boolean isDiskFull, boolean isUrgent, boolean keepsOwn) {
         parked.review();
         if (!mayRelease) {
             return false;
@@ -68,8 +69,18 @@ public final class OutboxRelease {
         }
         ClockMap flushed = unsettled.settledPartOf(env.store().flushed().meet(logged));
         DiskRoom.suffices(() -> env.outbox().release(flushed));
+        if (isUrgent && !flushed.equals(pickedOut)) {
+            DiskRoom.suffices(() -> pickOut(flushed));
+        }
         return env.outbox().sizeBytes() == bytesBefore
                 && !unsettled.settledPartOf(env.store().applied().meet(logged)).equals(flushed);
+    }
+
+    /** A release drops only whole segments, so one later write could keep a fork's parcels for hours. This reads every parcel. */
+    private void pickOut(ClockMap flushed) {
+        CausalContext safe = env.causalContext(flushed);
+        env.outbox().discard(entry -> safe.covers(entry.parcel().lastTags()));
+        pickedOut = flushed;
     }
 
     private long patienceMillis(boolean isUrgent) {

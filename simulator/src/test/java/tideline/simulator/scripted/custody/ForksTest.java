@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
+import tideline.log.LogLimits;
 import tideline.simulator.scripted.Script;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.Revert;
@@ -184,6 +185,26 @@ class ForksTest extends Script {
                 assertTrue(wasReported(ReplicaEvent.ForkFound.class));
             }
         }
+    }
+
+    /** Such a depot settles no write until the train's log drops it, which here takes an hour. */
+    @RepeatedTest(SEEDS)
+    void aLaterUnsettledWriteDoesNotPutOffTheNewStore() {
+        fleet.speak(ProtocolVersions.OLDEST);
+        addDepots(2);
+        fleet.speak(ProtocolVersions.NEWEST);
+        fleet.limitLogs(new LogLimits(3_600_000, 1 << 30, 20_000));
+        Machine train = fleet.addTrain("train-1", "depot-1");
+        fleet.converge();
+        fork(train, BEYOND_RETENTION, 12).run();
+        fleet.runUntil(() -> wasReported(ReplicaEvent.ForkFound.class));
+        writeEvery(Duration.ofMillis(100));
+        keepWriting(train);
+        fleet.runFor(Duration.ofSeconds(5));
+
+        finish();
+
+        assertTrue(wasReported(ReplicaEvent.StoreGivenUp.class));
     }
 
     private Machine addFleet() {
