@@ -78,7 +78,8 @@ public final class PreviousMembers {
         links.add(session);
         Listing listing = roster.listingOf(session.name());
         long run = session.isDepot() && env.isDepot() ? session.link().instance() : 0;
-        boolean isListed = listing.current().stream()
+        boolean isListed = roster.disksOf(session.name()).stream()
+                .filter(disk -> !needsNewLabel(disk, session))
                 .anyMatch(disk -> disk.role() == session.link().role() && (run == 0 || disk.run() == run));
         if (!isListed) {
             long sequence =
@@ -131,6 +132,17 @@ public final class PreviousMembers {
                 && !peer.isSuperseded()
                 && peer.link().ageMillis() >= agoMillis - Heartbeat.REDIAL_MILLIS
                 && !peer.heard().hasDeliveredAny();
+    }
+
+    /**
+     * An entry with a replaced certificate would stop counting when that one is revoked. A train leaves a depot's entry alone
+     * until then, because its edition would end that depot's targets.
+     */
+    private boolean needsNewLabel(Member disk, Session session) {
+        return disk.isStandIn()
+                && (env.isDepot() || !disk.isDepot())
+                && !disk.certificate().isEmpty()
+                && !disk.certificate().equals(session.certificate());
     }
 
     /** For an old member the view says whether it is retired. For any other it can only tell of the first retirement. */

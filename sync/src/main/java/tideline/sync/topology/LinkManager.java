@@ -183,6 +183,7 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
             return Optional.empty();
         }
         boolean isAwaited = !memory.roster().disksOf(name).isEmpty()
+                || (!memory.roster().knows(name) && env.lineage().knowsWriter(name))
                 || memory.depots().names().contains(name)
                 || memory.roster().members().stream()
                         .flatMap(member -> member.current().stream())

@@ -45,7 +45,7 @@ public final class Trust {
         level = FeatureLevel.reached(env);
         isLevelKnown = FeatureLevel.isKnown(env);
         this.unsettled = unsettled;
-        review = new LevelReview(env, unsettled);
+        review = new LevelReview(env, unsettled, sources);
         carried = new CarriedSignatures(env);
         depotsMap = new DepotsSignedMap(env);
         concurrentClocks = new ConcurrentClocks(env);

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.RepeatedTest;
 import tideline.simulator.scripted.Script;
 import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Machine;
+import tideline.sync.host.Lane;
 import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.ReplicaEvent;
 
@@ -112,6 +113,88 @@ class FeatureLevelTest extends Script {
         assertTrue(depots.getLast().shown().containsAll(coach.held()), fleet::toString);
     }
 
+    /** The old depot signed nothing, and the train has no neighbours. */
+    @RepeatedTest(SEEDS)
+    void theLevelWaitsForATrainThatMayBeCarryingADeadDepotsWrites() {
+        Machine old = depots.getFirst();
+        Machine survivor = depots.getLast();
+        fleet.neighbours(List.of());
+        Machine carrier = fleet.addTrain("carrier", "depot-1", "depot-2");
+        fleet.converge();
+        List.of(engine, coach).forEach(train -> scrapAndRetire(train, old));
+        Runnable returnToOld = fleet.network().separate(carrier, old);
+        List.of(survivor, parked, carrier).forEach(this::upgrade);
+        assertEquals(List.of("depot-1"), survivor.status().featureLevelAwaits());
+
+        fleet.network().separate(survivor, old);
+        fleet.network().separate(survivor, carrier);
+        returnToOld.run();
+        save(old, 3);
+        fleet.runUntil(() -> carrier.held().containsAll(old.held()));
+        scrapAndRetire(old, survivor);
+        save(carrier, 3);
+
+        finish();
+        fleet.runFor(ofSeconds(10));
+        assertEveryLevelIs(1);
+    }
+
+    /** It took them on the previous release, so it has no parcels of them. Its upload takes several seconds. */
+    @RepeatedTest(SEEDS)
+    void theLevelWaitsForWhatATrainCarriedBeforeItsUpgrade() {
+        Runnable leaveYard = fleet.cutOffFromDepots(List.of(engine, coach));
+        save(coach, 30);
+        fleet.runUntil(() -> engine.held().containsAll(coach.held()));
+        List.of(depots.getFirst(), depots.getLast(), parked).forEach(this::upgrade);
+        scrapAndRetire(coach, depots.getFirst());
+        upgrade(engine);
+
+        List.of(Lane.LIVE, Lane.BULK).forEach(lane -> engine.slowDown(lane, 5_000, 6_000));
+        leaveYard.run();
+        fleet.runUntil(() -> depots.getFirst().status().featureLevel() == 1);
+
+        assertTrue(depots.getFirst().held().containsAll(engine.held()), fleet::toString);
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void theLevelWaitsForAnOldTrainThatIsKnownOnlyByItsWrites() {
+        Machine wagon = upgradeAllButAnUncoupledWagon();
+        assertEquals(List.of("wagon"), depots.getFirst().status().featureLevelAwaits());
+
+        save(wagon, 3);
+        fleet.network().heal();
+        fleet.runUntil(() -> depots.getLast().shown().containsAll(wagon.held()));
+
+        upgrade(wagon);
+        fleet.runFor(ofSeconds(10));
+        assertEveryLevelIs(1);
+    }
+
+    @RepeatedTest(SEEDS)
+    void anOldTrainThatIsKnownOnlyByItsWritesCanBeRetired() {
+        scrapAndRetire(upgradeAllButAnUncoupledWagon(), depots.getFirst());
+
+        assertEveryLevelIs(1);
+    }
+
+    /** A simulated machine gets a new key when it is restored. */
+    @RepeatedTest(SEEDS)
+    void anOldTrainWithANewKeyStillHoldsTheLevelBack() {
+        depots.forEach(this::upgrade);
+        fleet.neighbours(List.of());
+        Machine late = fleet.addTrain("late", "depot-1");
+        fleet.converge();
+        String leaked = late.certificate();
+
+        late.restore(late.backUp());
+        fleet.converge();
+        fleet.revokeWithNewDigest(leaked);
+        List.of(engine, coach, parked).forEach(this::upgrade);
+
+        assertEquals(List.of("late"), depots.getFirst().status().featureLevelAwaits());
+    }
+
     @RepeatedTest(SEEDS)
     void theLevelComesBackToADepotThatHasLostItsDisk() {
         List.copyOf(fleet.machines()).forEach(this::upgrade);
@@ -120,6 +203,27 @@ class FeatureLevelTest extends Script {
         finish();
 
         assertEveryLevelIs(1);
+    }
+
+    /** The wagon lists no depot, so no depot has ever met it. */
+    private Machine upgradeAllButAnUncoupledWagon() {
+        Machine wagon = fleet.addTrain("wagon");
+        fleet.runFor(ofSeconds(10));
+        save(wagon, 3);
+        fleet.runUntil(() -> depots.getFirst().held().containsAll(wagon.held()));
+        fleet.network().isolate(wagon);
+        // Unlike a real train of the previous release, a simulated one saves a roster.
+        List.of(engine, coach).forEach(train -> train.restore(DiskImage.blank()));
+        fleet.runFor(ofSeconds(10));
+        List.of(depots.getFirst(), depots.getLast(), engine, coach, parked).forEach(this::upgrade);
+        return wagon;
+    }
+
+    private void scrapAndRetire(Machine machine, Machine depot) {
+        fleet.scrap(machine);
+        fleet.runFor(ofSeconds(30));
+        fleet.retire(machine.settings().name(), depot);
+        fleet.runFor(ofSeconds(10));
     }
 
     private void upgrade(Machine machine) {
