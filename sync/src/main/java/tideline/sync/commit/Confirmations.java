@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
@@ -25,6 +26,7 @@ import tideline.sync.wire.Peer;
  */
 public final class Confirmations {
     private static final int MOST_CONFIRMERS = 8_192;
+    private static final int MOST_COMPARED_NEIGHBOURS = 256;
 
     private final Environment env;
     private ClockMap written;
@@ -55,6 +57,12 @@ public final class Confirmations {
 
     /** Writes whose tags a peer holds, and which it has yet to show to be the same. */
     private final Map<Peer, ClockMap> unchecked = new LinkedHashMap<>();
+
+    /**
+     * Own writes that each neighbour's process has shown to be the same. One neighbour's answer says nothing of another, which
+     * may hold writes from before a revert. Beyond the bound the earliest is forgotten, and is asked again.
+     */
+    private final SequencedMap<String, ClockMap> sameAtNeighbour = new LinkedHashMap<>();
 
     private final UnknownOwnClocks unknownClocks;
 
@@ -300,14 +308,14 @@ public final class Confirmations {
     /** For a new link. The machine may have been reverted since the last, and the peer hold other writes under its tags. */
     public void checkFirst(Peer peer, CausalContext held) {
         ClockMap own = written.meet(held);
-        if (!needsNoCheck().covers(own)) {
+        if (!needsNoCheck(peer).covers(own)) {
             unchecked.put(peer, own);
         }
     }
 
     /** Likewise, for a depot that says which heads of this replica's name it holds. They may hide more such tags. */
     public void checkOnceExplained(Peer peer, ClockMap ownHeads) {
-        if (peer.role() == Role.DEPOT && !needsNoCheck().covers(written)) {
+        if (peer.role() == Role.DEPOT && !needsNoCheck(peer).covers(written)) {
             unknownClocks.note(peer, ownHeads);
         }
     }
@@ -338,13 +346,20 @@ public final class Confirmations {
 
     /** Those tags, parents before children. */
     public List<TickSpan> uncheckedAt(Peer peer) {
-        return TickSpan.between(needsNoCheck(), unchecked.getOrDefault(peer, ClockMap.EMPTY), env);
+        return TickSpan.between(needsNoCheck(peer), unchecked.getOrDefault(peer, ClockMap.EMPTY), env);
     }
 
     /** The peer has shown that it holds the very same writes up to this one. The next link need not ask again. */
     public void noteSame(Peer peer, Tag last) {
         if (forks.open() == null && forks.reissuedTick(last.clock()) == 0) {
-            count(peer, ClockMap.of(List.of(last)));
+            ClockMap same = ClockMap.of(List.of(last));
+            count(peer, same);
+            if (peer.isNeighbour()) {
+                sameAtNeighbour.merge(peer.process(), same, this::join);
+            }
+            if (sameAtNeighbour.size() > MOST_COMPARED_NEIGHBOURS) {
+                sameAtNeighbour.pollFirstEntry();
+            }
         }
     }
 
@@ -470,9 +485,10 @@ public final class Confirmations {
      * A train's settled writes have been through a depot's check, or none will be made. A depot may have settled its own alone,
      * but it can compare only those that its log or its outbox has.
      */
-    private CausalContext needsNoCheck() {
+    private CausalContext needsNoCheck(Peer peer) {
         CausalContext known = env.causalContext(confirmed);
         known.add(delivered);
+        known.add(sameAtNeighbour.getOrDefault(peer.process(), ClockMap.EMPTY));
         ClockMap unasked = env.isDepot() || forks.needsOwnParcels()
                 ? ownPartOf(env.log().extent().oldest())
                 : written;
