@@ -182,7 +182,7 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
         if (fleetTracker == null) {
             return Optional.empty();
         }
-        boolean isAwaited = !memory.roster().disksOf(name).isEmpty()
+        boolean isAwaited = !memory.roster().listingOf(name).current().isEmpty()
                 || (!memory.roster().knows(name) && env.lineage().knowsWriter(name))
                 || memory.depots().names().contains(name)
                 || memory.roster().members().stream()

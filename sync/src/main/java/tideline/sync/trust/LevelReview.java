@@ -118,10 +118,11 @@ final class LevelReview {
                 .toList();
     }
 
+    /** A member whose key is revoked counts until it is retired, because it may come back with a new key. */
     private static List<String> membersWith(Roster roster, Predicate<Member> test) {
-        return roster.members().stream()
+        return roster.all().stream()
+                .filter(listing -> listing.current().stream().anyMatch(test))
                 .map(Listing::name)
-                .filter(name -> roster.disksOf(name).stream().anyMatch(test))
                 .toList();
     }
 

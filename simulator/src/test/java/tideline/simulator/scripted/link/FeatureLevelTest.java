@@ -178,21 +178,17 @@ class FeatureLevelTest extends Script {
         assertEveryLevelIs(1);
     }
 
-    /** A simulated machine gets a new key when it is restored. */
     @RepeatedTest(SEEDS)
-    void anOldTrainWithANewKeyStillHoldsTheLevelBack() {
-        depots.forEach(this::upgrade);
-        fleet.neighbours(List.of());
-        Machine late = fleet.addTrain("late", "depot-1");
-        fleet.converge();
-        String leaked = late.certificate();
+    void anOldDepotHoldsTheLevelBackWhileItWaitsForANewKey() {
+        List.of(depots.getFirst(), engine, coach).forEach(this::upgrade);
+        scrapAndRetire(parked, depots.getFirst());
 
-        late.restore(late.backUp());
-        fleet.converge();
-        fleet.revokeWithNewDigest(leaked);
-        List.of(engine, coach, parked).forEach(this::upgrade);
+        fleet.revokeWithNewDigest(depots.getLast().certificate());
+        fleet.runFor(ofSeconds(15));
 
-        assertEquals(List.of("late"), depots.getFirst().status().featureLevelAwaits());
+        assertEquals(List.of("depot-2"), depots.getFirst().status().featureLevelAwaits());
+        scrapAndRetire(depots.getLast(), depots.getFirst());
+        assertEveryLevelIs(1);
     }
 
     @RepeatedTest(SEEDS)
