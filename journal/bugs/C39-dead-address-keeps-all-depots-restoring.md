@@ -46,4 +46,5 @@ None yet.
 
 ## Since the roster
 
-A replica now waits for [members, and never for addresses](../roster.md). `dead-address-keeps-all-depots-restoring` passed, and was deleted. The price is the `listed` case of [W24](W24-replaced-depot-takes-the-word-of-an-offline-fellow.md).
+A depot becomes level by [members, and never by addresses](../roster.md), so a dead address no longer holds up other depots or any train. `dead-address-keeps-all-depots-restoring` passed, and was deleted.
+A depot that holds a roll call does refuse its own clients' reads while it lists an address that has never answered, since the alternative is the wrong answer of [W24](W24-replaced-depot-takes-the-word-of-an-offline-fellow.md). Taking the address out ends that wait, and so does `accept-loss`.

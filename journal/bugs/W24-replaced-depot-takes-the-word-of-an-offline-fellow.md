@@ -2,7 +2,7 @@
 
 Status: partly mended
 
-Scripts: `replaced-depot-denies-what-a-depot-unknown-to-the-rest-holds`
+Scripts: `replaced-depot-denies-what-a-depot-unknown-to-the-rest-holds unlisted`
 
 Found by: the tester of the operator's tools.
 
@@ -90,4 +90,10 @@ A depot whose sound fellows have no link to each other also waits for any addres
 ## Since the roster
 
 A wiped depot asks every depot in [the roster](../roster.md), and the waits and reports above are gone. What is left is a depot that joined beyond a partition which still lasts. Nothing in reach differs from a fleet in which it never joined.
-Release 0.3.0 waited if the wiped depot listed that depot's address. That cannot be told from a mistyped address ([C39](C39-dead-address-keeps-all-depots-restoring.md)), and it no longer waits.
+
+**A listed address is waited for.** Release 0.3.0 did so, the first roster did not, and the script's mode `listed` then gave a wrong 404. A depot's roll call now stays open while it lists an address at which no disk of its name has found a member.
+Each depot's entry names the addresses at which it has found one, so the address of a depot that is retired, or that answers through others, holds nobody up. The status names the address and the ways out.
+`AwaitedDepotsTest.aListedDepotThatJoinedBeyondAPartitionIsWaitedFor` failed without that.
+
+The cost is one numbered field in a roster entry, and a wait for a mistyped address ([C39](C39-dead-address-keeps-all-depots-restoring.md)). An entry of d8a37b6d names no addresses, so its successor waits for all that are silent.
+What is left is a newcomer that the lost depot does not list, or that has taken over an address at which it had met another member.

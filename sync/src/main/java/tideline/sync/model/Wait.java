@@ -126,6 +126,14 @@ public record Wait(Reason reason, @Nullable String peer, String message) {
                         .formatted(contact, waysOut(contact)));
     }
 
+    public static Wait forUnrecordedPeer(String address) {
+        return new Wait(
+                Reason.ROLL_CALL,
+                address,
+                "an earlier disk of this name may have given writes to a depot at %s, where no member has answered. If that address is wrong or no longer in use, take it out of this depot's peers and restart, or run %s here"
+                        .formatted(address, ACCEPT_LOSS));
+    }
+
     public static Wait forConnectedDepot() {
         return new Wait(
                 Reason.ROLL_CALL,

@@ -40,6 +40,7 @@ public final class OwnEntry {
     private final Roster roster;
     private long run;
     private final NavigableSet<String> contacts = new TreeSet<>();
+    private final NavigableSet<String> metAddresses = new TreeSet<>();
 
     /** The certificates of the peers that have shown a restored disk to be old. Empty if the call has another cause. */
     private final NavigableSet<String> accusers = new TreeSet<>();
@@ -77,6 +78,8 @@ public final class OwnEntry {
             featureLevel = saved.featureLevel();
             contacts.addAll(env.isDepot() ? List.of() : saved.contacts());
             accusers.addAll(savedAccusers);
+            metAddresses.addAll(saved.metAddresses());
+            metAddresses.retainAll(env.settings().peers());
         }
         entry = describe(saved == null ? 0 : saved.sequence());
         review();
@@ -136,10 +139,6 @@ public final class OwnEntry {
     /** A peer with this certificate has shown that the name has made writes which this disk lacks. */
     public void proveOld(String accuser) {
         boolean restsOnAccusers = isRestored() || !accusers.isEmpty();
-        if (isRestored()) {
-            // A machine that was reverted with its memory may have lost writes that this very run announced.
-            run = 0;
-        }
         if (!isCalling()) {
             openCall();
         }
@@ -147,6 +146,11 @@ public final class OwnEntry {
             accusers.add(accuser);
         }
         publish(false);
+    }
+
+    /** For a machine that was reverted with its memory, and so may have lost writes that this very run announced. */
+    public void disownRun() {
+        run = 0;
     }
 
     /** For a fleet that has met this name, and has no roster to say so. */
@@ -185,6 +189,27 @@ public final class OwnEntry {
 
     public void addContact(String name) {
         if (!env.isDepot() && contacts.size() < Member.MOST_CONTACTS && contacts.add(name)) {
+            publish(true);
+        }
+    }
+
+    /** Whether some disk of this name has found a member at this address, so that the roster has that member. */
+    public boolean hasMetMemberAt(String address) {
+        return metAddresses.contains(address)
+                || roster.listingOf(env.name()).disks().stream()
+                        .anyMatch(each -> each.metAddresses().contains(address));
+    }
+
+    /** Records the listed addresses that are known to be members', here or in the entry of an earlier disk. */
+    public void noteMembersAt(List<String> addresses) {
+        boolean isNews = false;
+        for (String address : env.settings().peers()) {
+            if (metAddresses.size() < Member.MOST_CONTACTS
+                    && (addresses.contains(address) || hasMetMemberAt(address))) {
+                isNews |= metAddresses.add(address);
+            }
+        }
+        if (isNews) {
             publish(true);
         }
     }
@@ -260,6 +285,7 @@ public final class OwnEntry {
                 env.isDepot() && !isLevel() && !hasHeardFromPeers,
                 featureLevel,
                 certificate,
-                List.copyOf(contacts));
+                List.copyOf(contacts),
+                List.copyOf(metAddresses));
     }
 }

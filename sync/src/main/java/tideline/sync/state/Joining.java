@@ -1,6 +1,7 @@
 package tideline.sync.state;
 
 import java.util.List;
+import java.util.stream.Stream;
 import tideline.sync.host.Environment;
 import tideline.sync.metadata.FleetMembership;
 import tideline.sync.model.Wait;
@@ -28,6 +29,9 @@ final class Joining {
 
     /** As of the revisions below, or of the last tick. */
     private List<String> unanswered = List.of();
+
+    /** The peers that a calling depot lists, and that no member in reach has recorded. */
+    private List<String> unrecorded = List.of();
 
     private long revisionsSeen = -1;
     private List<Long> calls = List.of();
@@ -94,14 +98,17 @@ final class Joining {
         }
         if (own.isCalling()) {
             unanswered.forEach(name -> waits.add(Pending.restoring(() -> Wait.forAnswer(name))));
-            if (own.isLevel() && unanswered.isEmpty()) {
+            unrecorded.forEach(peer -> waits.add(Pending.restoring(() -> Wait.forUnrecordedPeer(peer))));
+            if (own.isLevel() && unanswered().isEmpty()) {
                 waits.add(Pending.restoring(env.isDepot() ? Wait::forUploads : Wait::forConnectedDepot));
             }
         }
     }
 
     List<String> unanswered() {
-        return own.isCalling() ? unanswered : List.of();
+        return own.isCalling()
+                ? Stream.concat(unanswered.stream(), unrecorded.stream()).toList()
+                : List.of();
     }
 
     void giveUp() {
@@ -116,6 +123,14 @@ final class Joining {
         List<Long> open = roster.calling().stream().flatMap(RollCalls::callsOf).toList();
         lastCallMillis = calls.containsAll(open) ? lastCallMillis : env.nowMillis();
         calls = open;
+        if (env.isDepot()) {
+            own.noteMembersAt(around.addressesOfMembers());
+            // A depot may have joined there beyond a partition, and taken writes. A mistyped address looks just the
+            // same.
+            unrecorded = around.unrecordedPeers().stream()
+                    .filter(peer -> !own.hasMetMemberAt(peer))
+                    .toList();
+        }
         if (own.isCalling()) {
             unanswered = rollCalls.unanswered(env.name(), own.entry().disk()).stream()
                     .limit(MOST_LISTED)
@@ -124,7 +139,7 @@ final class Joining {
         if (open.isEmpty() || awaitsUploads(around, lastCallMillis)) {
             return;
         }
-        if (own.isCalling() && own.isLevel() && unanswered.isEmpty() && knowsWhomToAsk(around)) {
+        if (own.isCalling() && own.isLevel() && unanswered().isEmpty() && knowsWhomToAsk(around)) {
             own.endRestoring();
         }
         rollCalls.answerAs(env.name(), own.entry());

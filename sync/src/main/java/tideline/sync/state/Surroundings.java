@@ -46,5 +46,11 @@ public interface Surroundings {
     /** Those of them that are not linked, by name, or by address if none has answered there. */
     List<String> unansweredPeers();
 
+    /** The listed peers that the roster does not have, by name, or by address if none has answered there. */
+    List<String> unrecordedPeers();
+
+    /** The listed addresses at which this disk has found a member of the roster. */
+    List<String> addressesOfMembers();
+
     boolean isLinked(String name);
 }

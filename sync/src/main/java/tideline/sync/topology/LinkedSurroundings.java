@@ -34,6 +34,20 @@ record LinkedSurroundings(Environment env, LinkTable table, Dialler dialler, Fle
     }
 
     @Override
+    public List<String> unrecordedPeers() {
+        return dialler.peers(fleet::nameAt)
+                .filter(peer -> !memory.roster().knows(peer))
+                .toList();
+    }
+
+    @Override
+    public List<String> addressesOfMembers() {
+        return env.settings().peers().stream()
+                .filter(address -> memory.roster().knows(fleet.nameAt(address)))
+                .toList();
+    }
+
+    @Override
     public boolean isLinked(String name) {
         return table.isUp(name);
     }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
 import java.util.UUID;
+import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.FieldReader;
 import tideline.base.bytes.FieldWriter;
 import tideline.base.bytes.MalformedException;
@@ -25,6 +26,7 @@ import tideline.sync.model.Role;
  * @param featureLevel the highest that the member's release supports
  * @param certificate as a depot last saw it, or empty
  * @param contacts for a train, the members that it may have given writes to, sorted. A depot lists none.
+ * @param metAddresses for a depot, the peers' addresses at which this disk or an earlier one has found a member
  */
 public record Member(
         Role role,
@@ -37,7 +39,8 @@ public record Member(
         boolean awaitsPeers,
         int featureLevel,
         String certificate,
-        List<String> contacts) {
+        List<String> contacts,
+        List<String> metAddresses) {
     public static final int MOST_CONTACTS = 512;
 
     /** For each counter. Only a made-up entry comes near it. */
@@ -47,7 +50,8 @@ public record Member(
 
     /** The entry that others write for a member which runs a release without a roster. */
     public static Member standIn(String name, Role role, long sequence, long run, String certificate) {
-        return new Member(role, standInDisk(name), 0, sequence, run, true, false, false, 0, certificate, List.of());
+        return new Member(
+                role, standInDisk(name), 0, sequence, run, true, false, false, 0, certificate, List.of(), List.of());
     }
 
     public static long standInDisk(String name) {
@@ -80,7 +84,8 @@ public record Member(
                 awaitsPeers,
                 featureLevel,
                 certificate,
-                contacts);
+                contacts,
+                metAddresses);
     }
 
     public void writeTo(FieldWriter out) {
@@ -94,7 +99,8 @@ public record Member(
                 .flag(6, awaitsPeers)
                 .number(9, featureLevel)
                 .string(10, certificate)
-                .values(11, contacts, (name, to) -> to.string(name));
+                .values(11, contacts, (name, to) -> to.string(name))
+                .values(12, metAddresses, (address, to) -> to.string(address));
     }
 
     public static Member readFrom(FieldReader in) {
@@ -109,7 +115,8 @@ public record Member(
                 in.flag(6),
                 (int) in.numberUpTo(9, Short.MAX_VALUE),
                 readCertificate(in, 10),
-                in.values(11, MOST_CONTACTS, Clock::readWriter));
+                in.values(11, MOST_CONTACTS, Clock::readWriter),
+                in.values(12, MOST_CONTACTS, ByteReader::string));
     }
 
     /** See {@link tideline.sync.host.Connection#certificate}. */

@@ -119,6 +119,7 @@ class RosterTest {
     }
 
     static Member member(Role role, long disk, long generation, long sequence, boolean isCalling, String... contacts) {
-        return new Member(role, disk, generation, sequence, 0, true, isCalling, false, 1, "", List.of(contacts));
+        return new Member(
+                role, disk, generation, sequence, 0, true, isCalling, false, 1, "", List.of(contacts), List.of());
     }
 }

@@ -175,7 +175,7 @@ class AwaitedDepotsTest extends StateScript {
     }
 
     @RepeatedTest(SEEDS)
-    void anAddressThatNeverAnswersIsNotWaitedForBesideTwoSoundDepotsThatAreLinked() {
+    void anAddressThatNeverAnswersIsWaitedForUntilItIsTakenOut() {
         Machine nobody = fleet.addDepot("mistyped");
         fleet.runFor(ofSeconds(1));
         fleet.scrap(nobody);
@@ -185,8 +185,54 @@ class AwaitedDepotsTest extends StateScript {
 
         lost.restore(DiskImage.blank());
         list(lost, "depot-2", "depot-3", "mistyped");
+        waitsOnlyForAddress(lost, "mistyped");
+
+        list(lost, "depot-2", "depot-3");
 
         become(CURRENT, lost);
+    }
+
+    @RepeatedTest(SEEDS)
+    void aListedDepotThatJoinedBeyondAPartitionIsWaitedFor() {
+        Machine lost = fleet.addDepot("depot-1");
+        Machine stale = fleet.addDepot("depot-3", "depot-1");
+        fleet.addDepot("depot-4", "depot-3");
+        foundWithWrites();
+        Runnable rejoin = fleet.network().separate(lost, stale);
+        Machine keeper = fleet.addDepot("depot-2", "depot-1");
+        fleet.forward("yard:7400", keeper);
+        list(lost, "yard:7400");
+        save(lost, 5);
+        runUntilCaughtUp(keeper);
+        fleet.network().isolate(keeper);
+
+        wipe(lost);
+        rejoin.run();
+
+        waitsOnlyForAddress(lost, "yard:7400");
+        fleet.network().heal();
+        fleet.runUntil(() -> lost.state() != RESTORING);
+        assertTrue(lost.shown().containsAll(fleet.clients().saved()), fleet::toString);
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void theAddressOfARetiredDepotIsNotWaitedForByAnyLaterDisk() {
+        List<Machine> depots = addDepots(4);
+        Machine lost = depots.getFirst();
+        fleet.forward("yard:7400", depots.get(1));
+        fleet.converge();
+        list(lost, "yard:7400", "depot-3");
+        foundWithWrites();
+        fleet.scrap(depots.get(1));
+        fleet.runFor(ofSeconds(12));
+        fleet.retire("depot-2", depots.getLast());
+
+        for (int disk = 0; disk < 2; disk++) {
+            fleet.runFor(ofSeconds(3));
+            wipe(lost);
+            become(CURRENT, lost);
+        }
     }
 
     private void foundWithWrites() {

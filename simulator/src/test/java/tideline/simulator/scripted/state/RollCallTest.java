@@ -308,7 +308,7 @@ class RollCallTest extends StateScript {
     }
 
     @RepeatedTest(SEEDS)
-    void anAddressThatHasNeverAnsweredHoldsUpNeitherAWipedHubNorItsFleet() {
+    void anAddressThatHasNeverAnsweredHoldsUpAWipedHubButNotItsFleet() {
         Machine nobody = fleet.addDepot("mistyped");
         fleet.runFor(ofSeconds(1));
         fleet.scrap(nobody);
@@ -324,6 +324,9 @@ class RollCallTest extends StateScript {
         hub.restartWith(new ReplicaSettings(was.name(), was.role(), was.address(), List.of("mistyped"), was.fleet())
                 .withTuning(was.tuning()));
 
+        waitsOnlyForAddress(hub, "mistyped");
+        stay(CURRENT, ofSeconds(5), spoke);
+        hub.restartWith(was);
         isRestoredWhole(hub);
         become(CURRENT, hub, spoke);
     }

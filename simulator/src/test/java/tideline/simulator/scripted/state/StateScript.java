@@ -13,6 +13,7 @@ import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
 import tideline.sync.model.ReplicaState;
+import tideline.sync.model.Wait;
 
 /** The words in which the cases of a replica's state are told. */
 abstract class StateScript extends Yard {
@@ -54,6 +55,11 @@ abstract class StateScript extends Yard {
         runUntilMidDelta(receiver);
         fleet.network().separate(source, receiver);
         assertFalse(receiver.shown().containsAll(fleet.clients().saved()));
+    }
+
+    void waitsOnlyForAddress(Machine depot, String address) {
+        stay(ReplicaState.RESTORING, ofSeconds(40), depot);
+        assertEquals(List.of(Wait.forUnrecordedPeer(address)), depot.status().waitingFor());
     }
 
     /** At every step. */
