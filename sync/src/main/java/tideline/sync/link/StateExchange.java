@@ -118,7 +118,7 @@ public final class StateExchange implements StateFeature {
             case Listings(var listings) -> on(listings);
             case Unmet(var target) -> {
                 MalformedException.unless(session.isDepot(), "a train has no targets to pass on");
-                if (memory.backlogs().add(target)) {
+                if (memory.backlogs().add(target, hears(target.run()))) {
                     // What the holder still has of the earlier target, and the new one leaves out, is in this depot's
                     // map.
                     session.heard().makeLatestMapDue();
@@ -254,6 +254,11 @@ public final class StateExchange implements StateFeature {
     }
 
     @Override
+    public boolean hears(long run) {
+        return theirs != null && theirs.linkedRuns().contains(run);
+    }
+
+    @Override
     public boolean isUploadAwaitedSince(long millis) {
         return false;
     }
@@ -333,7 +338,8 @@ public final class StateExchange implements StateFeature {
     }
 
     /**
-     * A depot is sent a new target at once, unless it hears the holder itself. All others go one at a time, in turn.
+     * A depot is sent each change at once, unless it hears the holder itself, or it could meet an earlier target and be current.
+     * Steady growth waits only for room on the link. A train shares its depot's state, so its targets go one at a time.
      *
      * @param areAllUrgent whether news that may end the peer's targets is about to follow
      */
@@ -352,8 +358,12 @@ public final class StateExchange implements StateFeature {
                 continue;
             }
             boolean isOfNewRun = before == null || !before.target().isOfSameRunAs(target);
-            boolean isUrgent =
-                    areAllUrgent || (session.isDepot() && (isOfNewRun || before == null || before.round() != round));
+            boolean isUrgent = areAllUrgent
+                    || (session.isDepot()
+                            && (isOfNewRun
+                                    || before == null
+                                    || before.round() != round
+                                    || session.link().isWritable()));
             boolean isDue = env.nowMillis() >= nextTargetMillis
                     && memory.backlogs().ageMillis(target) >= LASTING_MILLIS
                     && session.link().isWritable();
@@ -439,10 +449,8 @@ public final class StateExchange implements StateFeature {
 
     /** The peer's link to the holder may be to a run that has ended. */
     private boolean isFirstHand(Target target) {
-        boolean hearsAnotherRun = theirs != null
-                && target.run() != 0
-                && !theirs.linkedRuns().isEmpty()
-                && !theirs.linkedRuns().contains(target.run());
+        boolean hearsAnotherRun =
+                theirs != null && target.run() != 0 && !theirs.linkedRuns().isEmpty() && !hears(target.run());
         return target.holder().equals(session.name()) || (isFirstHand(target.holder()) && !hearsAnotherRun);
     }
 

@@ -143,6 +143,10 @@ public final class CatchUpDeadlines {
         return target == null || target.firstUnlogged == target.map.size() ? null : target.stallDetector;
     }
 
+    boolean areAllMet() {
+        return maps.isEmpty() && positions.isEmpty();
+    }
+
     /** When the latest announcement that has been met was made. */
     long metMillis() {
         return metMillis;

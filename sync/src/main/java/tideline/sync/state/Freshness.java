@@ -24,6 +24,11 @@ final class Freshness {
     /** When the replica is cut off from the fleet, unless it hears more. */
     private long offlineMillis = Pending.ALREADY;
 
+    private List<String> heardDepots = List.of();
+
+    /** By when this depot's peers will know that it has stopped hearing some depot, and so pass on that depot's targets. */
+    private long relayedFromMillis = Long.MIN_VALUE;
+
     Freshness(Environment env, PeerDepots depots, Targets backlogs, FleetMembership fleet) {
         this.env = env;
         this.depots = depots;
@@ -37,6 +42,12 @@ final class Freshness {
 
     void list(Surroundings around, List<Pending> waits) {
         listIsolation(around, waits);
+        if (env.isDepot() && !depots.heard().equals(heardDepots)) {
+            if (!depots.heard().containsAll(heardDepots)) {
+                relayedFromMillis = env.nowMillis() + Heartbeat.INTERVAL_MILLIS;
+            }
+            heardDepots = depots.heard();
+        }
         for (Target target : backlogs.all()) {
             String holder = target.holder();
             boolean isLinked = around.isLinked(holder);
@@ -56,6 +67,7 @@ final class Freshness {
             } else if (!env.isDepot() && !depot.state().isLevel()) {
                 waits.add(Pending.behind(Pending.ALREADY, () -> Wait.behindRestoring(name)));
             } else if (depot.heard().sharedLag() != null
+                    || depot.heard().wasLastBehindBefore(relayedFromMillis)
                     || (depot.isJudgedAsStreaming() && depot.heard().hasLags())) {
                 waits.add(Pending.behind(Pending.ALREADY, () -> Wait.behind(name)));
             } else {
@@ -75,7 +87,9 @@ final class Freshness {
                 .toList();
         List<Lag> lags = new ArrayList<>();
         for (Target target : backlogs.all()) {
-            Lag.Kind kind = undated.contains(target.holder()) ? Lag.Kind.UNDATED : Lag.Kind.NAMED;
+            Lag.Kind kind = (undated.contains(target.holder()) || backlogs.hasLapsed(target))
+                    ? Lag.Kind.UNDATED
+                    : Lag.Kind.NAMED;
             lags.add(new Lag(kind, target.holder(), new UpstreamLag(backlogs.witnessOf(target), 1)));
         }
         for (LinkedPeer depot : around.depots()) {

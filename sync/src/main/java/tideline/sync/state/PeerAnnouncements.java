@@ -55,6 +55,9 @@ public final class PeerAnnouncements {
     /** When the last heartbeat left, by this replica's clock. */
     private long sentMillis;
 
+    /** When the last heartbeat left, as of the last time that nothing which the peer had announced was missing. */
+    private long quietMillis = Long.MIN_VALUE;
+
     /** The most that this replica's clock is known to be ahead of the peer's. */
     private @Nullable Long offsetMillis;
 
@@ -133,6 +136,14 @@ public final class PeerAnnouncements {
         }
         deadlines.update(logged, readable, applier);
         wereLagsStreamed |= streaming;
+        if (heartbeat != null && deadlines.areAllMet()) {
+            quietMillis = sentMillis;
+        }
+    }
+
+    /** All that the peer had announced by then is readable here. It is the least long until its first map is. */
+    long completeMillis() {
+        return Math.max(quietMillis, deadlines.metMillis());
     }
 
     /** Whether all that the peer held as the link came up is readable here. */
@@ -257,10 +268,18 @@ public final class PeerAnnouncements {
                 : Math.clamp(latest.sentMillis() + offsetMillis, nowMillis - Heartbeat.SILENCE_MILLIS, nowMillis);
     }
 
+    /** A depot that is overdue with a position in its peer's log can name no lag, but it does say that it is catching up. */
     boolean hasLags() {
         return role == Role.DEPOT
                 && status() instanceof PeerStatus status
-                && !status.lags().isEmpty();
+                && (!status.lags().isEmpty() || (!env.isDepot() && status.state() == ReplicaState.CATCHING_UP));
+    }
+
+    /** Whether the last heartbeat left before then, and said that the peer was catching up. */
+    boolean wasLastBehindBefore(long millis) {
+        return sentMillis < millis
+                && status() instanceof PeerStatus status
+                && status.state() == ReplicaState.CATCHING_UP;
     }
 
     /** The marked map of a depot that is level says only that it is offline or behind, under version 6. */

@@ -20,6 +20,11 @@ public interface PeerState {
     /** Whether the peer has said what its sequence is. Until then that is a guess. */
     boolean isDated();
 
+    /** Whether the peer is a depot which says that it hears this run of another depot. */
+    default boolean hears(long run) {
+        return false;
+    }
+
     /** Whether this is a train that cannot answer a roll call, was linked at about that time, and has yet to upload. */
     boolean isUploadAwaitedSince(long millis);
 }

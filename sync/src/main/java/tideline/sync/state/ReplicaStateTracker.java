@@ -118,12 +118,13 @@ public final class ReplicaStateTracker {
         update(around, isSavedAsRestoring);
         ReplicaState state = state();
         if (state == CURRENT) {
-            long metMillis = around.depots().stream()
-                    .mapToLong(depot -> depot.heard().deadlines().metMillis())
-                    .filter(millis -> millis != Long.MIN_VALUE)
-                    .max()
+            long completeMillis = around.depots().stream()
+                    .mapToLong(depot -> depot.heard().completeMillis())
+                    .min()
                     .orElse(env.nowMillis());
-            currentAsOfMillis = env.loop().wallMillis() - (env.nowMillis() - metMillis);
+            if (completeMillis != Long.MIN_VALUE) {
+                currentAsOfMillis = env.loop().wallMillis() - (env.nowMillis() - completeMillis);
+            }
         }
         if (state != reported) {
             reported = state;

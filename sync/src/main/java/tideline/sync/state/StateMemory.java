@@ -30,6 +30,7 @@ public final class StateMemory {
     private final Environment env;
     private final long run;
     private final long freshUntilMillis;
+    private final ClockMap ownHeadsAtStart;
     private final Roster roster;
     private final OwnEntry own;
     private final RollCalls rollCalls;
@@ -63,6 +64,7 @@ public final class StateMemory {
         SavedState saved = metadata == null ? SavedState.BLANK : metadata.state();
         run = env.host().random().nextLong();
         freshUntilMillis = env.nowMillis() + (env.newest().isEmpty() ? Heartbeat.SILENCE_MILLIS : 0);
+        ownHeadsAtStart = env.newest().writtenBy(env.name(), env.lineage());
         roster = new Roster(env.host().revocations(), saved.roster());
         own = new OwnEntry(env, roster, saved.disk().entry(), saved.disk().accusers(), run);
         rollCalls = new RollCalls(roster, readable, saved.answers());
@@ -252,7 +254,8 @@ public final class StateMemory {
         Predicate<Target> isLinked = target -> target.run() == 0
                 ? around.isLinked(target.holder())
                 : linked.stream().anyMatch(depot -> depot.run() == target.run());
-        backlogs.review(isLinked.and(target -> depots.isLinked(target.holder())));
+        backlogs.review(isLinked.and(target -> depots.isLinked(target.holder()))
+                .or(target -> linked.stream().anyMatch(depot -> depot.state().hears(target.run()))));
         ownWrites.review(isLinked);
         joining.review(around);
 
@@ -305,9 +308,18 @@ public final class StateMemory {
         ownWrites.replace(targetOf(peer, lacked));
         // A disk that is joining learns from the roster whether its name is known, or has been retired.
         if (own.isLevel() && !expectsLateWrites) {
+            if (lacked.heads().stream().anyMatch(head -> wasBegunInThisRun(head.clock()))) {
+                own.disownRun();
+            }
             own.proveOld(peer.certificate());
         }
         return true;
+    }
+
+    private boolean wasBegunInThisRun(long clock) {
+        return own.isRestored()
+                && ownHeadsAtStart.headTick(clock) == 0
+                && env.newest().headTick(clock) > 0;
     }
 
     private String count(ClockMap writes) {

@@ -110,13 +110,16 @@ public final class Targets {
     /**
      * For a target that a depot has passed on, which names only the writes that this depot lacks.
      *
+     * @param isHeard whether that depot hears the run now. The run is then alive, though its date may be unknown or too early.
      * @return whether it took the place of an earlier run's target
      */
-    public boolean add(Target relayed) {
+    public boolean add(Target relayed, boolean isHeard) {
         Target ousted = byHolder.get(relayed.holder()) instanceof Unmet known && !known.target.isOfSameRunAs(relayed)
                 ? known.target
                 : null;
-        if (hasLapsed(relayed) || (ousted != null && ousted.sequence() > relayed.sequence())) {
+        if (isRevoked(relayed)
+                || (hasLapsed(relayed) && !isHeard)
+                || (ousted != null && ousted.sequence() > relayed.sequence())) {
             return false;
         }
         if (put(withKnownWrites(relayed))) {
@@ -125,7 +128,7 @@ public final class Targets {
         return ousted != null;
     }
 
-    /** @param isLinked whether the run that gave a target is linked. It then speaks for itself, whatever the roster says. */
+    /** @param isLinked whether the run that gave a target is linked here or at a peer. It then speaks for itself, whatever the roster says. */
     void review(Predicate<Target> isLinked) {
         for (Unmet unmet : byHolder.values()) {
             unmet.firstUnreadable = readable.firstMissing(unmet.target.writes(), unmet.firstUnreadable);
@@ -179,7 +182,7 @@ public final class Targets {
         return isNews;
     }
 
-    private boolean hasLapsed(Target target) {
+    boolean hasLapsed(Target target) {
         Listing listing = roster.listingOf(target.holder());
         return (listing.sequence() > target.sequence() && !listing.wasLastEditedBy(target.run())) || isRevoked(target);
     }

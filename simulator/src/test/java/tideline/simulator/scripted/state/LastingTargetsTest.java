@@ -5,6 +5,8 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 import static tideline.sync.model.ReplicaState.CATCHING_UP;
 import static tideline.sync.model.ReplicaState.CURRENT;
 
@@ -117,6 +119,31 @@ class LastingTargetsTest extends StateScript {
     }
 
     @RepeatedTest(SEEDS)
+    void norDoesItAtADepotThatHearsOfTheBacklogFromOneThatNeverKnewThatRun() {
+        depots = addChain(3);
+        holder = depots.getFirst();
+        Machine between = depots.get(1);
+        fleet.converge();
+        Runnable meet = fleet.network().separate(between, depots.getLast());
+        wipe(between);
+        holder.jumpWallClock(-ofHours(1).toMillis());
+        Runnable exit = fleet.network().isolate(holder);
+        wipe(holder);
+        saveBacklog(holder);
+        fleet.addDepot("depot-4", "depot-3");
+        fleet.runFor(ofSeconds(12));
+        fleet.network().setRoute(holder, between, new NetworkRoute(200, 1, 64 * 1024));
+        exit.run();
+        runUntilReceived(between, 1, StateMessage.Listings.class::isInstance);
+
+        meet.run();
+        runUntilReceived(depots.getLast(), 1, StateMessage.Unmet.class::isInstance);
+
+        stay(CATCHING_UP, ofSeconds(1), depots.getLast());
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
     void aBacklogThatGrowsOnANewLinkIsKnownAtOnceAllDownAChain() {
         depots = addChain(4);
         holder = depots.getFirst();
@@ -153,6 +180,30 @@ class LastingTargetsTest extends StateScript {
 
         become(CURRENT, depots.get(1), depots.get(2), depots.get(3), train);
         finish();
+    }
+
+    /** Expected to fail, as N64 is open. The train cannot tell which of the two runs is the later. */
+    @RepeatedTest(1)
+    void anEarlierRunThatTheTrainNeverHeardOfStillEndsTheBacklogOfADepotWhoseClockIsBehind() {
+        depots = addDepots(3);
+        addTrain();
+        DiskImage image = depots.getFirst().backUp();
+        Runnable meet = fleet.network().separate(train, depots.getFirst());
+        fleet.runFor(ofSeconds(5));
+        restart(depots.getFirst());
+        fleet.runFor(ofSeconds(10));
+        partHolderFromOtherDepots();
+        fleet.runFor(ofSeconds(12));
+        holder.restore(image);
+        holder.jumpWallClock(-ofHours(1).toMillis());
+        holder.start();
+        saveBacklog(holder);
+        meet.run();
+        runUntilHandshakeEnds();
+
+        AssertionError failure = assertThrows(AssertionError.class, this::moveOnAndStayCatchingUp);
+
+        assertTrue(failure.toString().contains("expected: <catching-up> but was: <current>"), failure::toString);
     }
 
     private void growBacklogAndCrash(Machine receiver) {
