@@ -1,6 +1,6 @@
 # N3. `accept-loss` copies writes that a train holds, and deleted records come back
 
-Status: mended
+Status: partly mended
 
 Scripts: none
 
@@ -20,6 +20,10 @@ The same code had two more faults, because it judged whole blocks. A write whose
 
 Reachability is now judged for each clock, and a mixed parcel is split. Another writer's stranded part stays parked.
 
+A holder may also be away, or two parted depots may each copy a write. The reissuer therefore keeps the records of its copies, and `TwinRemovals` carries a delete or a replacement from one tag of a write to its others. Removing a copy merely because its original is back was rejected: a rolled-back disk, or a second reissuer, would take that for a client's delete and remove the original too.
+
+**The first fix caused a new bug.** After a long fetch, the rescue also freed parcels that had arrived meanwhile, and seed 1400000254 showed one without its cause. Other writers' later parcels are now left alone (`ReissuedOnceTest.anotherWritersParcelThatArrives…`).
+
 ## Test
 
 `MistakenLossTest`, `ReissuedOnceTest.aWriteKeepsItsTag…` and `reissuingOwnWritesKeeps…` each failed before the fix. The finder's script passes, also with `--one-disk`.
@@ -27,3 +31,9 @@ Reachability is now judged for each clock, and a mixed parcel is split. Another 
 ## Cost
 
 The command can take as long as a snapshot does. A train that lists depots takes no neighbour's snapshot, so beside a neighbour that is far ahead it waits for a depot.
+
+A replica that has reissued writes reads up to 1,000 of their records every five seconds from then on.
+
+## What is left
+
+If the holder was away during the command, a deleted value shows again until the reissuer has both tags and its removal has spread. It stays if the reissuer has lost its outbox by then. A `latest` value also stays if a `keep` delete of its twin has been reclaimed. Closing these needs merge rules that know a copy's origin.

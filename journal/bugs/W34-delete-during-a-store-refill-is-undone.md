@@ -92,3 +92,11 @@ A `keep` write to a row that is itself damaged still gets 503 while the store is
 ## Since the outbox
 
 [Blind parcels](../refill.md#blind-writes) replaced the follow-ups. No replica shows old values beside the write, and the highest stamp survives damage, so the first two scripts passed and were deleted. The conflict of the third stays, by the argument above. One case is new: a value that `accept-loss` gave up stays if it returns.
+
+## Two cases that release 0.3.0 had right
+
+**A value that `accept-loss` gave up stayed if it returned.** The command now saves the blind parcels as a `Debt`, and `LateRemovals` makes their removals when the values come back. `BlindWritesTest.acceptLossInTunnelThenValueReturns` and `noValueThatWasGivenUp…` failed without it. As in 0.3.0, peers show the old value until that replica has it. A blind write that is itself reissued gets no such removals.
+
+**A blind write spread a stamp from far ahead to its own record,** and hid a later write there. Release 0.3.0 asked the set-aside tables, and let the write stay hidden if they were destroyed. The unreleased work of f4bca686 added raised copies, which needed new merge rules. Now `FarStampSurvey` lists the records with such stamps before any damage, and `BlindStamps` uses the list if it accounts for every lost write. Otherwise the write takes the high stamp as before, so it is never hidden by what it followed. Three cases of `BlindStampsTest` failed without it, and each checks both records.
+
+The cost is two kinds of file in `outbox/`, which earlier builds ignore. While a stamp is far ahead, each replica reads its log once more, saves a small file every five seconds, and reads its store through after a snapshot. None of that was measured.

@@ -9,7 +9,7 @@ answers that 2329f324 did not give, one hides a stall, and the simulated operato
 
 I read the diff, and not only the authors' lists. I then ran the old text of 27 scripted classes against the new code, without the assertions
 about the wording of waits. Of 1,052 runs 304 failed, and I looked for the reason of each failing test. Where a promise had no test left, I wrote
-the case again. Those that pass are in the suite. Those that fail are in [FailingCases.java](FailingCases.java).
+the case again. Those that pass are in the suite. Those that failed are now in `BlindStampsTest`, `BlindWritesTest` and `OnlyCopiesTest`, where those that still fail are marked as expected to.
 
 ## Not as strict, and the product fails the old case
 

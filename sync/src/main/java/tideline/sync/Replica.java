@@ -21,6 +21,7 @@ import tideline.sync.catchup.SenderFactory;
 import tideline.sync.commit.Applier;
 import tideline.sync.commit.Confirmations;
 import tideline.sync.commit.CopyNotes;
+import tideline.sync.commit.FarStampSurvey;
 import tideline.sync.commit.Forks;
 import tideline.sync.commit.GroupCommitter;
 import tideline.sync.commit.InvariantChecker;
@@ -63,6 +64,7 @@ import tideline.sync.parcel.ParcelExchange;
 import tideline.sync.previous.PreviousMembers;
 import tideline.sync.previous.PreviousVersion;
 import tideline.sync.refill.CopyFinder;
+import tideline.sync.refill.LateRemovals;
 import tideline.sync.refill.LossAcceptance;
 import tideline.sync.refill.OutboxLoss;
 import tideline.sync.refill.ReissuedParcels;
@@ -121,6 +123,8 @@ public final class Replica {
     private final LostWrites lost;
     private final SetAsideLogs setAside;
     private final LossAcceptance lossAcceptance;
+    private final LateRemovals lateRemovals;
+    private final FarStampSurvey farStamps;
     private final ReissuedParcels reissuedParcels;
     private final OldOutlines oldOutlines;
 
@@ -184,10 +188,13 @@ public final class Replica {
         fleet = new FleetMembership(env, saved);
         setAside = new SetAsideLogs(env, committer, confirmations, lost);
         var copies = new CopyFinder(env.lineage());
-        lossAcceptance = new LossAcceptance(env, outboxWriter, lost, setAside, confirmations, copies);
+        lateRemovals = new LateRemovals(env, committer, applier, confirmations, copies);
+        farStamps = new FarStampSurvey(env);
+        lossAcceptance = new LossAcceptance(env, outboxWriter, lost, setAside, confirmations, copies, lateRemovals);
         reissuedParcels = new ReissuedParcels(env, confirmations, copies);
         oldOutlines = new OldOutlines(env, committer, applier, confirmations);
-        memory = new StateMemory(env, readable, fleet, lost, () -> !oldOutlines.isOver(), saved);
+        memory = new StateMemory(
+                env, readable, fleet, lost, () -> !oldOutlines.isOver() || lateRemovals.areDue(), saved);
         snapshots = new SnapshotPool(env, memory.depots(), confirmations);
         stateTracker = new ReplicaStateTracker(env, memory, fleet);
         previousMembers = new PreviousMembers(env, memory, () -> links().surroundings(), () -> links().fleetTracker());
@@ -538,6 +545,9 @@ public final class Replica {
             if (lost.areAllBack() && !confirmations.areInDoubt()) {
                 forks.seekShadowed();
             }
+            if (lost.areAllBack()) {
+                farStamps.tick();
+            }
             reissuedParcels.tick(links::sessions);
             lossAcceptance.tick(links::sessions);
             logMaintenance.tick(needsRoom, !snapshots.isEmpty());
@@ -580,6 +590,7 @@ public final class Replica {
 
             admission.advance();
             oldOutlines.advance(lost.areAllBack());
+            lateRemovals.advance(lost.areAllBack() && !installation.isUnderWay());
             applier.applyNext();
             committer.commitNext();
             installation.advance(links);

@@ -32,7 +32,12 @@ public record BlindEdit(Op op, Key key, List<Touch> fields, List<Tag> resolves) 
      */
     public static List<Write> writesOf(
             List<Edit> edits, Tag first, CausalContext needs, long highestStamp, long wallMillis) {
-        List<Write> made = new WritePreparer(_ -> RecordState.EMPTY).prepare(edits, first, highestStamp, wallMillis);
+        return writesOf(edits, first, needs, new StampChooser().outrankingAll(edits.size(), highestStamp, wallMillis));
+    }
+
+    /** With stamps that have been chosen already. */
+    public static List<Write> writesOf(List<Edit> edits, Tag first, CausalContext needs, long[] stamps) {
+        List<Write> made = new WritePreparer(_ -> RecordState.EMPTY).prepare(edits, first, stamps);
         List<Write> writes = new ArrayList<>();
         for (Write write : made) {
             List<Replaced> replaces = new ArrayList<>(write.replaces());
@@ -45,7 +50,18 @@ public record BlindEdit(Op op, Key key, List<Touch> fields, List<Tag> resolves) 
         return writes;
     }
 
-    /** For one of those. */
+    /** The same edit, for when no value may be taken for the one that it was shown. */
+    public BlindEdit havingFoundValues() {
+        return new BlindEdit(
+                op,
+                key,
+                fields.stream()
+                        .map(field -> new Touch(field.name(), field.isSet(), true))
+                        .toList(),
+                resolves);
+    }
+
+    /** For a write that {@link #writesOf} made. */
     public static BlindEdit of(Write write) {
         return new BlindEdit(
                 write.op(),

@@ -98,7 +98,7 @@ public final class BlindRemovals {
         return removals;
     }
 
-    private void remove(Key key, OwedRemovals.Removal removal) {
+    public void remove(Key key, OwedRemovals.Removal removal) {
         if (removal.replaces().isEmpty()) {
             return;
         }

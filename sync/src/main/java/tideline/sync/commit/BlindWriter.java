@@ -30,6 +30,7 @@ final class BlindWriter {
     private final LostWrites lost;
     private final ReceiptFile receipts;
 
+    private final BlindStamps stamps;
     private final SideClock clock;
     private @Nullable Tag last;
     private long runningHash = Parcel.FIRST_HASH;
@@ -39,6 +40,7 @@ final class BlindWriter {
         this.outbox = outbox;
         this.lost = lost;
         this.receipts = receipts;
+        stamps = new BlindStamps(env, lost);
         clock = new SideClock(env);
     }
 
@@ -88,11 +90,7 @@ final class BlindWriter {
         return FittedWrites.of(env.store()
                 .prepareAsGiven(
                         view -> BlindEdit.writesOf(
-                                edits,
-                                first,
-                                env.causalContext(needs),
-                                Math.max(view.highestStamp(), env.outbox().highestStamp()),
-                                wallMillis),
+                                edits, first, env.causalContext(needs), stamps.choose(edits, view, wallMillis)),
                         env.name()));
     }
 

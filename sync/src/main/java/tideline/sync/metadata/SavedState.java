@@ -35,9 +35,19 @@ public record SavedState(
      * @param accusers the certificates of the peers that have shown the disk to be old
      * @param newFleet whether it was given {@code --new-fleet}, and has yet to found one
      * @param restoreId a random name for the present period of restoring, or 0 if that has yet to get one
+     * @param expectsLateWrites whether the name's earlier writes may turn up without that being a sign of an old disk
      */
-    public record OwnDisk(@Nullable Member entry, List<String> accusers, boolean newFleet, long restoreId) {
+    public record OwnDisk(
+            @Nullable Member entry,
+            List<String> accusers,
+            boolean newFleet,
+            long restoreId,
+            boolean expectsLateWrites) {
         public static final OwnDisk UNKNOWN = new OwnDisk(null, List.of(), false, 0);
+
+        public OwnDisk(@Nullable Member entry, List<String> accusers, boolean newFleet, long restoreId) {
+            this(entry, accusers, newFleet, restoreId, false);
+        }
     }
 
     /**
@@ -67,7 +77,7 @@ public record SavedState(
     /** The answers stood for writes that may now be gone. */
     SavedState afterDamage() {
         return new SavedState(
-                new OwnDisk(disk.entry(), disk.accusers(), disk.newFleet(), 0),
+                new OwnDisk(disk.entry(), disk.accusers(), disk.newFleet(), 0, disk.expectsLateWrites()),
                 new Losses(true, losses.forgiven(), losses.doubtedWallMillis()),
                 roster,
                 List.of(),
@@ -88,7 +98,8 @@ public record SavedState(
                 .values(10, answers, Answer::writeTo)
                 .groups(11, backlogs, (target, to) -> target.writeTo(to, ClockMap.EMPTY))
                 .groups(12, ownWrites, (target, to) -> target.writeTo(to, ClockMap.EMPTY))
-                .flag(13, hasUnnamedDepot);
+                .flag(13, hasUnnamedDepot)
+                .flag(20, disk.expectsLateWrites());
     }
 
     static SavedState readFrom(FieldReader in) {
@@ -98,7 +109,8 @@ public record SavedState(
                         in.groups(1, 1, Member::readFrom).stream().findFirst().orElse(null),
                         in.values(2, any, ByteReader::string),
                         in.flag(3),
-                        in.number(4)),
+                        in.number(4),
+                        in.flag(20)),
                 new Losses(in.flag(5), in.value(7, ClockMap::readFrom), in.number(8)),
                 in.groups(9, any, Listing::readFrom),
                 in.values(10, any, Answer::readFrom),

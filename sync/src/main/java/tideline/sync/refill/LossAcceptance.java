@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import tideline.base.disk.DiskFullException;
 import tideline.clock.TickSet;
 import tideline.sync.commit.Confirmations;
 import tideline.sync.commit.LostWrites;
@@ -28,8 +29,7 @@ import tideline.sync.model.ReplicaEvent;
 public final class LossAcceptance {
     private static final long RETRY_MILLIS = 1_000;
 
-    /** @param forced the parked writes that may be reissued although they are other writers' */
-    private record Command(LastFetch fetch, TickSet forced) {}
+    private record Command(LastFetch fetch, TickSet parked, boolean isForced) {}
 
     private final Environment env;
     private final OutboxWriter outbox;
@@ -37,6 +37,7 @@ public final class LossAcceptance {
     private final SetAsideLogs setAside;
     private final Confirmations confirmations;
     private final CopyFinder copies;
+    private final LateRemovals late;
     private @Nullable Command waiting;
     private int underWay;
 
@@ -46,13 +47,15 @@ public final class LossAcceptance {
             LostWrites lost,
             SetAsideLogs setAside,
             Confirmations confirmations,
-            CopyFinder copies) {
+            CopyFinder copies,
+            LateRemovals late) {
         this.env = env;
         this.outbox = outbox;
         this.lost = lost;
         this.setAside = setAside;
         this.confirmations = confirmations;
         this.copies = copies;
+        this.late = late;
     }
 
     public boolean isUnderWay() {
@@ -73,18 +76,18 @@ public final class LossAcceptance {
                 .map(what -> what + proviso)
                 .toList();
         givenUp.forEach(what -> env.report(new ReplicaEvent.LossAccepted(what)));
-        waiting = givenUp.isEmpty() ? null : new Command(fetch, isForced ? parked : new TickSet());
+        waiting = givenUp.isEmpty() ? null : new Command(fetch, parked, isForced);
         tick(() -> linked);
         return givenUp;
     }
 
     public void tick(Supplier<List<Session>> linked) {
-        if (waiting instanceof Command(LastFetch fetch, TickSet forced)) {
-            fetch.review(linked.get());
-            if (fetch.holders().isEmpty()) {
+        if (waiting instanceof Command command) {
+            command.fetch.review(linked.get());
+            if (command.fetch.holders().isEmpty()) {
                 waiting = null;
                 underWay++;
-                setAside.abandon(arePrinted -> rescue(forced, arePrinted));
+                setAside.abandon(arePrinted -> rescue(command, arePrinted));
             }
         }
     }
@@ -101,11 +104,18 @@ public final class LossAcceptance {
         return givenUp;
     }
 
-    private void rescue(TickSet forced, boolean arePrinted) {
+    private void rescue(Command command, boolean arePrinted) {
         long chance = env.host().random().nextLong() ^ env.loop().wallMillis();
         Supplier<ParcelRescue.Result> work = () -> {
             outbox.catchUp();
-            ParcelRescue.Result result = new ParcelRescue(env, forced, arePrinted, chance).run(copies);
+            var rescue = new ParcelRescue(env, command.parked, command.isForced, arePrinted, chance);
+            ParcelRescue.Result result;
+            try {
+                result = rescue.run(copies, late);
+            } catch (DiskFullException full) {
+                confirmations.forgetDiscarded(rescue.made());
+                throw full;
+            }
             confirmations.forgetDiscarded(result.reissued());
             env.outbox().lowerShown(env.newest());
             lost.giveUp(result.own());
@@ -114,11 +124,12 @@ public final class LossAcceptance {
         env.offloadRetryable(Lane.COMMIT, "accepting the loss", work, done -> {
             if (done.orElse(null) instanceof ParcelRescue.Result result) {
                 underWay--;
+                late.watchNewDebts();
                 env.report(new ReplicaEvent.ParcelsRescued(
                         result.freed(), result.reissued().writeCount(), result.left()));
                 env.changed();
             } else {
-                env.loop().schedule(RETRY_MILLIS, () -> rescue(forced, arePrinted));
+                env.loop().schedule(RETRY_MILLIS, () -> rescue(command, arePrinted));
             }
         });
     }

@@ -2,9 +2,11 @@ package tideline.sync.refill;
 
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.Gatherers;
 import tideline.base.disk.DiskFullException;
 import tideline.clock.CausalContext;
 import tideline.clock.Clock;
@@ -13,6 +15,7 @@ import tideline.clock.Tag;
 import tideline.clock.TickSet;
 import tideline.log.outbox.Outbox;
 import tideline.log.outbox.Parcel;
+import tideline.record.Key;
 import tideline.record.Write;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
@@ -41,7 +44,8 @@ final class ParcelRescue {
 
     private final Environment env;
     private final Outbox outbox;
-    private final TickSet forced;
+    private final TickSet parked;
+    private final boolean isForced;
     private final boolean arePrinted;
     private final CausalContext logged;
 
@@ -53,6 +57,12 @@ final class ParcelRescue {
     private final Set<Long> replaced = new HashSet<>();
     private final List<Parcel> batch = new ArrayList<>();
     private final TickSet reissued = new TickSet();
+
+    /** The reissued writes, except those that an operator has printed. The next field has their records. */
+    private final TickSet copied = new TickSet();
+
+    private final Set<Key> copiedKeys = new LinkedHashSet<>();
+    private final TickSet made = new TickSet();
     private final SplittableRandom ids;
 
     /** The clocks of the marks that the next copies must follow. */
@@ -62,14 +72,15 @@ final class ParcelRescue {
     private long left;
 
     /**
-     * @param forced other writers' writes that may be reissued
+     * @param parked when the operator spoke. Other writers' later parcels may need writes that are on their way.
      * @param arePrinted whether an operator has printed the stranded writes, own parcels included, and will import them
      * @param chance for the ids of new clocks
      */
-    ParcelRescue(Environment env, TickSet forced, boolean arePrinted, long chance) {
+    ParcelRescue(Environment env, TickSet parked, boolean isForced, boolean arePrinted, long chance) {
         this.arePrinted = arePrinted;
         this.env = env;
-        this.forced = forced;
+        this.parked = parked;
+        this.isForced = isForced;
         outbox = env.outbox();
         logged = env.causalContext(env.newest());
         reachableMap = outbox.reachableFrom(env.newest());
@@ -79,17 +90,21 @@ final class ParcelRescue {
     }
 
     /** @throws DiskFullException with every old parcel still there */
-    Result run(CopyFinder copies) {
+    Result run(CopyFinder copies, LateRemovals late) {
+        Debt.OfBlindWrites.allOf(blindLackingNeeds()).forEach(late::owe);
         var kept = new TickSet();
         outbox.forEach(entry -> entry.parcel().blocks().forEach(block -> kept.add(block.ranges())));
         copies.runsOf(kept.minus(reachable), reachable).forEach(reissue::noteCopied);
         long end = outbox.end();
         try {
             outbox.forEach(entry -> {
-                if (entry.position() < end && !logged.covers(entry.parcel().lastTags())) {
+                if (entry.position() < end && isMeant(entry.parcel())) {
                     rescue(entry);
                 }
             });
+            copiedKeys.stream()
+                    .gather(Gatherers.windowFixed(Debt.MOST_RECORDS))
+                    .forEach(keys -> late.owe(new Debt.OfCopies(copied, keys)));
             outbox.keep(batch);
         } catch (DiskFullException full) {
             outbox.discard(entry -> entry.position() >= end);
@@ -98,6 +113,31 @@ final class ParcelRescue {
         outbox.discard(entry -> replaced.contains(entry.position()));
         ClockMap own = reachableMap.writtenBy(env.name(), env.lineage()).union(reissue.copies());
         return new Result(own, freed, reissued.minus(reachable), left);
+    }
+
+    /** The copies and marks so far. A full disk leaves none of their parcels. */
+    TickSet made() {
+        return made;
+    }
+
+    private List<Parcel> blindLackingNeeds() {
+        List<Parcel> blind = new ArrayList<>();
+        outbox.forEach(entry -> {
+            Parcel parcel = entry.parcel();
+            if (parcel.isBlind()
+                    && isMeant(parcel)
+                    && !reachable.covers(parcel.needs())
+                    && reachable.covers(parcel.lastTags())) {
+                blind.add(parcel);
+            }
+        });
+        return blind;
+    }
+
+    private boolean isMeant(Parcel parcel) {
+        return !logged.covers(parcel.lastTags())
+                && (parcel.lastTags().heads().stream().anyMatch(this::mayBeOwn)
+                        || parcel.blocks().stream().anyMatch(block -> parked.overlaps(block.ranges())));
     }
 
     private void rescue(Outbox.Entry entry) {
@@ -144,7 +184,7 @@ final class ParcelRescue {
 
     private boolean staysParked(Block part) {
         return !reachable.covers(part.ranges())
-                && !forced.covers(part.ranges())
+                && !(isForced && parked.covers(part.ranges()))
                 && !mayBeOwn(part.ranges().lastTags().getFirst());
     }
 
@@ -163,15 +203,20 @@ final class ParcelRescue {
     private void copy(Parcel part) {
         Block stranded = part.blocks().getFirst();
         reissued.add(stranded.ranges());
-        List<Write> originals = stranded.writes().stream()
-                .filter(write -> !reissue.hasCopyOf(write.tag()))
-                .toList();
+        List<Write> writes = stranded.writes();
+        boolean isImported = arePrinted && mayBeOwn(writes.getFirst().tag());
+        if (!isImported) {
+            copied.add(stranded.ranges());
+            writes.forEach(write -> copiedKeys.add(write.key()));
+        }
+        List<Write> originals =
+                writes.stream().filter(write -> !reissue.hasCopyOf(write.tag())).toList();
         if (originals.isEmpty()) {
             return;
         }
         ClockMap needs = whatIsLeftOf(part.needs().union(part.lastTags()), part);
         List<Block> copies = encode(originals.stream()
-                .map(write -> arePrinted && mayBeOwn(write.tag()) ? reissue.mark(write) : reissue.copy(write))
+                .map(write -> isImported ? reissue.mark(write) : reissue.copy(write))
                 .toList());
         ClockMap marks = addMarks(originals.getFirst());
         batch.add(Parcel.ofCommit(needs, copies, Parcel.NO_HASH, part.isBlind()).withLoweredNeeds(needs.union(marks)));
@@ -207,6 +252,8 @@ final class ParcelRescue {
     }
 
     private List<Block> encode(List<Write> writes) {
+        writes.forEach(write ->
+                made.add(write.tag().clock(), write.tag().tick(), write.tag().tick()));
         return Blocks.encode(env.store().prepareAsGiven(_ -> writes, env.name()), env.lineage());
     }
 

@@ -87,6 +87,7 @@ public final class StateMemory {
                 fleet,
                 isTold || saved.disk().newFleet());
         restoreId = saved.disk().restoreId();
+        expectsLateWrites = saved.disk().expectsLateWrites();
         lastHeardMillis = env.nowMillis();
     }
 
@@ -163,6 +164,7 @@ public final class StateMemory {
                 damage.lacksWrites() ? 1L : 0L,
                 own.entry().sequence(),
                 restoreId,
+                expectsLateWrites ? 1L : 0L,
                 env.isDepot() ? roster.depotsRevision() : 0,
                 depots.hasUnnamed() ? 1L : 0L,
                 rosterAtTick);
@@ -173,7 +175,7 @@ public final class StateMemory {
 
     public SavedState saved() {
         return new SavedState(
-                new SavedState.OwnDisk(own.entry(), own.accusers(), joining.mayFound(), restoreId),
+                new SavedState.OwnDisk(own.entry(), own.accusers(), joining.mayFound(), restoreId, expectsLateWrites),
                 damage.saved(),
                 roster.all(),
                 rollCalls.takenAfter(0),

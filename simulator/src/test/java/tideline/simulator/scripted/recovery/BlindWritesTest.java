@@ -363,6 +363,38 @@ class BlindWritesTest extends Script {
         assertEquals(List.of(hidden), conflictsOf(away, "contested"));
     }
 
+    @RepeatedTest(SEEDS)
+    void acceptLossInTunnelThenValueReturns() {
+        save(train, Op.DELETE, Merge.KEEP, "deleted");
+        acceptLossInTunnel();
+
+        finish();
+
+        assertNull(read(depot, "deleted"));
+    }
+
+    @RepeatedTest(SEEDS)
+    void noValueThatWasGivenUpIsBackAfterAPowerCutAtAnyPointOfItsReturn() {
+        for (int operations = 0; operations < 120; operations += 8) {
+            startAfresh();
+            loseStoreInTunnel();
+            writeBlind();
+            acceptLossInTunnel();
+            train.cutPowerAfter(operations);
+            leaveTunnel.run();
+            fleet.runFor(ofSeconds(30));
+            finish();
+
+            assertOnlyNewValuesAt(depot);
+        }
+    }
+
+    private void acceptLossInTunnel() {
+        fleet.runFor(ofSeconds(10));
+        train.acceptLoss();
+        fleet.runUntil(() -> train.state() != ReplicaState.RESTORING);
+    }
+
     private List<Field> conflictsOf(Machine machine, String id) {
         return read(machine, id).conflicts().stream()
                 .map(Merged.Conflict::field)

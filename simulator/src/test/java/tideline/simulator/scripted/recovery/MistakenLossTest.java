@@ -69,6 +69,49 @@ class MistakenLossTest extends Script {
         assertChangesStandAt(depot);
     }
 
+    @RepeatedTest(SEEDS)
+    void whatAnAbsentTrainDidToTheOriginalsReachesTheCopies() {
+        reissueWithTheTrainAway();
+        changeRecordsAt(train);
+        depot.cutPower();
+
+        bringTheTrainBack();
+
+        assertChangesStandAt(train);
+    }
+
+    @RepeatedTest(SEEDS)
+    void whatWasDoneToTheCopiesReachesOriginalsThatReturn() {
+        reissueWithTheTrainAway();
+        changeRecordsAt(depot);
+
+        bringTheTrainBack();
+
+        assertChangesStandAt(train);
+    }
+
+    @RepeatedTest(SEEDS)
+    void parkedChangesOfATrainThatNeverReturnsReachTheCopies() {
+        changeRecordsAt(train);
+
+        reissueWithTheTrainAway();
+
+        assertChangesStandAt(depot);
+    }
+
+    private void reissueWithTheTrainAway() {
+        fleet.network().isolate(train);
+        fleet.runFor(ofSeconds(30));
+        depot.acceptLoss();
+        fleet.runFor(ofSeconds(10));
+    }
+
+    private void bringTheTrainBack() {
+        fleet.endFaults();
+        fleet.runFor(ofSeconds(40));
+        finish();
+    }
+
     private void changeRecordsAt(Machine machine) {
         save(machine, Op.DELETE, Merge.KEEP, "deleted");
         save(machine, Op.PUT, Merge.KEEP, "repaired", REPAIRED);

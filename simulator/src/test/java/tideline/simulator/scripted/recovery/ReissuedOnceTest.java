@@ -18,6 +18,7 @@ import tideline.record.Op;
 import tideline.record.block.Blocks;
 import tideline.simulator.scripted.Script;
 import tideline.simulator.world.Machine;
+import tideline.sync.host.Lane;
 
 /** A train's first write is destroyed, and depots are left with the parcels of its later ones. */
 class ReissuedOnceTest extends Script {
@@ -64,6 +65,24 @@ class ReissuedOnceTest extends Script {
 
         depots.forEach(each -> assertNull(read(each, "second")));
         assertEquals(5, depot.held().size(), "two marks, two copies and the delete");
+    }
+
+    @RepeatedTest(SEEDS)
+    void aDeleteReachesTheCopyThatAnotherDepotMadeMeanwhile() {
+        strandEverywhere();
+        Runnable rejoin = fleet.network().isolate(depot);
+        fleet.runFor(ofSeconds(30));
+        reissueAt(depot);
+        reissueAt(depots.getLast());
+        save(depot, Op.DELETE, Merge.KEEP, "second");
+
+        rejoin.run();
+        fleet.runFor(ofSeconds(40));
+
+        for (Machine each : depots) {
+            assertNull(read(each, "second"));
+            assertEquals(List.of(OPEN), read(each, "first").body());
+        }
     }
 
     @RepeatedTest(SEEDS)
@@ -115,6 +134,25 @@ class ReissuedOnceTest extends Script {
         depot.acceptLoss();
         fleet.runFor(ofSeconds(5));
         assertNotNull(read(depot, "second"));
+    }
+
+    @RepeatedTest(SEEDS)
+    void anotherWritersParcelThatArrivesAfterTheCommandKeepsItsNeeds() {
+        fleet.network().isolate(depot);
+        fleet.runFor(ofSeconds(30));
+        save(depots.get(1), Op.PUT, Merge.KEEP, "cause", OPEN);
+        fleet.runUntil(() -> read(depots.getLast(), "cause") != null);
+        Parcel effect = parcelOf(depots.getLast(), "effect");
+        park(depot, first, second);
+        depot.slowDown(Lane.UPKEEP, 2_000, 2_001);
+        depot.acceptLoss();
+        fleet.runFor(ofSeconds(1));
+
+        park(depot, effect);
+        fleet.runFor(ofSeconds(30));
+
+        assertNotNull(read(depot, "second"));
+        assertNull(read(depot, "effect"));
     }
 
     /** One depot after another, so that they do not all review their parcels at the same instant. */
