@@ -67,7 +67,8 @@ public final class Handshake {
     private final Peer peer;
     private final Codec codec;
     private final MembershipExchange membership;
-    private final Link.Owner owner;
+    private final BooleanSupplier withholdsWord;
+    private final BooleanSupplier hasJustStartedEmpty;
     private final @Nullable BooleanSupplier makeRoom;
     private Phase phase = new AwaitingHello();
     private @Nullable Hello hello;
@@ -78,13 +79,15 @@ public final class Handshake {
             Peer peer,
             Codec codec,
             MembershipExchange membership,
-            Link.Owner owner,
+            BooleanSupplier withholdsWord,
+            BooleanSupplier hasJustStartedEmpty,
             @Nullable BooleanSupplier makeRoom) {
         this.env = env;
         this.peer = peer;
         this.codec = codec;
         this.membership = membership;
-        this.owner = owner;
+        this.withholdsWord = withholdsWord;
+        this.hasJustStartedEmpty = hasJustStartedEmpty;
         this.makeRoom = makeRoom;
     }
 
@@ -180,8 +183,8 @@ public final class Handshake {
                                 Objects.requireNonNull(hello).version(),
                                 env.settings().linkVersion())
                         > ProtocolVersions.OLDEST
-                && owner.hasJustStartedEmpty();
-        var map = new MapAnnouncement(env.newest(), owner.withholdsWord(), !isLive, peerNeedsSnapshot);
+                && hasJustStartedEmpty.getAsBoolean();
+        var map = new MapAnnouncement(env.newest(), withholdsWord.getAsBoolean(), !isLive, peerNeedsSnapshot);
         peer.send(map);
         return map;
     }

@@ -148,7 +148,13 @@ public final class Link implements Connection.Listener, Peer {
         arrivals = new ArrivalReports(env, this);
         membership = new MembershipExchange(fleet, this, address);
         handshake = new Handshake(
-                env, this, codec, membership, owner, address == null ? () -> owner.makeRoomFor(this) : null);
+                env,
+                this,
+                codec,
+                membership,
+                owner::withholdsWord,
+                owner::hasJustStartedEmpty,
+                address == null ? () -> owner.makeRoomFor(this) : null);
         openedMillis = env.nowMillis();
         heardMillis = openedMillis;
         connection = connect.apply(this);
