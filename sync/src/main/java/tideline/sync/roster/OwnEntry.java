@@ -48,6 +48,7 @@ public final class OwnEntry {
     // Two live copies of one replica would outbid each other for ever, so each rival is outbid only once in a run.
     private final Set<Long> outbidDisks = new HashSet<>();
     private final Set<Long> outbidRuns = new HashSet<>();
+    private boolean hasOutbidOwnDisk;
     private boolean hasCalled;
 
     private boolean hasHeardFromPeers;
@@ -114,7 +115,7 @@ public final class OwnEntry {
     /** Reacts to what the roster now says of this name. */
     public void review() {
         boolean hasRival = rivals().stream().anyMatch(rival -> !isRestored() || rival.generation() >= generation);
-        if (hasRival && (stage == Stage.JOINING || (isRestored() && !hasCalled))) {
+        if (sharesDiskId() || (hasRival && (stage == Stage.JOINING || (isRestored() && !hasCalled)))) {
             openCall();
         } else if (stage == Stage.LEVEL_CALLING && !hasRival) {
             stage = Stage.RESTORED;
@@ -226,6 +227,17 @@ public final class OwnEntry {
         return listing.disks().stream()
                 .filter(other -> other.disk() != disk && !listing.isRetired(other))
                 .toList();
+    }
+
+    /** A later edition of this disk at another stage may be from before a crash. A second one comes from a live copy. */
+    private boolean sharesDiskId() {
+        boolean isOutbid = !isRestored()
+                && roster.listingOf(env.name()).disk(disk).orElse(null) instanceof Member listed
+                && listed.sequence() > entry.sequence()
+                && (listed.isLevel() != isLevel() || listed.isCalling() != isCalling());
+        boolean isRepeated = isOutbid && hasOutbidOwnDisk;
+        hasOutbidOwnDisk ^= isOutbid;
+        return isRepeated;
     }
 
     /** Answers that were given before now say nothing of what this disk lacks, so the call needs a new id. */

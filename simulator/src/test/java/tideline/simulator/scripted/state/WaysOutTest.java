@@ -16,6 +16,7 @@ import tideline.sync.metadata.Memo;
 import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.ReplicaEvent;
 import tideline.sync.model.Wait;
+import tideline.sync.wire.StateMessage;
 
 /** The opposite fault: no wait may last for ever. It ends by itself where it can, and otherwise by one command. */
 class WaysOutTest extends StateScript {
@@ -365,6 +366,26 @@ class WaysOutTest extends StateScript {
                 spoke.status().absent().stream()
                         .filter(absent -> absent.peer().equals("depot-2"))
                         .toList());
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void twoCopiesOfADiskThatWasStillJoiningDoNotOutbidEachOtherForEver() {
+        Machine depot = fleet.addDepot("depot-1");
+        fleet.converge();
+        saveBacklog(depot);
+        Machine original = fleet.addTrain("train-1", "depot-1");
+        Runnable exit = fleet.network().isolate(original);
+        fleet.runFor(ofSeconds(10));
+        fleet.addClone(original).leaveRoomFor(0);
+        exit.run();
+        fleet.runFor(ofSeconds(10));
+        int[] listings = {0};
+
+        fleet.network().eavesdrop((_, _, message) -> listings[0] += message instanceof StateMessage.Listings ? 1 : 0);
+        fleet.runFor(ofSeconds(10));
+
+        assertEquals(0, listings[0]);
         finish();
     }
 }
