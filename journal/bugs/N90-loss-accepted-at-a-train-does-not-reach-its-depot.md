@@ -20,7 +20,7 @@ None. A depot could take the train's word for a parcel that it has parked itself
 
 ## Test
 
-`OperatorTest.unsignedWritesThatNoCommandOfItsOwnHasFreedGetNoHelp` expects the failure.
+`OperatorTest.aLossThatIsAcceptedAtATrainNeedsNoSecondCommand` is expected to fail.
 
 ## Cost
 

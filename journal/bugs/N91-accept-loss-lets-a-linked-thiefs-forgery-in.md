@@ -20,7 +20,7 @@ None. The unreleased work added a flag that names the train, which changes what 
 
 ## Test
 
-`OperatorTest.acceptingALossWithoutRevokingALinkedThiefStillLetsItsForgeryIn` expects the failure.
+`OperatorTest.acceptingALossLetsNoLinkedThiefsForgeryIn` is expected to fail.
 
 ## Cost
 

@@ -14,6 +14,7 @@ import tideline.record.Field;
 import tideline.record.Merge;
 import tideline.record.Op;
 import tideline.simulator.model.Violation;
+import tideline.simulator.scripted.ExpectedToFail;
 import tideline.simulator.scripted.Script;
 import tideline.sync.model.ProtocolVersions;
 
@@ -59,7 +60,15 @@ class OperatorTest extends Script {
         assertNotNull(read(depot, "parked"));
     }
 
-    /** This also shows N90, which is open. */
+    @ExpectedToFail(bug = "N90", saying = "replicas differ")
+    @RepeatedTest(SEEDS)
+    void aLossThatIsAcceptedAtATrainNeedsNoSecondCommand() {
+        fleet.runFor(ofSeconds(20));
+        carrier.acceptLoss();
+
+        fleet.converge();
+    }
+
     @RepeatedTest(SEEDS)
     void unsignedWritesThatNoCommandOfItsOwnHasFreedGetNoHelp() {
         var operator = new Operator(fleet);
@@ -81,17 +90,15 @@ class OperatorTest extends Script {
         assertTrue(fleet.revocations().isRevoked("stolen-1"));
     }
 
-    /** N91 is open, so this expects the failure. */
+    @ExpectedToFail(bug = "N91", saying = "nobody made")
     @RepeatedTest(SEEDS)
-    void acceptingALossWithoutRevokingALinkedThiefStillLetsItsForgeryIn() {
+    void acceptingALossLetsNoLinkedThiefsForgeryIn() {
         linkAThief();
         fleet.runFor(ofSeconds(20));
 
         depot.acceptLoss();
 
-        String message = String.valueOf(
-                assertThrows(Violation.class, () -> fleet.runFor(ofSeconds(10))).getMessage());
-        assertTrue(message.contains("nobody made"), message);
+        fleet.runFor(ofSeconds(10));
     }
 
     private void linkAThief() {
