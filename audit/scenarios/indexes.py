@@ -105,9 +105,11 @@ class Crews:
                 self.trial.fleet.note("query", replica=replica.label, query=query, answer=answer, wrong=wrong, began=call.began)
             self.seen[answer["index"]] += 1
             self.seen["by a conflict alone"] += any(not selectors.matches(record, query["selector"]) for record in answer["records"])
-            if answer["records"] and is_still:
-                self.trial.check("checker", len(answer["records"]) == 1 or selectors.objection(query, before, answer["records"][1:], after, bool),
-                                 "an answer that lacks a record passed")
+            # Writes are logged before they are shown, so the scans can differ although the maps do not.
+            steady = [record for record in answer["records"] if before.get(record["id"]) == after.get(record["id"])]
+            if steady and is_still:
+                lacking = [record for record in answer["records"] if record is not steady[0]]
+                self.trial.check("checker", selectors.objection(query, before, lacking, after, bool), "an answer that lacks a record passed")
 
     def ask_of_the_numbered(self, replica, chance):
         low = chance.randrange(GROUPS)
