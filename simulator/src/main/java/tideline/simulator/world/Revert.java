@@ -33,7 +33,7 @@ public final class Revert {
     private final int writesBefore;
     private final List<Key> saved = new ArrayList<>();
     private WriteSet acknowledged = WriteSet.EMPTY;
-    private int unanswered;
+    private final List<SimulatedProcess> awaited = new ArrayList<>();
     private long setBackMillis;
 
     /** Restarts the replica, has it make so many writes, and takes the snapshot before any of them has left it. */
@@ -60,8 +60,9 @@ public final class Revert {
         editsOf(label, count).forEach(edit -> request(List.of(edit)));
     }
 
+    /** A process that another fault has ended will never answer. */
     public boolean areAllAnswered() {
-        return unanswered == 0;
+        return awaited.stream().allMatch(SimulatedProcess::hasEnded);
     }
 
     /** The machine's own writes. A damaged replica parks its new ones, so its log need not have them all. */
@@ -119,10 +120,11 @@ public final class Revert {
     }
 
     private void request(List<Edit> edits) {
-        unanswered++;
+        SimulatedProcess process = machine.process();
+        awaited.add(process);
         machine.loop()
                 .run(() -> machine.replica().write(edits, outcome -> {
-                    unanswered--;
+                    awaited.remove(process);
                     if (outcome instanceof WriteOutcome.Saved(var tags)) {
                         acknowledged =
                                 acknowledged.plus(WriteSet.of(tags.stream().mapToInt(fleet.ledger()::numberOf)));

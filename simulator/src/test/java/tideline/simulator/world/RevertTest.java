@@ -48,4 +48,14 @@ class RevertTest extends Script {
                 String.valueOf(assertThrows(Violation.class, this::finish).getMessage());
         assertTrue(message.contains("replicas differ"), message);
     }
+
+    @RepeatedTest(SEEDS)
+    void itDoesNotWaitForAnAnswerFromAProcessThatWasKilled() {
+        revert.write("cut-short", 1);
+        assertFalse(revert.areAllAnswered());
+
+        fleet.at("train-1").kill();
+
+        assertTrue(revert.areAllAnswered());
+    }
 }
