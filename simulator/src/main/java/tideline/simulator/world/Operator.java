@@ -26,12 +26,14 @@ public final class Operator {
     private static final long PATIENCE_MILLIS = 25_000;
 
     private final Fleet fleet;
+    private final StuckParcels parcels;
     private long nextLookMillis;
     private final Set<Machine> commanded = new LinkedHashSet<>();
 
     /** From the moment of healing. */
     public Operator(Fleet fleet) {
         this.fleet = fleet;
+        parcels = new StuckParcels(fleet);
         nextLookMillis = fleet.nowMillis() + PATIENCE_MILLIS;
         fleet.listen((machine, event) -> {
             if (event instanceof ReplicaEvent.WritesUnsigned(String carrier)) {
@@ -46,6 +48,7 @@ public final class Operator {
 
     /** Returns whether it ran the command. */
     public boolean stepInIfNeeded() {
+        parcels.look();
         if (fleet.nowMillis() < nextLookMillis || !fleet.machines().stream().allMatch(Machine::isUp)) {
             return false;
         }
@@ -57,10 +60,7 @@ public final class Operator {
                 .toList();
         if (stuck.isEmpty() && fleet.machines().stream().anyMatch(Operator::isRestoring)) {
             // The fleet has long been whole, so what these parcels need is on no disk, and a roll call waits for them.
-            stuck = fleet.machines().stream()
-                    .filter(machine -> machine.status().outbox().parkedWrites() > 0)
-                    .limit(1)
-                    .toList();
+            stuck = fleet.machines().stream().filter(parcels::areAt).limit(1).toList();
         }
         if (stuck.isEmpty()) {
             stuck = depotToStartAgainFrom().stream().toList();
@@ -78,9 +78,7 @@ public final class Operator {
         if (asking.settings().role() != Role.DEPOT || !asking.isUp()) {
             return;
         }
-        WriteSet parked =
-                fleet.ledger().claimedBy(asking.process().outbox().lastTags()).minus(asking.held());
-        WriteSet freed = parked.within(fleet.ledger().givenUp());
+        WriteSet freed = parcels.parkedAt(asking).within(fleet.ledger().givenUp());
         if (commanded.stream()
                 .anyMatch(train -> train.toString().equals(carrier)
                         && !train.held().within(freed).isEmpty())) {

@@ -101,6 +101,18 @@ class OperatorTest extends Script {
         fleet.runFor(ofSeconds(10));
     }
 
+    @RepeatedTest(SEEDS)
+    void aParkedWriteIsTakenToBeStuckOnlyOnceItHasStayedForTenSeconds() {
+        var parcels = new StuckParcels(fleet);
+        parcels.look();
+        assertFalse(parcels.areAt(depot));
+
+        fleet.runFor(ofSeconds(10));
+
+        parcels.look();
+        assertTrue(parcels.areAt(depot));
+    }
+
     private void linkAThief() {
         save(depot, 1);
         fleet.runUntil(
