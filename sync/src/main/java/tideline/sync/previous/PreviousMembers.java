@@ -216,7 +216,8 @@ public final class PreviousMembers {
                 && depot.state().isLevel();
     }
 
+    /** By name and not by disk, since the caller may know of a later disk than this roster does. */
     private void answer(long call, String name) {
-        roster.latestDiskOf(name).ifPresent(disk -> memory.rollCalls().take(new Answer(call, disk.disk(), true)));
+        memory.rollCalls().take(new Answer(call, Member.standInDisk(name), true));
     }
 }

@@ -15,6 +15,7 @@ import tideline.simulator.model.WriteSet;
 import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
+import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.ReplicaSettings;
 import tideline.sync.wire.StateMessage;
 
@@ -177,5 +178,33 @@ class RollCallAmidFaultsTest extends StateScript {
         depot.acceptLoss();
 
         become(CURRENT, caller);
+    }
+
+    /** No roster crosses the old depot, so the near depot knows the far one's disks only from the train. */
+    @RepeatedTest(SEEDS)
+    void aDepotAnswersForOneBeyondThePreviousReleaseThoughItKnowsOnlyAnEarlierDiskOfThatOne() {
+        Machine near = fleet.addDepot("depot-1", "depot-2");
+        Machine far = fleet.addDepot("depot-3", "depot-2");
+        Machine train = fleet.addTrain("train-1", "depot-3", "depot-1");
+        fleet.speak(ProtocolVersions.OLDEST);
+        fleet.addDepot("depot-2");
+        fleet.converge();
+        for (Machine wiped : List.of(near, far)) {
+            Runnable rejoin = fleet.network().separate(train, wiped.equals(near) ? far : near);
+            fleet.runFor(ofSeconds(20));
+            wipe(wiped);
+            fleet.runFor(ofSeconds(20));
+            rejoin.run();
+        }
+        DiskImage old = train.backUp();
+        save(train, 1);
+        finish();
+        fleet.network().separate(train, far);
+
+        train.restore(old);
+        train.start();
+
+        become(RESTORING, train);
+        become(CURRENT, train);
     }
 }
