@@ -1,27 +1,87 @@
-# Random seeds that still fail after custody
+# Random seeds that fail
 
-The suite's 550 fixed seeds pass. Fresh ones do not all pass, and CI draws 100 of them, so about one CI run in three will meet a failure. That is a real bug each time, in the system or in an audit. Do not rerun it away.
+CI draws 100 fresh seeds. A failure is a real bug each time, in the system or in the simulator, so do not rerun it away. Replay it with `bin/tideline simulate --seeds 1` and its options, on the commit named, because any change to the protocol changes how a seed unfolds. For the same reason a seed that passes after a fix proves little, and each cause has a scripted test.
 
-| commit | plain | `--revocations` | `--damage` |
+On d8a37b6d about one seed in 370 failed. In the last sweeps below it is about one in 2,000, which rests on only three failures. Models ran the sweeps and read the traces.
+
+## Open
+
+| commit | options | what happens |
+|---|---|---|
+| d8a37b6d | `--damage --seed 730000001488` | A small log causes one snapshot after another ([N94](bugs/N94-small-log-causes-one-snapshot-after-another.md)). |
+| 7e6941a9 | `--seed 28269119586` | It looks the same, and the depot's log is as small. It was not traced. |
+| 6251f03d | `--damage --seed 297219925436` | Replicas differ. Every depot is restoring, and a train that was restored and often damaged has the only copies of 100 writes. It has no signatures for some, so its depot refuses them and asks for `accept-loss`. How it lost the signatures was not traced, and there is no script. |
+
+## Causes in the product
+
+| seed | commit | cause |
+|---|---|---|
+| 810040364924, `--revocations` 261 | d8a37b6d | Replicas differed because each `accept-loss` copied the same parked writes again ([N4](bugs/N4-reissued-writes-are-copied-again.md)). The cloned depot in the first was a wrong lead. |
+| 839532930109, `--damage` 440040241302 | d8a37b6d | A roll call beside two copies of a depot never ended ([N81](bugs/N81-roll-call-beside-two-copies-of-a-depot-never-ends.md)). |
+| 710000002664 | d8a37b6d | A write waited for a second after a restart ([N89](bugs/N89-write-waits-a-second-after-a-refill.md)). |
+| `--damage` 388497623113 | a32b9f68 | A blind write was not counted as unsent ([N83](bugs/N83-blind-write-is-not-counted-as-unsent.md)). |
+| `--revocations` 1100000499 | dad90c6d | A reverted train lost a write ([N82](bugs/N82-later-clock-hides-reused-tags.md)). |
+| `--damage` 574512626858 | dad90c6d | An answer to a roll call was not repeated ([N88](bugs/N88-answer-to-a-roll-call-is-not-repeated.md)). |
+| `--damage` 340981718240 | c6d189cb | A verdict counted a write too many ([N92](bugs/N92-verdict-counts-a-write-that-the-depot-holds.md)). |
+| 1400001090 | 563350ff | Replicas differed while all said `current`, because a reverted train kept its store ([N93](bugs/N93-later-write-keeps-a-reverted-train-from-its-new-store.md)). |
+| 1400000254 | 563350ff | A write was shown without its cause. Since c6d189cb `accept-loss` waits for a fetch, and it then also freed healthy writes that had been parked meanwhile. |
+| `--revocations` 1400001076 | 563350ff | A depot said `current` too early. Its hub had stopped reporting a queue, and sent the grown target up to half a second later. |
+| `--damage` 598808481138 | 6b4d3448 | An answer to a roll call named a dead disk ([N96](bugs/N96-answer-for-a-distant-depot-names-a-dead-disk.md)). |
+
+Most other failures were a replica that said `current` too early. The bug files on targets have those causes. No sweep since f560b0cf has shown one.
+
+N84 to N87 and N95 came from running the scripted tests of the unreleased work, which ends at f4bca686, on this code. Its further cases of `ForksTest` also failed. They belong to [L17](bugs/L17-reverted-machine-reuses-tags.md), and its repair of forks was not taken.
+
+## Causes in the simulator
+
+| seed | commit | what was wrong | test |
 |---|---|---|---|
-| `9b23a5c0` | 9 of 600 failed | 4 of 200 | 2 of 300 |
-| `353a4e9b` | 4 of 1,000 | 2 of 400 | 1 of 500 |
+| `--damage` 730000000414 | d8a37b6d | Writes that a late `accept-loss` freed had no time to spread. They now have a minute, and all other writes keep their deadline. | `ConvergenceTest` |
+| `--revocations` 720000000273 | d8a37b6d | A revert destroyed the only copy of a parked write. Replicas then seemed to differ while all said `current`. | `RevertTest` |
+| `--damage` 730000000771 | d8a37b6d | The ledger took two clones' equal copies for a fork. | `LedgerTest` |
+| `--damage` 730000002045 | d8a37b6d | The audit of the outbox went by its size. It missed new parcels, and also a drop that growth hid. | `OutboxAuditTest` |
+| `--damage` 730000001404 | d8a37b6d | The seed depended on the size of the heap ([N80](bugs/N80-seed-depends-on-the-size-of-the-heap.md)). | `ReplayTest` |
+| `--damage` 278104096788 | f3137286 | A write that was given up, and came back, had to be readable as soon as it was logged. | `OutboxAuditTest` |
+| `--damage` 618145681906, 128206097771 | f3137286 | The operator left out a step of the runbook. The need for that step stays open as [N90](bugs/N90-loss-accepted-at-a-train-does-not-reach-its-depot.md). | `OperatorTest` |
+| 1200000168 | 1d3daa5f, before its rebase | The operator ran `accept-loss` without revoking a linked thief. The hazard stays open as [N91](bugs/N91-accept-loss-lets-a-linked-thiefs-forgery-in.md). | `OperatorTest` |
+| `--damage` 52 | f3137286 | It never ended. N4 was the first guess, and was only half of it: under load the operator chose the first replica with any parked write, and never reached the one that was stuck. | `OperatorTest` |
+| `--revocations` 935927391092 | 7e6941a9 | A revert waited for an answer from a process that another fault had killed. | `RevertTest` |
 
-These are the failures on `353a4e9b`. None is fixed. Replay one with `bin/tideline simulate --seeds 1` and its options, on that commit, because any change to the protocol changes how a seed unfolds.
+A seed now fails after 30 simulated minutes, or ten minutes of its own thread's processor time (`SeedLimit`). The operator may still run `accept-loss` several times, and each run restarts the minute, so a clean seed proves less than it seems to.
 
-| options | what the audit says |
-|---|---|
-| `--seed 839532930206` | A train says `current`, but lacks its depot's backlog. |
-| `--seed 839532930575` | The same. |
-| `--revocations --seed 553668762410` | The same. |
-| `--revocations --seed 553668762432` | A depot says `current`, but lacks an overdue write. |
-| `--seed 839532930094` | A depot logs an unsettled write without its parcel. |
-| `--damage --seed 656377495581` | A tag names a second write. |
-| `--seed 839532930109` | Not every replica is `current` a minute after healing. |
+## Sweeps
 
-The first has a cause, found from its trace and by reading. A target is dated by its depot's `Standing`, which follows the handshake's map. Here the link broke between the two, so the target took the date in the train's empty roster.
-Another depot then brought an entry that was newer than that, though older than the map, and the target lapsed. The date belongs in the handshake. Using the train's wall clock instead would swap the wrong answer for a stall whenever that clock is ahead, so it was not done.
-In the next two, `Standing` had crossed, and the train then left for a depot that could serve it sooner. That is where to look.
+These took fresh seeds in batches of 400, plain, `--revocations` and `--damage` in turn. The batches of the first two rows stopped at their first failure. One more batch on a32b9f68 had two failures and a seed that never ended.
 
-Because seeds shift, a seed that passes after a fix proves little. Several of the last fixes have only that evidence, and need a scripted test.
-A clean seed also proves less than it seems to. The simulated operator may run `accept-loss` any number of times, and each run restarts the minute: see [the verdicts](changed-tests/verdicts.md).
+| commit | runs | failed |
+|---|---|---|
+| 7b4a37e4 | 4,535 | 11 |
+| a32b9f68 | 553 | 1 |
+| dad90c6d | 1,200 | 3 |
+| f4ea8e61 | 1,200 | 1 |
+| f3137286 | 6,000 | 9 |
+| c6d189cb | 1,200 | 1 |
+| a8d5acae | 3,600 | 3 |
+| bd9db325 | 1,200 | 0 |
+| d574131d | 1,200 | 1 |
+| d0185f07 | 1,200 | 0 |
+| 6251f03d | 1,200 | 1 |
+| 7e6941a9 | 2,400 | 2 |
+| 6b4d3448 | 1,200 | 1 |
+| 4250662c | 2,000 | 1 |
+
+These took consecutive seeds.
+
+| commit | first seed | runs | failed |
+|---|---|---|---|
+| dad90c6d, before its rebase | 1 | 300 of each kind | 1 |
+| dad90c6d | 1100000000 | 1,500 of each kind | 14 |
+| 1d3daa5f, before its rebase | 1200000000 | 1,200 plain, and about 780 with `--revocations` | 2 |
+| a01c6505 | 1300000000 | under 50 of each kind, and then stopped | 0 |
+| 563350ff | 1400000000 | 1,200 of each kind | 3 |
+| d0185f07 | 1500000000 | 1,000 with `--damage` | 0 |
+| d0185f07 | 1500000000 | of 20,000 plain seeds, only those that can revert a machine | 1 |
+| 56429bbc, before its rebase | 1600000000 | about 200 of each kind, and then stopped | 0 |
+| 4250662c, with the last two fixes to the simulator | 1700000000 | 400 with `--damage` | 0 |
+
+No commit has yet run 10,000 seeds of each kind.
