@@ -206,6 +206,26 @@ class LastingTargetsTest extends StateScript {
         assertTrue(failure.toString().contains("expected: <catching-up> but was: <current>"), failure::toString);
     }
 
+    /** Expected to fail, as N65 is open. The holder never hears of the date that it would have to outbid. */
+    @RepeatedTest(1)
+    void aTrainStillWaitsForALostBacklogIfOnlyItKnowsTheDateAndTheHoldersClockIsBehind() {
+        addFleet(3);
+        DiskImage image = holder.backUp();
+        fleet.runFor(ofSeconds(20));
+        restart(holder);
+        cutShort(holder, train);
+        holder.restore(image);
+        holder.jumpWallClock(-ofHours(1).toMillis());
+        holder.start();
+        fleet.network().heal();
+        fleet.network().separate(train, holder);
+        become(CURRENT, depots.get(1));
+
+        AssertionError failure = assertThrows(AssertionError.class, () -> become(CURRENT, train));
+
+        assertTrue(failure.toString().contains("[backlog:depot-1]"), failure::toString);
+    }
+
     private void growBacklogAndCrash(Machine receiver) {
         Runnable meet = fleet.network().separate(holder, receiver);
         fleet.runFor(ofSeconds(12));
