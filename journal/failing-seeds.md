@@ -2,7 +2,7 @@
 
 CI draws 100 fresh seeds. A failure is a real bug each time, in the system or in the simulator, so do not rerun it away. Replay it with `bin/tideline simulate --seeds 1` and its options, on the commit named, because any change to the protocol changes how a seed unfolds. For the same reason a seed that passes after a fix proves little, and each cause has a scripted test.
 
-On d8a37b6d about one seed in 370 failed. In the last sweeps below it is about one in 2,000, which rests on only three failures. Models ran the sweeps and read the traces.
+On d8a37b6d about one seed in 370 failed. In the last sweeps below it is about one in 1,500. That rests on only four failures, and three of their causes have been fixed since. Models ran the sweeps and read the traces.
 
 ## Open
 
@@ -27,6 +27,7 @@ On d8a37b6d about one seed in 370 failed. In the last sweeps below it is about o
 | 1400000254 | 563350ff | A write was shown without its cause. Since c6d189cb `accept-loss` waits for a fetch, and it then also freed healthy writes that had been parked meanwhile. |
 | `--revocations` 1400001076 | 563350ff | A depot said `current` too early. Its hub had stopped reporting a queue, and sent the grown target up to half a second later. |
 | `--damage` 598808481138 | 6b4d3448 | An answer to a roll call named a dead disk ([N96](bugs/N96-answer-for-a-distant-depot-names-a-dead-disk.md)). |
+| `--revocations` 977146452308 | 4250662c | The scrub raised an alarm while a fork was being found ([N97](bugs/N97-scrub-raises-an-alarm-while-a-fork-is-being-found.md)). |
 
 Most other failures were a replica that said `current` too early. The bug files on targets have those causes. No sweep since f560b0cf has shown one.
 

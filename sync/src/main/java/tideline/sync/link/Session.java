@@ -239,6 +239,11 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
         superseded = isSuperseded;
     }
 
+    /** Until its writes have been compared, its records may rightly differ from those of a machine that was reverted. */
+    public boolean mayHoldOnlyTags() {
+        return confirmations.mayHoldOnlyTags(link);
+    }
+
     public WriteTally tally() {
         return tally;
     }

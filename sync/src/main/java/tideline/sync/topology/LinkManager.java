@@ -311,7 +311,7 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
     @Override
     public List<Peer> depots() {
         return table.sessions().stream()
-                .filter(Session::isDepot)
+                .filter(session -> session.isDepot() && !session.mayHoldOnlyTags())
                 .<Peer>map(Session::link)
                 .toList();
     }

@@ -11,6 +11,7 @@ import tideline.log.LogLimits;
 import tideline.simulator.scripted.Script;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.Revert;
+import tideline.sync.host.Lane;
 import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.ReplicaEvent;
 
@@ -205,6 +206,23 @@ class ForksTest extends Script {
         finish();
 
         assertTrue(wasReported(ReplicaEvent.StoreGivenUp.class));
+    }
+
+    @RepeatedTest(SEEDS)
+    void theScrubRaisesNoAlarmWhileAForkIsBeingFound() {
+        fleet.tune(TUNING.withScrubRate(1 << 20));
+        Machine train = addFleet();
+        Runnable exit = fork(train, Duration.ZERO, FIRST_WRITES);
+        // A train that is catching up does not scrub, but one whose depot is cut off does.
+        fleet.network().isolate(fleet.at("depot-2"));
+        fleet.runFor(Duration.ofSeconds(12));
+        train.slowDown(Lane.LIVE, 8_000, 8_001);
+
+        exit.run();
+        fleet.runFor(Duration.ofSeconds(30));
+
+        finish();
+        assertFalse(wasReported(ReplicaEvent.Diverged.class));
     }
 
     private Machine addFleet() {
