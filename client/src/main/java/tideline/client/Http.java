@@ -34,8 +34,8 @@ final class Http implements AutoCloseable {
     /** A search without an index says nothing until it has read its whole collection. */
     private static final Duration SCAN_PATIENCE = Duration.ofMinutes(30);
 
-    /** Further calls wait for a connection. */
-    private static final int MOST_CONNECTIONS = 256;
+    /** Each call has a connection until it ends, so any limit here would let feeds and waiting reads block writes. */
+    private static final int MOST_CONNECTIONS = Integer.MAX_VALUE;
 
     private static final Pattern HALF_A_PAIR = Pattern.compile("\\p{Cs}");
     private static final ContentType NDJSON = ContentType.create("application/x-ndjson", UTF_8);
@@ -69,22 +69,19 @@ final class Http implements AutoCloseable {
     }
 
     Answer post(Target target, Wait wait, String ndjson, @Nullable String idempotencyKey) {
-        var request = request("POST", target, wait);
-        if (idempotencyKey != null) {
-            request.setHeader("Idempotency-Key", idempotencyKey);
-        }
+        var request = keyedRequest("POST", target, wait, idempotencyKey);
         request.setEntity(new StringEntity(encodable(ndjson), NDJSON));
         return exchange(request);
     }
 
-    Answer send(String method, Target target, Wait wait, Json body) {
-        var request = request(method, target, wait);
+    Answer send(String method, Target target, Wait wait, Json body, @Nullable String idempotencyKey) {
+        var request = keyedRequest(method, target, wait, idempotencyKey);
         request.setEntity(new StringEntity(encodable(body.toString()), ContentType.APPLICATION_JSON));
         return exchange(request);
     }
 
-    Answer delete(Target target, Wait wait) {
-        return exchange(request("DELETE", target, wait));
+    Answer delete(Target target, Wait wait, @Nullable String idempotencyKey) {
+        return exchange(keyedRequest("DELETE", target, wait, idempotencyKey));
     }
 
     /** Opens an answer that is too long to hold, or never ends. */
@@ -116,6 +113,14 @@ final class Http implements AutoCloseable {
     @Override
     public void close() {
         client.close(CloseMode.IMMEDIATE);
+    }
+
+    private HttpUriRequestBase keyedRequest(String method, Target target, Wait wait, @Nullable String idempotencyKey) {
+        var request = request(method, target, wait);
+        if (idempotencyKey != null) {
+            request.setHeader("Idempotency-Key", idempotencyKey);
+        }
+        return request;
     }
 
     private HttpUriRequestBase request(String method, Target target, Wait wait) {

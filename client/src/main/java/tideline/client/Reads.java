@@ -138,7 +138,7 @@ record Reads(Http http, Wait condition) {
 
     private <T> T ask(Json question, Class<T> type) {
         return Json.read(
-                http.send("POST", Target.of("query"), condition, question).body(), type);
+                http.send("POST", Target.of("query"), condition, question, null).body(), type);
     }
 
     private <T> Stream<T> follow(Json question, Class<T> type) {

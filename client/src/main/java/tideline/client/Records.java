@@ -201,8 +201,7 @@ public final class Records<T> {
             return winner.equals(now.winners().get(field));
         }
         return Objects.equals(
-                Json.ofRead(seen.body()).members().get(field),
-                Json.ofRead(typed(now).body()).members().get(field));
+                seen.bodyAsRead().members().get(field), now.body().members().get(field));
     }
 
     private static boolean hasNull(Stored<Json> record, String field) {
@@ -236,11 +235,19 @@ public final class Records<T> {
 
     private Saved putIndex(String name, List<String> fields, Wait wait) {
         Json definition = Json.of(Map.of("fields", fields));
-        return saved(reads.http().send("PUT", Target.of("indexes", collection, name), wait, definition), wait);
+        return saved(
+                reads.http()
+                        .send(
+                                "PUT",
+                                Target.of("indexes", collection, name),
+                                wait,
+                                definition,
+                                replica.idempotencyKey()),
+                wait);
     }
 
     private Saved deleteIndex(String name, Wait wait) {
-        return saved(reads.http().delete(Target.of("indexes", collection, name), wait), wait);
+        return saved(reads.http().delete(Target.of("indexes", collection, name), wait, replica.idempotencyKey()), wait);
     }
 
     private Saved saved(Http.Answer answer, Wait wait) {

@@ -1,5 +1,6 @@
 package tideline.client;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param winners for each field that has conflicts, the write whose value is in the body. An export does not say.
  * @param writtenAtMillis when the write that {@code tag} names was made. The records of an export do not say.
  * @param etag for {@link Edit#ifUnchanged}. Only a record that was read alone has one, and not those of a scan.
+ * @param wholeBody the JSON from which {@code body} was converted, with the members that its class lacks. Null if it
+ *     was not converted.
  */
 public record Stored<T>(
         String collection,
@@ -27,7 +30,20 @@ public record Stored<T>(
         @JsonInclude(JsonInclude.Include.NON_NULL) @JsonProperty("written_at_millis") @Nullable
         Long writtenAtMillis,
 
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String etag) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String etag,
+        @JsonIgnore @Nullable Json wholeBody) {
+    public Stored(
+            String collection,
+            String id,
+            T body,
+            Tag tag,
+            Map<String, List<Conflict>> conflicts,
+            Map<String, Winner> winners,
+            @Nullable Long writtenAtMillis,
+            @Nullable String etag) {
+        this(collection, id, body, tag, conflicts, winners, writtenAtMillis, etag, null);
+    }
+
     /**
      * A value that lost to the one in the body, and stays until a write resolves it.
      *
@@ -44,7 +60,14 @@ public record Stored<T>(
             Tag tag, @JsonProperty("written_at_millis") long writtenAtMillis) {}
 
     <B> Stored<B> with(B other) {
-        return new Stored<>(collection, id, other, tag, conflicts, winners, writtenAtMillis, etag);
+        return new Stored<>(collection, id, other, tag, conflicts, winners, writtenAtMillis, etag, bodyAsRead());
+    }
+
+    Json bodyAsRead() {
+        if (wholeBody != null) {
+            return wholeBody;
+        }
+        return body instanceof Json json ? json : Json.ofRead(body);
     }
 
     /** The tags that a write must name to settle this field. */

@@ -166,7 +166,7 @@ public final class Tideline implements AutoCloseable {
     /** Takes a scrapped replica off every depot's {@link #fleet}. False if it was not there. Needs admin access. */
     public boolean retire(String name) {
         record Answer(boolean retired) {}
-        return Json.read(http.delete(Target.of("fleet", name), Wait.NONE).body(), Answer.class)
+        return Json.read(http.delete(Target.of("fleet", name), Wait.NONE, null).body(), Answer.class)
                 .retired();
     }
 
@@ -195,6 +195,11 @@ public final class Tideline implements AutoCloseable {
     @Override
     public void close() {
         http.close();
+    }
+
+    @Nullable
+    String idempotencyKey() {
+        return idempotencyKey;
     }
 
     /** A call that reads before it writes makes other edits when it is repeated, so a key would not make that safe. */

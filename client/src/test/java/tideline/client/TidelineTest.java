@@ -192,6 +192,49 @@ class TidelineTest {
     }
 
     @Test
+    void resolvingReplacesNoMemberThatArrivedSinceAndThatTheClassLacks() {
+        record Site(int km) {}
+        record Job(Site site) {}
+        String record =
+                "{\"id\":\"J1\",\"body\":{\"site\":{\"km\":3,\"hazard\":\"none\"}},\"tag\":\"a:1:2\",\"conflicts\":{}}";
+        replica.answers(200, record);
+        replica.answers(200, record);
+        replica.answers(200, "{\"tags\":[\"a:1:3\"]}");
+        replica.answers(200, record.replace("none", "live rail"));
+        replica.answers(200, "{\"tags\":[\"a:1:4\"]}");
+        Records<Job> jobs = replica.client.records("jobs", Job.class);
+        Stored<Job> seen = jobs.get("J1").orElseThrow();
+
+        assertEquals(new Tag("a:1:3"), jobs.resolve(seen, "site", new Site(4)));
+        assertTrue(assertThrows(Refused.class, () -> jobs.resolve(seen, "site", new Site(4)))
+                .isPreconditionFailure());
+    }
+
+    @Test
+    void anIndexIsDefinedAndDroppedUnderTheViewsKey() {
+        replica.answers(200, "{\"tag\":\"a:1:1\"}");
+        replica.answers(200, "{\"tag\":\"a:1:2\"}");
+
+        replica.client.withIdempotencyKey("k1").records("defects", Json.class).putIndex("i", List.of("line"));
+        replica.client.withIdempotencyKey("k2").records("defects", Json.class).deleteIndex("i");
+
+        assertEquals("k1", replica.requests.getFirst().headers().getFirst("Idempotency-Key"));
+        assertEquals("k2", replica.requests.getLast().headers().getFirst("Idempotency-Key"));
+    }
+
+    @Test
+    void openStreamsHoldUpNoWrite() {
+        IntStream.range(0, 256).forEach(_ -> replica.answers(200, change(1)));
+        replica.answers(200, "{\"tags\":[\"a:1:2\"]}");
+        List<ChangeFeed> feeds = IntStream.range(0, 256)
+                .mapToObj(_ -> replica.client.changes("0"))
+                .toList();
+
+        assertEquals(new Tag("a:1:2"), defects.delete("D1"));
+        feeds.forEach(ChangeFeed::close);
+    }
+
+    @Test
     void noConditionIsDropped() {
         Edit edit = Edit.delete("defects", "D1");
 
