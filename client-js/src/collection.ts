@@ -1,7 +1,7 @@
 import { conflictTags, fieldLosingUnseen, hasNull, wouldReplaceUnseen } from "./conflicts.js";
 import { isRefusal, Refused } from "./errors.js";
 import { follow } from "./events.js";
-import { answerTo, type Http, paged, requireKnown, waiting } from "./http.js";
+import { answerTo, type Http, paged, requireKnown, waiting, waitingToOpen } from "./http.js";
 import { queryAsJson } from "./json.js";
 import type { MatchOptions, Page, Path, Query, Selector } from "./query.js";
 import type { components, operations } from "./schema.js";
@@ -19,10 +19,14 @@ import type {
   Stored,
   WriteOptions,
 } from "./types.js";
-import { isOnPeer, MERGE_OPTIONS, save, SAVE_OPTIONS, waitingToWrite } from "./writes.js";
+import { isOnPeer, MERGE_OPTIONS, save, SAVE_OPTIONS, sendOnce, waitingToWrite } from "./writes.js";
 
 type Count = components["schemas"]["QueryCount"];
-type IndexRequest = { params: operations["putIndex"]["parameters"]; signal?: AbortSignal };
+type IndexRequest = {
+  params: operations["putIndex"]["parameters"];
+  headers: Record<string, string>;
+  signal?: AbortSignal;
+};
 
 const PAGE_RECORDS = 1000;
 
@@ -200,9 +204,10 @@ export class Collection<T extends object = Body> {
     query: Query<T> & { count?: boolean },
     options: StreamOptions & ReadOptions,
   ): AsyncGenerator<Result, void> {
-    const parameters = { q: queryAsJson({ ...query, collection: this.name }), ...waiting(options, "onDisconnect") };
-    const open = (_: unknown, signal: AbortSignal) =>
-      this.#openStream({ path: "/v1/query/live", query: parameters }, signal);
+    const q = queryAsJson({ ...query, collection: this.name });
+    const wait = waiting(options, "onDisconnect");
+    const open = (lastEventId: string | undefined, signal: AbortSignal) =>
+      this.#openStream({ path: "/v1/query/live", query: { q, ...waitingToOpen(wait, lastEventId) } }, signal);
     for await (const { data } of follow(open, LIVE_SILENCE_MILLIS, options)) yield JSON.parse(data);
   }
 
@@ -214,7 +219,7 @@ export class Collection<T extends object = Body> {
     requireKnown(options, SAVE_OPTIONS);
     const { signal } = options;
     const params = { path: { collection: this.name, name }, query: waitingToWrite(options) };
-    const { data, response } = await answerTo(send({ params, signal }), signal);
+    const { data, response } = await sendOnce(options, (headers) => send({ params, headers, signal }));
     return { tag: data.tag, onPeer: isOnPeer(options, response) };
   }
 

@@ -13,6 +13,7 @@ export interface ServerEvent {
   data: string;
 }
 
+/** `lastEventId` is undefined until an event has come, and empty if the stream's events have no ids. */
 type Open = (lastEventId: string | undefined, signal: AbortSignal) => Promise<Bytes>;
 
 /**
@@ -34,7 +35,9 @@ export async function* follow(
         lastEventId = fields.get("id") ?? lastEventId;
         const data = fields.get("data");
         if (signal?.aborted) return;
-        if (data !== undefined) yield { name: fields.get("event") ?? "message", id: lastEventId ?? "", data };
+        if (data === undefined) continue;
+        lastEventId ??= "";
+        yield { name: fields.get("event") ?? "message", id: lastEventId, data };
       }
     } catch (error) {
       if (signal?.aborted) return;

@@ -69,6 +69,10 @@ export function waiting(options: ReadOptions, ...others: string[]) {
   return { wait_for: options.waitFor, timeout: options.timeout, ...allowing(options) };
 }
 
+/** A stream that has begun goes on in a tunnel, so it does not wait for `current` again when it reconnects. */
+export const waitingToOpen = (wait: ReturnType<typeof waiting>, lastEventId: string | undefined) =>
+  lastEventId !== undefined && wait.wait_for === "current" ? { allow_partial: wait.allow_partial } : wait;
+
 /** The records of one page after another. Each page is read at one instant, but not all at the same. */
 export async function* paged<T>(
   page: (after?: string) => Promise<{ data: { records: T[]; next: string | null } }>,

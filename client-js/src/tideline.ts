@@ -1,6 +1,6 @@
 import { Collection } from "./collection.js";
 import { follow } from "./events.js";
-import { answerTo, connect, type Connection, type Http, paged, requireKnown, waiting } from "./http.js";
+import { answerTo, connect, type Connection, type Http, paged, requireKnown, waiting, waitingToOpen } from "./http.js";
 import type { Index } from "./query.js";
 import { type Bytes, linesOf, type OpenStream, overFetch, overWebSocket } from "./streams.js";
 import type {
@@ -74,7 +74,11 @@ export class Tideline {
   /** Every record as of one instant. An export that is cut short throws `NoAnswer`, rather than ending. */
   async *export(options: ReadOptions = {}): AsyncGenerator<ExportedRecord, void> {
     const call = this.#http.GET("/v1/export", { ...reading(options), parseAs: "stream" });
-    const { data } = await answerTo(call, options.signal);
+    // The library gives no stream for an answer that says it is empty, as the export of no records does.
+    const whole = call.then((answer) =>
+      answer.response.headers.get("Content-Length") === "0" ? { ...answer, data: new Blob().stream() } : answer,
+    );
+    const { data } = await answerTo(whole, options.signal);
     for await (const line of linesOf(data!, options.signal)) yield JSON.parse(line);
   }
 
@@ -122,7 +126,7 @@ export class Tideline {
     const wait = waiting(options, "collection", "from", "onDisconnect");
     const { collection, from } = options;
     const open = (lastEventId: string | undefined, signal: AbortSignal) => {
-      const query = { collection, from: lastEventId ?? from, ...wait };
+      const query = { collection, from: lastEventId ?? from, ...waitingToOpen(wait, lastEventId) };
       return this.#openStream({ path: "/v1/changes", query }, signal);
     };
     for await (const { name, id, data } of follow(open, FEED_SILENCE_MILLIS, options)) {

@@ -29,15 +29,24 @@ export async function save(
   const query = { merge, ...waitingToWrite(options) };
   const body = lines as components["schemas"]["BatchLine"][];
   const text = asJson(lines);
-  const params = { query, header: { "Idempotency-Key": keyOf(options) } };
+  const { data, response } = await sendOnce(options, (header) =>
+    http.POST("/v1/batch", { params: { query, header }, body, bodySerializer: () => text, signal }),
+  );
+  return { tags: data.tags, onPeer: isOnPeer(options, response) };
+}
+
+/** Sends a write under its key. A refusal that may be that of a copy, whose original was saved, is a `NoAnswer`. */
+export async function sendOnce<T>(
+  options: BatchOptions,
+  send: (headers: { "Idempotency-Key": string }) => Promise<{ data?: T; error?: unknown; response: Response }>,
+): Promise<{ data: T; response: Response }> {
   const sentMillis = Date.now();
-  const call = http.POST("/v1/batch", { params, body, bodySerializer: () => text, signal });
-  const { data, response } = await answerTo(call, signal).catch(async (error) => {
+  const call = send({ "Idempotency-Key": keyOf(options) });
+  return answerTo(call, options.signal).catch(async (error) => {
     if (error instanceof Refused && mayHaveForgotten((await call).response, sentMillis))
       throw new NoAnswer(`it cannot tell whether it had saved this before. It now says: ${error.message}`);
     throw error;
   });
-  return { tags: data.tags, onPeer: isOnPeer(options, response) };
 }
 
 /** A replica takes an empty key for none, and a header cannot carry every character. */

@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
+import { readFileSync } from "node:fs";
 import { type AddressInfo, createServer } from "node:net";
 import { test } from "node:test";
 import { Tideline } from "tideline-client";
@@ -154,4 +155,59 @@ test("a URL or a collection that would lead to another path is refused, and not 
   for (const url of ["http://replica/v1?", "http://replica/index.html#a"])
     assert.throws(() => new Tideline({ url }), RangeError);
   for (const name of [".", ".."]) assert.throws(() => new Tideline({ url: "/" }).collection(name), RangeError);
+});
+
+test("an index call that is resent unseen does not undo a later one", async (t) => {
+  const depot = await new Replica("depot-1").start();
+  t.after(() => depot.remove());
+  const twice = async (request: Request) => {
+    await (await fetch(request.clone())).text();
+    await depot.client.collection("notes").deleteIndex("by-line");
+    return fetch(request);
+  };
+  await new Tideline({ url: `http://${depot.http}`, token: TOKEN, fetch: twice })
+    .collection("notes")
+    .putIndex("by-line", ["line"]);
+  assert.deepEqual(await depot.client.indexes(), []);
+});
+
+test("the export of an empty replica is whole", async (t) => {
+  const depot = await new Replica("depot-1").start();
+  t.after(() => depot.remove());
+  assert.ok((await depot.client.export().next()).done);
+});
+
+test("a stream waits for current until its first event, and not when it reconnects", async () => {
+  const options = { waitFor: "current" };
+  for (const open of [
+    (db: Tideline) => db.changes(options),
+    (db: Tideline) => db.collection("notes").live({}, options),
+  ]) {
+    const waits: (string | null)[] = [];
+    const fetch = async ({ url }: Request) => {
+      waits.push(new URL(url).searchParams.get("wait_for"));
+      const event = `${url.includes("/changes") ? "id: 1\n" : ""}data: {}\n\n`;
+      return new Response(waits.length === 1 ? ": still here\n\n" : event, {
+        headers: { "Tideline-State": "current" },
+      });
+    };
+    const stream = open(new Tideline({ url: "http://replica", fetch }));
+    await stream.next();
+    await stream.next();
+    await stream.return();
+    assert.deepEqual(waits, ["current", "current", null]);
+  }
+});
+
+test("the crews' page sends each write under a key of its own", async (t) => {
+  t.mock.method(globalThis, "fetch", async (_: string, request?: RequestInit) => {
+    const key = new Headers(request?.headers).get("Idempotency-Key");
+    return Response.json({ url: "", key }, { headers: { "Tideline-State": "current" } });
+  });
+  const source = readFileSync(new URL("../../examples/crew/replica.js", import.meta.url), "base64");
+  const page = (await import(`data:text/javascript;base64,${source}`)) as {
+    call: (method: string, path: string, body: object) => Promise<{ key: string | null }>;
+  };
+  const save = () => page.call("POST", "batch?allow_partial=true", []);
+  assert.notEqual((await save()).key, (await save()).key);
 });

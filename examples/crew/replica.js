@@ -30,7 +30,11 @@ export async function send(method, path, body) {
   const answer = await fetch(`${url}/v1/${path}`, {
     method,
     cache: "no-store",
-    headers: token ? { Authorization: `Bearer ${token}` } : {},
+    headers: {
+      ...(token && { Authorization: `Bearer ${token}` }),
+      // A browser resends a request, unseen, if its connection is reset. The replica knows the copy by its key.
+      ...(path.startsWith("batch") && { "Idempotency-Key": crypto.getRandomValues(new Uint32Array(4)).join("-") }),
+    },
     body: body && JSON.stringify(body),
     signal: AbortSignal.timeout(PATIENCE_MILLIS),
   });
