@@ -186,7 +186,10 @@ final class HttpConnection implements Runnable {
             return handler.explain(Problem.over(exceeded.limit()));
         }
         LOG.error("failed to answer {} {}", head.method(), Problem.quote(head.uri()), failure);
-        return handler.explain(new Problem(500, "The replica failed, and its log says why. Try another replica."));
+        return handler.explain(
+                new Problem(
+                        500,
+                        "The replica failed, and its log says why. A write may have been saved, so repeat it only on this replica, with the same Idempotency-Key. A read can go to another replica."));
     }
 
     private static Problem unreadable(Throwable cause) {
