@@ -28,6 +28,12 @@ Two other ways were thought through, and not built:
 - Copying the hidden value to one spare clock needs few clocks. But the copy has a new tag, so it would survive a concurrent delete or `resolves` of the original.
 - Several values for one clock need tombstones that name one write, where today's reach all of a clock's earlier writes. That changes blocks, pages, projections and large records, behind a feature level. It is the full fix.
 
+## Two bugs that the mend caused
+
+- **A replaced value stayed as a conflict.** A damaged train put a record, restarted and put it again. If the two blind writes were admitted apart, the first one's removal looked like somebody's later change, so the second removed nothing. `StoreFaultTest` failed now and then. Such a tombstone no longer protects the writer's own highest value, as `OwedRemovalsTest.aBlindValueIsReplaced…` shows.
+  Ignoring every later tombstone for an own value was tried first, and `BlindTwinTest` rightly failed it at seed 944. That test's 10,000 histories now pass. A longer run failed at seed 37,980, where a train with a slow clock replaces its own shown blind value, which its twin seems to have ranked lower. That was read and not traced.
+- **New clocks starved a heavy write.** A tester found that contended `update`s made an unrelated heavy batch take 16 s in place of 1 s, since each new clock made its draft stale. A group that needs a clock now waits for the draft, along with any other requests in that group. `OwnConflictsTest.aNewClockWaits…` shows it.
+
 ## Test
 
 `OwnConflictsTest`, `MergeRulesTest.aWriterSparesItsOwn…`, `TidelineTest.anUpdateRemovesNo…` and the TypeScript test of edits in a tunnel. The finder's script passes.

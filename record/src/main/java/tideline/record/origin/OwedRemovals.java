@@ -163,6 +163,7 @@ public final class OwedRemovals {
                             (one, other) -> one.isAbove(other) ? one : other);
                 }
             });
+            Set<Long> removalClocks = removalClocks();
             forEachEntry(entry -> {
                 if (entry.isTombstone() && isLaterAndReachesFormer(entry.tombstone())) {
                     Tombstone tombstone = entry.tombstone();
@@ -170,9 +171,29 @@ public final class OwedRemovals {
                             tombstone.field().isNone() ? List.copyOf(shown.keySet()) : List.of(tombstone.field());
                     reached.stream()
                             .filter(name -> mayHaveTakenHigher(tombstone, name))
+                            // The removal for the writer's earlier blind edit is logged later, but belongs before it.
+                            .filter(name -> !(removalClocks.contains(tombstone.removerClock()) && isHighestOwn(name)))
                             .forEach(shown::remove);
                 }
             });
+        }
+
+        /** Of {@link BlindRemovals}, whose writes replace themselves. */
+        private Set<Long> removalClocks() {
+            Set<Long> clocks = new HashSet<>();
+            forEachEntry(entry -> {
+                if (entry.isTombstone()
+                        && entry.tombstone() instanceof Tombstone own
+                        && own.clock() == own.removerClock()
+                        && own.tick() == own.removerTick()) {
+                    clocks.add(own.clock());
+                }
+            });
+            return clocks;
+        }
+
+        private boolean isHighestOwn(EntrySlice name) {
+            return shown.get(name) instanceof Rank highest && former.isOwn(highest.tag());
         }
 
         Removal removal() {

@@ -61,6 +61,21 @@ class OwedRemovalsTest {
     }
 
     @Test
+    void aBlindValueIsReplacedAfterARestartThoughItsOwnRemovalCameLater() {
+        lineage.add(new Clock(12, "train", List.of()));
+        former.add(write(edit(Op.PUT, Field.of("a", "0")), RecordState.EMPTY, new Tag(2, 1)));
+        Write first = blind(edit(Op.PUT, Field.of("a", "1")), 1);
+        RecordState record = admit(List.of(first), stateOf(former));
+        former.add(first);
+
+        var needs = new CausalContext(lineage, ClockMap.of(List.of(new Tag(2, 1), first.tag())));
+        List<Write> second =
+                BlindEdit.writesOf(List.of(edit(Op.PUT, Field.of("a", "2"))), new Tag(12, 1), needs, 0, ++millis);
+
+        assertEquals(Set.of("a=2"), valuesOf(admit(second, record)));
+    }
+
+    @Test
     void aValueThatTheReplicaNeverHeldStays() {
         former.add(write(edit(Op.PUT, Field.of("a", "1")), RecordState.EMPTY, new Tag(2, 1)));
         Write unseen = write(edit(Op.PATCH, Field.of("b", "2")), stateOf(former), new Tag(2, 2));

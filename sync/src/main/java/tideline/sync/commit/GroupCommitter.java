@@ -221,8 +221,12 @@ public final class GroupCommitter {
                 }
                 case Faulted(TooHeavyException found) -> putBack(heavy.takeHeaviest(group, found), slice);
                 case Faulted(HiddenValueException _) -> {
-                    spareClocks.open();
-                    putBack(group, slice);
+                    if (heavy.holdsBackNewClock(group)) {
+                        putBack(List.of(), slice);
+                    } else {
+                        spareClocks.open();
+                        putBack(group, slice);
+                    }
                 }
                 case Faulted(var cause) -> isolate(group, slice, cause);
                 case StaleDraft _, UnshownDraft _ -> throw new IllegalStateException("there was no draft");

@@ -39,7 +39,7 @@ final class HeavyRequests {
     private Set<Key> locked = Set.of();
 
     private @Nullable Result result;
-    private boolean hasJustReleased;
+    private boolean owesATurn;
 
     HeavyRequests(Environment env) {
         this.env = env;
@@ -76,11 +76,20 @@ final class HeavyRequests {
                 && held.add(request);
     }
 
+    /**
+     * For a group that needs a new clock, which would make a draft stale. Keeps it until {@link #release} if a draft is
+     * under way. Otherwise the next draft waits for the group's turn.
+     */
+    boolean holdsBackNewClock(List<ClientRequest> group) {
+        owesATurn |= locked.isEmpty();
+        return !locked.isEmpty() && held.addAll(group);
+    }
+
     /** Only between commits, so that the draft sees every local write that there is. */
     void startNext(boolean areOthersWaiting) {
         // Those that were held back get a turn first, or a stream of heavy requests could starve them.
-        boolean yields = hasJustReleased && areOthersWaiting;
-        hasJustReleased = false;
+        boolean yields = owesATurn && areOthersWaiting;
+        owesATurn = false;
         if (locked.isEmpty() && !yields && waiting.poll() instanceof List<ClientRequest> group) {
             locked = keysOf(group);
             long clock = env.runningClock().id();
@@ -104,7 +113,7 @@ final class HeavyRequests {
         List<ClientRequest> freed = List.copyOf(held);
         held.clear();
         locked = Set.of();
-        hasJustReleased = true;
+        owesATurn = true;
         return freed;
     }
 

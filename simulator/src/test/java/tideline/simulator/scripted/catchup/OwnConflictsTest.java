@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -20,6 +21,8 @@ import tideline.record.Precondition;
 import tideline.simulator.scripted.Script;
 import tideline.simulator.store.MemoryDraft;
 import tideline.simulator.world.Machine;
+import tideline.sync.host.Lane;
+import tideline.sync.model.WriteOutcome;
 
 /** A write spares a conflicting value that it does not name, even if its own replica made that value. */
 class OwnConflictsTest extends Script {
@@ -40,6 +43,22 @@ class OwnConflictsTest extends Script {
             rate(id, Precondition.NONE);
             assertEquals(List.of("5"), conflictsIn(id));
         }
+    }
+
+    @RepeatedTest(SEEDS)
+    void aNewClockWaitsForADraftAndDoesNotStartItAgain() {
+        loseAConflictIn("light");
+        train.slowDown(Lane.DRAFT, 10_000, 10_001);
+        List<WriteOutcome> outcomes = new ArrayList<>();
+        for (String id : List.of(MemoryDraft.HEAVY_ID, "light")) {
+            var edit =
+                    new Edit(Op.PUT, Merge.KEEP, new Key("notes", id), List.of(Field.of("severity", "2")), List.of());
+            train.loop().run(() -> train.replica().write(List.of(edit), outcomes::add));
+            fleet.runFor(ofSeconds(6));
+        }
+
+        assertEquals(2, outcomes.size());
+        assertEquals(List.of("5"), conflictsIn("light"));
     }
 
     @RepeatedTest(SEEDS)
