@@ -22,4 +22,8 @@ Jackson converts between scalars by default, takes bytes up to 255, and checks n
 
 ## Cost
 
-The text `"2"` is no longer read as a number, nor 1 as true. Such a record now throws `MistypedRecordException`.
+The number 1 is no longer read as true, nor text as a byte. Such a record throws `MistypedRecordException`.
+
+## A bug that the mend caused
+
+At first no text was read as a number. A tester found that a class which writes its numbers as text could then not read its own records. Text is converted again, and `JsonTest.aClassThatWritesItsNumbersAsText…` shows it.

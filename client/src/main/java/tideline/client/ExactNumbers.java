@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.util.JsonParserDelegate;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.deser.std.NumberDeserializers;
 import java.io.IOException;
 import java.math.BigInteger;
 
@@ -18,9 +19,9 @@ final class ExactNumbers extends JsonParserDelegate {
     static final class BigIntegerReader extends JsonDeserializer<BigInteger> {
         @Override
         public BigInteger deserialize(JsonParser parser, DeserializationContext context) throws IOException {
-            return parser.isExpectedNumberIntToken() || parser.hasToken(JsonToken.VALUE_NUMBER_FLOAT)
+            return parser.hasToken(JsonToken.VALUE_NUMBER_FLOAT)
                     ? parser.getBigIntegerValue()
-                    : (BigInteger) context.handleUnexpectedToken(BigInteger.class, parser);
+                    : NumberDeserializers.BigIntegerDeserializer.instance.deserialize(parser, context);
         }
     }
 

@@ -25,9 +25,13 @@ import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
+import com.fasterxml.jackson.databind.cfg.CoercionAction;
+import com.fasterxml.jackson.databind.cfg.CoercionInputShape;
+import com.fasterxml.jackson.databind.cfg.MutableCoercionConfig;
 import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.fasterxml.jackson.databind.type.LogicalType;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.StringWriter;
@@ -35,6 +39,7 @@ import java.math.BigInteger;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -73,6 +78,12 @@ public final class Json {
             .enable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
             .enable(DeserializationFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
             .disable(MapperFeature.ALLOW_COERCION_OF_SCALARS)
+            // A class may write its numbers as text, so that JavaScript does not round them. But "200" is no byte.
+            .withCoercionConfig(LogicalType.Integer, fromText(CoercionAction.TryConvert))
+            .withCoercionConfig(LogicalType.Float, fromText(CoercionAction.TryConvert))
+            .withCoercionConfig(LogicalType.Boolean, fromText(CoercionAction.TryConvert))
+            .withCoercionConfig(Byte.class, fromText(CoercionAction.Fail))
+            .withCoercionConfig(byte.class, fromText(CoercionAction.Fail))
             .addModule(new SimpleModule()
                     .addDeserializer(BigInteger.class, new ExactNumbers.BigIntegerReader())
                     .setDeserializerModifier(new RequiredPrimitives()))
@@ -183,6 +194,10 @@ public final class Json {
         return unchecked(() -> MAPPER.readerFor(type)
                 .with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
                 .readValue(text));
+    }
+
+    private static Consumer<MutableCoercionConfig> fromText(CoercionAction action) {
+        return config -> config.setCoercion(CoercionInputShape.String, action);
     }
 
     private static String explain(JsonMappingException failure) {

@@ -1,8 +1,11 @@
 package tideline.client;
 
+import static com.fasterxml.jackson.annotation.JsonFormat.Shape.STRING;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
+import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.Map;
@@ -60,6 +63,17 @@ class JsonTest {
         assertEquals(0.1f, Json.parse("0.1").as(Float.class));
         assertEquals(0, Json.parse("0").as(Double.class));
         assertEquals(2, Json.parse("2").as(Float.class));
+    }
+
+    @Test
+    void aClassThatWritesItsNumbersAsTextReadsThemBack() {
+        record Part(
+                @JsonFormat(shape = STRING) long id,
+                @JsonFormat(shape = STRING) BigInteger serial,
+                @JsonFormat(shape = STRING) BigDecimal price) {}
+        var part = new Part(Long.MAX_VALUE, BigInteger.TEN.pow(30), new BigDecimal("1.10"));
+
+        assertEquals(part, Json.of(part).as(Part.class));
     }
 
     @Test
