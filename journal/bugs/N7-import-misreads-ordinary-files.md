@@ -25,6 +25,8 @@ Mostly with exit code 0, 12.345 became 12345, rows were dropped, and a flipped b
 
 Ignoring the other columns altogether looked like the cleanest rule. But a German file with tabs, `1,5` in one column and `1.234` in another would then silently give 1.234 where it gave 1234. So a decimal comma elsewhere still counts, as a reason to ask.
 
+One quoted name after a space at first made the whole file count as padded, which stripped every cell. A tester saw that by reading, and now every name must follow a space.
+
 ## Tests
 
 `CheckedRecordsTest`, `UsersFilesIT` and `CommandLineIT.anImportThatStopsSaysWhereToGoOn`. Four older cases pinned the faults: one let a column decide another, and three expected `--skip` at the last whole batch. They now expect a refusal or the exact line.

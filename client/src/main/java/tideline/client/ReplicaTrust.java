@@ -12,6 +12,7 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.util.Collections;
 import java.util.Objects;
+import java.util.Optional;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
 import javax.net.ssl.SSLContext;
@@ -77,7 +78,7 @@ final class ReplicaTrust {
             certificate.checkValidity();
             revoked.requireAbsent(certificate);
         } catch (CertificateException e) {
-            forgetSessions(session.getSessionContext());
+            Optional.ofNullable(session.getSessionContext()).ifPresent(ReplicaTrust::forgetSessions);
             var refusal = new SSLHandshakeException(e.getMessage());
             refusal.initCause(e);
             throw refusal;

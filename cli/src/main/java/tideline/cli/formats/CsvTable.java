@@ -9,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** The header and the rows of a file of RFC 4180, whose separator is a comma, a semicolon, a tab or a bar. */
@@ -67,7 +68,9 @@ final class CsvTable {
         long bestFit = 0;
         for (char separator : SEPARATORS) {
             var candidate = new Dialect(
-                    separator, sample(new Dialect(separator, false), 1).stream().anyMatch(CsvTable::isPadded));
+                    separator,
+                    sample(new Dialect(separator, false), 1).stream()
+                            .anyMatch(header -> isPadded(header, String.valueOf(separator))));
             long fit = fitOf(sample(candidate, SAMPLE_ROWS).stream()
                     .map(CsvRecord::getFieldCount)
                     .toList());
@@ -80,10 +83,10 @@ final class CsvTable {
     }
 
     /** A quote after a space has not been heeded yet, so the name in it may be in pieces. */
-    private static boolean isPadded(CsvRecord header) {
-        List<String> later = header.getFields().subList(1, header.getFieldCount());
-        return later.stream().anyMatch(name -> name.matches("(?s) +\".*"))
-                || (!later.isEmpty() && later.stream().allMatch(name -> name.startsWith(" ")));
+    private static boolean isPadded(CsvRecord header, String separator) {
+        String later = String.join(separator, header.getFields().subList(1, header.getFieldCount()));
+        return Stream.of(later.replaceAll("\"[^\"]*\"", "").split(Pattern.quote(separator), -1))
+                .allMatch(name -> name.startsWith(" "));
     }
 
     /**

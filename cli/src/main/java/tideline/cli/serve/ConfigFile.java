@@ -34,8 +34,8 @@ public record ConfigFile(Map<String, List<String>> settings) {
                 if (setting.isEmpty()) {
                     continue;
                 }
-                if (entry.length < 2 || !entry[0].matches("[\\w-]+")) {
-                    // The line is not quoted, since this may be the file of tokens.
+                if (entry.length < 2 || !entry[0].matches(entry[1].matches("=*") ? "[a-z-]+" : "[\\w-]+")) {
+                    // The line is not quoted, since this may be a file of secrets, which in Base64 end in =.
                     throw unusable(file, "line " + number + " is not 'flag = value'");
                 }
                 if (entry[1].isEmpty()) {

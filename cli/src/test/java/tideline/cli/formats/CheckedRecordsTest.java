@@ -63,6 +63,7 @@ class CheckedRecordsTest {
             a, b, c~1, x y, 'p, q'              |                 | {'a':1,'b':'x y','c':'p, q'}
             a, 'b c', 'd,e'~1, 'x', 'p,q'       |                 | {'a':1,'b c':'x','d,e':'p,q'}
             a~x;y~z~'p;q'                       |                 | {'a':'x;y'} {'a':'z'} {'a':'p;q'}
+            a,b, 'c'~1, x,                      |                 | {'a':1,'b':' x'}
             a,b~1, x                            |                 | {'a':1,'b':' x'}
             , a ,~0,x,                          |                 | {'index':0,'a':'x'}
             """)

@@ -12,9 +12,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class ConfigFileTest {
     @ParameterizedTest
-    @ValueSource(strings = {"0123456789abcdef", "MDEyMzQ1Njc4OWFiY2Q=", "MDEyMzQ1Njc4OWFiYw=="})
+    @ValueSource(
+            strings = {
+                "admin 0123456789abcdef",
+                "admin MDEyMzQ1Njc4OWFiY2Q=",
+                "MDEyMzQ1Njc4OWFiY2Q=",
+                "MDEyMzQ1Njc4OWFiYw=="
+            })
     void aFileOfTokensIsRefusedWithoutShowingASecret(String secret, @TempDir Path dir) throws IOException {
-        Path file = Files.writeString(dir.resolve("tokens"), "# crews\nadmin " + secret + "\n");
+        Path file = Files.writeString(dir.resolve("tokens"), "# crews\n" + secret + "\n");
 
         var refusal = assertThrows(IllegalArgumentException.class, () -> ConfigFile.read(file));
 
