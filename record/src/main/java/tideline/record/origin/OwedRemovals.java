@@ -36,7 +36,7 @@ import tideline.record.merge.RecordState;
  *   <li>no later write can have removed a higher one.
  * </ol>
  *
- * Otherwise it stays, as a conflict under the edit's value. {@code BlindTwinTest} holds this to such a replica.
+ * Otherwise it stays, as a conflict under the edit's value, unless it is the writer's own. {@code BlindTwinTest} holds this to such a replica.
  */
 public final class OwedRemovals {
     private static final int STEP_BYTES = 256 << 10;
@@ -163,7 +163,6 @@ public final class OwedRemovals {
                             (one, other) -> one.isAbove(other) ? one : other);
                 }
             });
-            Set<Long> removalClocks = removalClocks();
             forEachEntry(entry -> {
                 if (entry.isTombstone() && isLaterAndReachesFormer(entry.tombstone())) {
                     Tombstone tombstone = entry.tombstone();
@@ -171,29 +170,9 @@ public final class OwedRemovals {
                             tombstone.field().isNone() ? List.copyOf(shown.keySet()) : List.of(tombstone.field());
                     reached.stream()
                             .filter(name -> mayHaveTakenHigher(tombstone, name))
-                            // The removal for the writer's earlier blind edit is logged later, but belongs before it.
-                            .filter(name -> !(removalClocks.contains(tombstone.removerClock()) && isHighestOwn(name)))
                             .forEach(shown::remove);
                 }
             });
-        }
-
-        /** Of {@link BlindRemovals}, whose writes replace themselves. */
-        private Set<Long> removalClocks() {
-            Set<Long> clocks = new HashSet<>();
-            forEachEntry(entry -> {
-                if (entry.isTombstone()
-                        && entry.tombstone() instanceof Tombstone own
-                        && own.clock() == own.removerClock()
-                        && own.tick() == own.removerTick()) {
-                    clocks.add(own.clock());
-                }
-            });
-            return clocks;
-        }
-
-        private boolean isHighestOwn(EntrySlice name) {
-            return shown.get(name) instanceof Rank highest && former.isOwn(highest.tag());
         }
 
         Removal removal() {
@@ -249,9 +228,14 @@ public final class OwedRemovals {
                     && !former.include(new Tag(tombstone.removerClock(), tombstone.removerTick()));
         }
 
-        /** Of the highest value's own clock it can have reached only earlier ones, whose stamps are lower. */
+        /**
+         * Of the highest value's own clock it can have reached only earlier ones, whose stamps are lower. The writer's own
+         * value counts as shown regardless, since the removals for its earlier blind edits are such tombstones too.
+         */
         private boolean mayHaveTakenHigher(Tombstone tombstone, EntrySlice name) {
-            return shown.get(name) instanceof Rank highest && highest.tag().clock() != tombstone.clock();
+            return shown.get(name) instanceof Rank highest
+                    && highest.tag().clock() != tombstone.clock()
+                    && !former.isOwn(highest.tag());
         }
 
         private void forEachValue(BiConsumer<RecordVersion, EntrySlice> action) {
