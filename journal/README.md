@@ -116,7 +116,8 @@ What older pages call a *removal* is now a tombstone.
 ## The known bugs
 
 - [One file for each](bugs), and [the suspicions](suspicions.md)
-- [What the mends cost](cost-of-the-mends.md)
+- [What the mends cost](cost-of-the-mends.md), and [the fixes since d8a37b6d](fixes-since-d8a37b6d.md)
+- [The unreleased work, and which of its fixes apply](unreleased-work.md)
 - [An attack on where they meet](attack-on-the-seams.md)
 - [What the testers found](testers.md)
 - [Changed tests, judged](changed-tests.md)
