@@ -2,7 +2,7 @@
 
 CI draws 100 fresh seeds. A failure is a real bug each time, in the system or in the simulator, so do not rerun it away. Replay it with `bin/tideline simulate --seeds 1` and its options, on the commit named, because any change to the protocol changes how a seed unfolds. For the same reason a seed that passes after a fix proves little, and each cause has a scripted test.
 
-On d8a37b6d about one seed in 370 failed. In the last sweeps below it is about one in 1,500. That rests on only four failures, and three of their causes have been fixed since. Models ran the sweeps and read the traces.
+On d8a37b6d about one seed in 370 failed. From 4250662c on, 3 of 14,400 failed. Those sweeps ran with an operator that avoided N90 and N91, and with a looser deadline after repeated commands. Both have been undone, so the share is now higher. Models ran the sweeps and read the traces.
 
 ## Open
 
@@ -11,6 +11,10 @@ On d8a37b6d about one seed in 370 failed. In the last sweeps below it is about o
 | d8a37b6d | `--damage --seed 730000001488` | A small log causes one snapshot after another ([N94](bugs/N94-small-log-causes-one-snapshot-after-another.md)). |
 | 7e6941a9 | `--seed 28269119586` | It looks the same, and the depot's log is as small. It was not traced. |
 | 6251f03d | `--damage --seed 297219925436` | Replicas differ. Every depot is restoring, and a train that was restored and often damaged has the only copies of 100 writes. It has no signatures for some, so its depot refuses them and asks for `accept-loss`. How it lost the signatures was not traced, and there is no script. |
+| f3137286 | `--damage --seed 618145681906`, and 128206097771 | [N90](bugs/N90-loss-accepted-at-a-train-does-not-reach-its-depot.md). |
+| 1d3daa5f, before its rebase | `--seed 1200000168` | [N91](bugs/N91-accept-loss-lets-a-linked-thiefs-forgery-in.md). |
+| e58f0c25 | `--seed 962671882323` | The run does not end within 30 simulated minutes. It was not traced. |
+| 827f8de2 | `--damage --seed 632713266986` | A tag names a second write, just after `accept-loss` has run on what look like two copies of one train. It was not traced further. |
 
 ## Causes in the product
 
@@ -43,8 +47,6 @@ N84 to N87 and N95 came from running the scripted tests of the unreleased work, 
 | `--damage` 730000002045 | d8a37b6d | The audit of the outbox went by its size. It missed new parcels, and also a drop that growth hid. | `OutboxAuditTest` |
 | `--damage` 730000001404 | d8a37b6d | The seed depended on the size of the heap ([N80](bugs/N80-seed-depends-on-the-size-of-the-heap.md)). | `ReplayTest` |
 | `--damage` 278104096788 | f3137286 | A write that was given up, and came back, had to be readable as soon as it was logged. | `OutboxAuditTest` |
-| `--damage` 618145681906, 128206097771 | f3137286 | The operator left out a step of the runbook. The need for that step stays open as [N90](bugs/N90-loss-accepted-at-a-train-does-not-reach-its-depot.md). | `OperatorTest` |
-| 1200000168 | 1d3daa5f, before its rebase | The operator ran `accept-loss` without revoking a linked thief. The hazard stays open as [N91](bugs/N91-accept-loss-lets-a-linked-thiefs-forgery-in.md). | `OperatorTest` |
 | `--damage` 52 | f3137286 | It never ended. N4 was the first guess, and was only half of it: under load the operator chose the first replica with any parked write, and never reached the one that was stuck. | `OperatorTest` |
 | `--revocations` 935927391092 | 7e6941a9 | A revert waited for an answer from a process that another fault had killed. | `RevertTest` |
 
@@ -69,7 +71,13 @@ These took fresh seeds in batches of 400, plain, `--revocations` and `--damage` 
 | 6251f03d | 1,200 | 1 |
 | 7e6941a9 | 2,400 | 2 |
 | 6b4d3448 | 1,200 | 1 |
-| 4250662c | 2,000 | 1 |
+| 4250662c | 3,600 | 1 |
+| e028b91e | 1,200 | 0 |
+| de7403b0 | 1,200 | 0 |
+| e58f0c25 | 2,400 | 1 |
+| 827f8de2 | 3,600 | 1 |
+| c10dfae3 | 1,200 | 0 |
+| 2fadb363 | 1,200 | 0 |
 
 These took consecutive seeds.
 

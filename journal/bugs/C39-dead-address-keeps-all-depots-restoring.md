@@ -2,7 +2,7 @@
 
 Status: mended
 
-Scripts: none. `RollCallTest.anAddressThatHasNeverAnsweredHoldsUpNeitherAWipedHubNorItsFleet` holds it.
+Scripts: none. `RollCallTest.anAddressThatHasNeverAnsweredHoldsUpAWipedHubButNotItsFleet` holds it.
 
 Found by: the author of the history check.
 

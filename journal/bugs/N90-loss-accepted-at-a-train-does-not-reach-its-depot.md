@@ -16,7 +16,7 @@ A writer's signature covers what its parcel needs, so the freed parcel has no si
 
 ## Mend
 
-None. A depot could take the train's word for a parcel that it has parked itself, but a thief could then make the fleet show writes without their causes. That was not built. Run `accept-loss` on the depot too, as the runbook says. The simulated operator now does so, only in this case, and the fleet gets no more time for it.
+None. A depot could take the train's word for a parcel that it has parked itself, but a thief could then make the fleet show writes without their causes. That was not built. Run `accept-loss` on the depot too, as the runbook says. Having the simulated operator do so was undone, because it hid this bug from random seeds.
 
 ## Test
 

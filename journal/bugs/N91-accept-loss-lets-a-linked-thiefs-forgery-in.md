@@ -16,7 +16,7 @@ The command also takes the unsigned writes of every linked train, since that is 
 
 ## Mend
 
-None. The unreleased work added a flag that names the train, which changes what the documented command does. Revoke a stolen train first, as the runbook says. The simulated operator now does so.
+None. The unreleased work added a flag that names the train, which changes what the documented command does. Revoke a stolen train first, as the runbook says. Having the simulated operator do so was undone, because it hid this bug from random seeds.
 
 ## Test
 

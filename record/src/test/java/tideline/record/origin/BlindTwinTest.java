@@ -173,13 +173,12 @@ class BlindTwinTest {
             gone.removeAll(valuesOf(stateOf(all)));
             removed += gone.size();
             gone.retainAll(valuesOf(twin.state()));
-            for (Write own : train.held) {
-                if (!guardsOwnHidden
-                        && train.name.equals(lineage.writerOf(own.tag().clock()))) {
-                    blind.stream()
-                            .flatMap(write -> write.fields().stream())
-                            .forEach(field -> gone.remove(field.name() + " of " + own.tag()));
-                }
+            for (Write write : blind) {
+                pasts.get(write).stream()
+                        .filter(own -> !guardsOwnHidden
+                                && train.name.equals(lineage.writerOf(own.tag().clock())))
+                        .forEach(
+                                own -> write.fields().forEach(field -> gone.remove(field.name() + " of " + own.tag())));
             }
             assertEquals(Set.of(), gone, () -> "seed " + seed + "\n" + story);
         }

@@ -348,7 +348,10 @@ final class Nemesis {
         fleet.tell(() -> "%s tries %s, at version %d".formatted(name, forgery, version));
         var thief = new StolenTrain(fleet, victim, name, forgery, version);
         // The revocation must come even if the nemesis has stopped, since a roll call would wait for the thief.
-        fleet.timeline().after(anyLengthMillis(), thief::revoke);
+        fleet.timeline().after(anyLengthMillis(), () -> {
+            thief.hangUp();
+            fleet.revokeWithNewDigest(name);
+        });
         return () -> {};
     }
 

@@ -32,16 +32,21 @@ public record Convergence(Fleet fleet) {
         long deadline = fleet.nowMillis() + PROMISED.toMillis();
         long healedDeadline = deadline;
         WriteSet beforeCommand = WriteSet.EMPTY;
+        int lateCommands = 0;
         for (Optional<String> problem = unsettled(); problem.isPresent(); problem = unsettled()) {
-            // A command may free or copy parked writes. Only those get a new minute in which to spread.
+            // A command may free or copy parked writes. Only those get a new minute in which to spread, and only once.
             Violation.unless(
-                    fleet.nowMillis() < healedDeadline || allShow(beforeCommand),
+                    fleet.nowMillis() < healedDeadline
+                            || (lateCommands <= 1
+                                    ? allShow(beforeCommand)
+                                    : !problem.get().equals(DIFFER)),
                     "a minute after healing, replicas differ:%n%s",
                     fleet);
             Violation.unless(fleet.nowMillis() < deadline, "a minute after healing, %s:%n%s", problem.get(), fleet);
             // Promise 4 has no operator in it, so none is asked while replicas differ.
             if (!problem.get().equals(DIFFER) && hasHelped.getAsBoolean()) {
                 beforeCommand = survivingWrites();
+                lateCommands += fleet.nowMillis() < healedDeadline ? 0 : 1;
                 deadline = fleet.nowMillis() + PROMISED.toMillis();
             }
             fleet.runFor(Duration.ofMillis(250));

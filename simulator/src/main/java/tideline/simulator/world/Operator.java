@@ -1,16 +1,13 @@
 package tideline.simulator.world;
 
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Stream;
 import tideline.simulator.model.WriteSet;
 import tideline.sync.metadata.Memo;
 import tideline.sync.metadata.ReplicaMetadata;
 import tideline.sync.metadata.SavedState;
 import tideline.sync.model.ProtocolVersions;
-import tideline.sync.model.ReplicaEvent;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.Role;
 import tideline.sync.model.Wait;
@@ -28,22 +25,17 @@ public final class Operator {
     private final Fleet fleet;
     private final StuckParcels parcels;
     private long nextLookMillis;
-    private final Set<Machine> commanded = new LinkedHashSet<>();
+    private boolean hasSteppedIn;
 
     /** From the moment of healing. */
     public Operator(Fleet fleet) {
         this.fleet = fleet;
         parcels = new StuckParcels(fleet);
         nextLookMillis = fleet.nowMillis() + PATIENCE_MILLIS;
-        fleet.listen((machine, event) -> {
-            if (event instanceof ReplicaEvent.WritesUnsigned(String carrier)) {
-                fleet.timeline().after(0, () -> carryOnAt(machine, carrier));
-            }
-        });
     }
 
     public boolean hasSteppedIn() {
-        return !commanded.isEmpty();
+        return hasSteppedIn;
     }
 
     /** Returns whether it ran the command. */
@@ -65,38 +57,10 @@ public final class Operator {
         if (stuck.isEmpty()) {
             stuck = depotToStartAgainFrom().stream().toList();
         }
-        stuck.forEach(this::acceptLossOn);
+        stuck.forEach(Machine::acceptLoss);
+        hasSteppedIn |= !stuck.isEmpty();
         nextLookMillis = fleet.nowMillis() + (stuck.isEmpty() ? 1_000 : PATIENCE_MILLIS);
         return !stuck.isEmpty();
-    }
-
-    /**
-     * A writer's signature covers what its parcel needs. So a train on which the command has freed another writer's parcel cannot
-     * prove it, and a depot that has parked the same parcel asks for the command too. The fleet gets no more time for this.
-     */
-    private void carryOnAt(Machine asking, String carrier) {
-        if (asking.settings().role() != Role.DEPOT || !asking.isUp()) {
-            return;
-        }
-        WriteSet freed = parcels.parkedAt(asking).within(fleet.ledger().givenUp());
-        if (commanded.stream()
-                .anyMatch(train -> train.toString().equals(carrier)
-                        && !train.held().within(freed).isEmpty())) {
-            acceptLossOn(asking);
-        }
-    }
-
-    /** The command also takes the unsigned writes of every linked train, so the runbook says to revoke a stolen one first. */
-    private void acceptLossOn(Machine machine) {
-        commanded.add(machine);
-        List<StolenTrain> thieves =
-                fleet.thieves().stream().filter(thief -> thief.isAt(machine)).toList();
-        if (thieves.isEmpty()) {
-            machine.acceptLoss();
-        } else {
-            thieves.forEach(StolenTrain::revoke);
-            machine.loop().schedule(1_000, machine::acceptLoss);
-        }
     }
 
     /** The runbook says to, since a thief that met only neighbours has no certificate in the roster, and would be waited for. */

@@ -68,7 +68,6 @@ public final class StolenTrain implements Connection {
         loop = victim.loop();
         signatures =
                 new SimulatedSignatures(new Signer(name, forgery == Forgery.DEPOT_WITH_NO_ROLE ? null : Role.TRAIN));
-        fleet.thieves().add(this);
         loop.schedule(0, () -> listener = victim.replica().accept(this));
     }
 
@@ -80,18 +79,6 @@ public final class StolenTrain implements Connection {
     /** Whether it has got as far as its forgery. */
     public boolean hasForged() {
         return hasForged;
-    }
-
-    boolean isAt(Machine machine) {
-        return victim.equals(machine);
-    }
-
-    /** A server also ends the links of a certificate that is revoked. Does nothing the second time. */
-    public void revoke() {
-        if (fleet.thieves().remove(this)) {
-            hangUp();
-            fleet.revokeWithNewDigest(name);
-        }
     }
 
     public void hangUp() {

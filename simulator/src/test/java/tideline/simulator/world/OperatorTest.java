@@ -2,7 +2,6 @@ package tideline.simulator.world;
 
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -51,15 +50,6 @@ class OperatorTest extends Script {
         fleet.retire("train-2", depot);
     }
 
-    @RepeatedTest(SEEDS)
-    void aLossThatItAcceptedAtATrainIsAcceptedAtTheDepotThatThenAsksForThat() {
-        var operator = new Operator(fleet);
-
-        fleet.convergence().require(operator::stepInIfNeeded);
-
-        assertNotNull(read(depot, "parked"));
-    }
-
     @ExpectedToFail(bug = "N90", saying = "replicas differ")
     @RepeatedTest(SEEDS)
     void aLossThatIsAcceptedAtATrainNeedsNoSecondCommand() {
@@ -78,16 +68,6 @@ class OperatorTest extends Script {
 
         assertFalse(operator.hasSteppedIn());
         assertNull(read(depot, "parked"));
-    }
-
-    @RepeatedTest(SEEDS)
-    void aLinkedThiefIsRevokedBeforeALossIsAccepted() {
-        linkAThief();
-        var operator = new Operator(fleet);
-
-        fleet.convergence().require(operator::stepInIfNeeded);
-
-        assertTrue(fleet.revocations().isRevoked("stolen-1"));
     }
 
     @ExpectedToFail(bug = "N91", saying = "nobody made")
