@@ -2,8 +2,6 @@
 
 Status: partly mended
 
-Scripts: `contended-plain-writes-erase-their-own-conflicts`
-
 ## How it showed
 
 A model testing d8a37b6d found it. A train's rating of 5 lost a conflict to a 1. On that train, `update`, or a GET and a PUT of the body, erased the 5 everywhere.
@@ -14,21 +12,20 @@ A `keep` write replaced all its writer's values in a field. Those of earlier clo
 
 ## Mend
 
-A value now replaces only the shown value and those in `resolves`, also in the removals for blind writes. If the running clock has a hidden value in the field, the commit is made again under a new clock (`SpareClocks`). The merge rules are unchanged, so this needs no feature level.
+A value now replaces only the shown value and those in `resolves`, also in the removals for blind writes. If the running clock has a hidden value in the field, the write is marked as *sparing*, and replaces only what it names. A later write removes such a value with a *span*, a tombstone that starts after the value that must stay. A span acts only on sparing versions, which remove nothing by themselves, so any part of a record can still be reduced alone. Both need feature level 2.
+
+The first mend changed no merge rule, and made the commit again under a new clock (`SpareClocks`). That opened clocks without bound for conditional writes, erased values once a large fleet's daily allowance was used, and copied every edit. It now serves only a fleet that has an older member.
 
 Both clients' `update` had a like mistake: the caller sees only the body, but a `null`, or TypeScript's `merge: "latest"`, also took the conflicts. They now refuse that with 409. A plain patch to `null`, a put without the field and a delete still remove every value that the replica holds, as they promise that the field is gone. The crews' page and the status page name or check every value already.
 
 ## What is left
 
-Every replica keeps every clock for ever. By an estimate that was not measured, the standard workload would open some hundreds of thousands a day, and a record that all replicas patch would gather conflicts without end.
-So once a fleet has 1,000 clocks, as any large fleet has, a process opens at most eight a day for writes without a condition. Beyond that, such a write still replaces its running clock's hidden value. Conditional writes, and so `update`, have no limit.
-
-Contended conditional writes open clocks without any bound: a tester saw about seven conflicts a second on one field that two replicas updated in a loop. `SignedMap.MOST_OWN_CLOCKS` and `RunningClock.MOST_REMEMBERED` assume few clocks, and nothing has been tested beyond them.
+**Until every member is upgraded,** the first mend's limits remain. Once a fleet has 1,000 clocks, a process opens at most eight a day for writes without a condition, and beyond that such a write replaces its running clock's hidden value. Conditional writes open clocks without limit. `OwnConflictsTest.beforeTheUpgrade…` shows the limit.
 
 Two other ways were thought through, and not built:
 
 - Copying the hidden value to one spare clock needs few clocks. But the copy has a new tag, so it would survive a concurrent delete or `resolves` of the original.
-- Several values for one clock need tombstones that name one write, where today's reach all of a clock's earlier writes. That changes blocks, pages, projections and large records, behind a feature level. It is the full fix.
+- A pool of clocks for each process needs no new merge rule. But it needs as many clocks as one field has hidden values, and contended writes make those without bound.
 
 ## Two bugs that the mend caused
 
@@ -39,10 +36,11 @@ Two other ways were thought through, and not built:
 
 ## Test
 
-`OwnConflictsTest`, `MergeRulesTest.aWriterSparesItsOwn…`, `TidelineTest.anUpdateRemovesNo…` and the TypeScript test of edits in a tunnel. The finder's script passes.
+`OwnConflictsTest`, `MergeLawsTest`, `MergeRulesTest.aClockKeepsEachValue…`, `TidelineTest.anUpdateRemovesNo…` and the TypeScript test of edits in a tunnel. The finder's script passes. `OwnConflictsTest.amongManyClocks…` replaces the script that showed the daily allowance.
 The store's `Model`, `audit/oracle/model.py`, `check-exactly` and `history_oracle.py` all demanded the old rule, and were changed with it.
 
 ## Cost
 
-Each spared value costs a clock, which is 70 bytes of every replica's memory: at worst 490 MB a year for 2,400 replicas that all use their eight a day, and more under contended conditional writes. Fields that nobody resolves keep more conflicts.
+Blocks, pages, stores and salvaged lines have new forms, which older builds refuse. So an older build that joins after level 2 cannot catch up until it is upgraded, and none opens an upgraded folder.
+A field that nobody resolves keeps every value that lost, and no longer one for each clock. Before level 2, each spared value costs a clock, which is 70 bytes of every replica's memory.
 After damage, a writer's own replaced value can now stay as a conflict in the same cases as another writer's can.

@@ -10,8 +10,8 @@ import tideline.clock.Tag;
  * @param fields each name at most once
  * @param resolves the conflicting values that this edit settles
  * @param salvaged null unless it is the copy of a stranded write
- * @param sparesHidden whether it must not be written under a clock that has a conflicting value in a field that it sets,
- *     unless it resolves that value
+ * @param cannotSpare whether it replaces even its clock's conflicting values in the fields that it sets, because some
+ *     member could not read a {@linkplain Write#isSparing sparing} write
  */
 public record Edit(
         Op op,
@@ -21,7 +21,7 @@ public record Edit(
         List<Tag> resolves,
         Precondition precondition,
         @Nullable Salvaged salvaged,
-        boolean sparesHidden) {
+        boolean cannotSpare) {
     public Edit(
             Op op,
             Merge merge,
@@ -45,7 +45,7 @@ public record Edit(
         this(op, merge, key, fields, resolves, Precondition.NONE);
     }
 
-    public Edit sparingHidden() {
+    public Edit withoutSparing() {
         return new Edit(op, merge, key, fields, resolves, precondition, salvaged, true);
     }
 

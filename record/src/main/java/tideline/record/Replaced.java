@@ -8,5 +8,20 @@ import tideline.clock.Tag;
  * Its origin looked them up, so that no other replica has to.
  *
  * @param presence whether they go in every field, along with any claim that the record exists; no fields are then named
+ * @param afterTick unless it is 0, only the values of {@linkplain Write#isSparing sparing} writes with a higher tick go.
+ *     It is below the tag's tick, and is always 0 with {@code presence}.
  */
-public record Replaced(Tag tag, List<String> fields, boolean presence) {}
+public record Replaced(Tag tag, List<String> fields, boolean presence, long afterTick) {
+    public Replaced(Tag tag, List<String> fields, boolean presence) {
+        this(tag, fields, presence, 0);
+    }
+
+    /** One write's values in some fields, and no others but those that it replaced without naming them. */
+    public static Replaced valuesOf(Tag write, boolean isSparing, List<String> fields) {
+        return new Replaced(write, fields, false, isSparing ? write.tick() - 1 : 0);
+    }
+
+    public Replaced withTag(Tag other) {
+        return new Replaced(other, fields, presence, afterTick);
+    }
+}

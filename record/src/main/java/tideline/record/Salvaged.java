@@ -10,12 +10,18 @@ import tideline.clock.Tag;
  * @param tag of the original
  * @param after the writes that a replica must hold first, since a write can replace only values that have arrived
  * @param onlyRemoves whether the original no longer says that its record exists
+ * @param isSparing whether the original {@linkplain Write#isSparing was}
  */
-public record Salvaged(Tag tag, long stamp, List<Replaced> replaces, List<Tag> after, boolean onlyRemoves) {
+public record Salvaged(
+        Tag tag, long stamp, List<Replaced> replaces, List<Tag> after, boolean onlyRemoves, boolean isSparing) {
     /** Before the {@code op} of such a line. An earlier release's import would otherwise take it for an ordinary write. */
     public static final String OP_PREFIX = "salvaged-";
 
     private static final int ENTRY_BYTES = 60;
+
+    public Salvaged(Tag tag, long stamp, List<Replaced> replaces, List<Tag> after, boolean onlyRemoves) {
+        this(tag, stamp, replaces, after, onlyRemoves, false);
+    }
 
     /** For a write that copies nothing, and only removes these values. Its original is of a clock that nobody has. */
     public static Salvaged removing(List<Replaced> replaces) {

@@ -48,7 +48,7 @@ final class Model {
                     .filter(other -> Objects.equals(other.name(), value.name()))
                     .findFirst()
                     .orElseThrow();
-            if (edit.merge() == Merge.KEEP && removes(edit, tag, value, value.equals(shown))) {
+            if (edit.merge() == Merge.KEEP && removes(edit, value, value.equals(shown))) {
                 removes.add(value);
             }
         }
@@ -83,16 +83,13 @@ final class Model {
                         conflicts);
     }
 
-    private boolean removes(Edit edit, Tag tag, Value value, boolean isShown) {
+    private boolean removes(Edit edit, Value value, boolean isShown) {
         if (edit.op() == Op.DELETE || value.field() == null) {
             return edit.op() == Op.DELETE;
         }
         for (Field field : edit.fields()) {
             if (field.name().equals(value.name())) {
-                return field.json() == null
-                        || isShown
-                        || value.tag().clock() == tag.clock()
-                        || edit.resolves().contains(value.tag());
+                return field.json() == null || isShown || edit.resolves().contains(value.tag());
             }
         }
         return edit.op() == Op.PUT;

@@ -8,6 +8,7 @@ import tideline.query.FieldPath;
 import tideline.query.segment.BlockTableReader;
 import tideline.query.segment.IndexSegment;
 import tideline.query.segment.SegmentBuilder;
+import tideline.record.entry.RecordVersion;
 import tideline.record.projection.FieldProjection;
 import tideline.record.projection.ProjectionState;
 import tideline.record.projection.ProjectionVersion;
@@ -28,6 +29,9 @@ final class FieldRow {
     private static final int KIND_MASK = 3;
     private static final int HAS_BLANKS = 4;
     private static final int VALUED_SHIFT = 3;
+
+    /** A row has two bits for the kind, and no tombstones, so this code is free. */
+    private static final int SPARING_CODE = 3;
 
     /** Enough for the codes and categories that repeat. A column of unique values wastes about 15 KB a segment. */
     private static final int DICTIONARY_SIZE = 1_024;
@@ -61,7 +65,7 @@ final class FieldRow {
         for (ByteReader in = row.value(); in.remaining() > 0; ) {
             ProjectionVersion version = state.addOldVersion();
             int head = (int) in.varLong();
-            version.kind = head & KIND_MASK;
+            version.kind = (head & KIND_MASK) == SPARING_CODE ? RecordVersion.SPARING : head & KIND_MASK;
             version.valued = head >>> VALUED_SHIFT;
             version.blank = (head & HAS_BLANKS) == 0 ? 0 : in.oneByte();
             version.stamp = in.fixedLong();
@@ -84,7 +88,8 @@ final class FieldRow {
         byte[] bytes = values.bytes().buffer();
         for (int i = 0; i < state.size(); i++) {
             ProjectionVersion version = state.version(i);
-            out.varLong((long) version.valued << VALUED_SHIFT | (version.blank == 0 ? 0 : HAS_BLANKS) | version.kind);
+            int kind = version.kind == RecordVersion.SPARING ? SPARING_CODE : version.kind;
+            out.varLong((long) version.valued << VALUED_SHIFT | (version.blank == 0 ? 0 : HAS_BLANKS) | kind);
             if (version.blank != 0) {
                 out.oneByte(version.blank);
             }

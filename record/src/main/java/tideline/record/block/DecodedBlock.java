@@ -115,7 +115,8 @@ public final class DecodedBlock {
         }
         Key key = new Key(shape.collection(), new String(text(), idOffset(row), idLength(row), UTF_8));
         Tag tag = new Tag(clock(row), tick(row));
-        return new Write(tag, stamps[row], shape.op(), shape.merge(), key, List.of(fields), replaced(row));
+        return new Write(
+                tag, stamps[row], shape.op(), shape.merge(), key, List.of(fields), replaced(row), shape.isSparing());
     }
 
     long highestStamp() {

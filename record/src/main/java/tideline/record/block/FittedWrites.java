@@ -29,10 +29,13 @@ public record FittedWrites(List<Write> writes, List<Tag> tags) {
             List<Replaced> replaces = writes.size() == tags.size()
                     ? write.replaces()
                     : renumbered(write.replaces(), given.getFirst().tag(), tags);
+            int firstCopy = writes.size();
             for (List<Replaced> share : sharesOf(replaces)) {
                 Tag tag = new Tag(write.tag().clock(), given.getFirst().tag().tick() + writes.size());
                 long stamp = Stamps.plus(write.stamp(), writes.size() - tags.size());
-                writes.add(new Write(tag, stamp, write.op(), write.merge(), write.key(), write.fields(), share));
+                var copy = new Write(
+                        tag, stamp, write.op(), write.merge(), write.key(), write.fields(), share, write.isSparing());
+                writes.add(writes.size() == firstCopy ? copy : copy.asRepeat());
             }
             tags.add(writes.getLast().tag());
         }
@@ -41,11 +44,10 @@ public record FittedWrites(List<Write> writes, List<Tag> tags) {
 
     private static List<Replaced> renumbered(List<Replaced> replaces, Tag first, List<Tag> tags) {
         return replaces.stream()
-                .map(entry -> entry.tag().clock() == first.clock()
-                                && entry.tag().tick() >= first.tick()
-                        ? new Replaced(
-                                tags.get((int) (entry.tag().tick() - first.tick())), entry.fields(), entry.presence())
-                        : entry)
+                .map(entry ->
+                        entry.tag().clock() == first.clock() && entry.tag().tick() >= first.tick()
+                                ? entry.withTag(tags.get((int) (entry.tag().tick() - first.tick())))
+                                : entry)
                 .toList();
     }
 

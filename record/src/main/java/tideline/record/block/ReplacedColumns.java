@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.agrona.collections.LongArrayList;
+import tideline.base.bytes.MalformedException;
 import tideline.clock.LongTable;
 import tideline.clock.Tag;
 import tideline.clock.TickRanges;
@@ -19,8 +20,13 @@ import tideline.record.column.NumberSeries;
  *
  * <p>A clock is its place in the spans, or among the <i>outsiders</i> that follow them, which have no write in this
  * block. A tick is counted back from that clock's latest write at that point, since what is replaced is often recent.
+ *
+ * <p>If any entry has an after tick, a marker comes first, and a last column has the length of each span, or 0.
  */
 final class ReplacedColumns {
+    /** No count can be as high, so a release without spans refuses the block, and does not misread it. */
+    private static final long HAS_SPANS = 1L << 31;
+
     private record Scope(List<String> fields, boolean presence) {}
 
     private final TickRanges ranges;
@@ -41,6 +47,10 @@ final class ReplacedColumns {
             Scope scope = new Scope(entries[i].fields(), entries[i].presence());
             scopeColumn[i] = scopes.computeIfAbsent(scope, _ -> scopes.size());
         }
+        boolean hasSpans = Arrays.stream(entries).anyMatch(entry -> entry.afterTick() > 0);
+        if (hasSpans) {
+            packer.out.varLong(HAS_SPANS);
+        }
         packer.out.varLong(scopes.size());
         if (scopes.isEmpty()) {
             return;
@@ -52,10 +62,18 @@ final class ReplacedColumns {
         writeCounts(replacements, packer);
         packer.numbers(scopeColumn);
         writeTags(replacements, packer);
+        if (hasSpans) {
+            packer.numbers(Arrays.stream(entries)
+                    .mapToLong(entry -> entry.afterTick() == 0 ? 0 : entry.tag().tick() - entry.afterTick())
+                    .toArray());
+        }
     }
 
     ReplacedLists read(BitUnpacker unpacker, FieldNameLists names, int maxEntries) {
-        Scope[] scopes = new Scope[(int) unpacker.in.upTo(maxEntries)];
+        long first = unpacker.in.upTo(HAS_SPANS);
+        boolean hasSpans = first == HAS_SPANS;
+        MalformedException.unless(hasSpans || first <= maxEntries, "too many scopes");
+        Scope[] scopes = new Scope[(int) (hasSpans ? unpacker.in.upTo(maxEntries) : first)];
         if (scopes.length == 0) {
             return new ReplacedLists(new int[spanOfRow.length + 1], new Replaced[0]);
         }
@@ -64,7 +82,25 @@ final class ReplacedColumns {
             scopes[i] = new Scope(names.readList(), presence);
         }
         int[] firsts = readFirsts(unpacker, maxEntries);
-        return new ReplacedLists(firsts, readEntries(firsts, scopes, unpacker));
+        Replaced[] entries = readEntries(firsts, scopes, unpacker);
+        if (hasSpans) {
+            readSpans(entries, unpacker.numbers(entries.length));
+        }
+        return new ReplacedLists(firsts, entries);
+    }
+
+    private static void readSpans(Replaced[] entries, NumberReader lengths) {
+        for (int i = 0; i < entries.length; i++) {
+            Replaced entry = entries[i];
+            long length = lengths.next();
+            if (length != 0) {
+                entries[i] = ReplacedLists.checked(new Replaced(
+                        entry.tag(),
+                        entry.fields(),
+                        entry.presence(),
+                        entry.tag().tick() - length));
+            }
+        }
     }
 
     private void writeCounts(ReplacedLists replacements, BitPacker packer) {

@@ -18,6 +18,9 @@ record ReplacedLists(int[] firsts, Replaced[] entries) {
     static Replaced checked(Replaced entry) {
         long tick = entry.tag().tick();
         MalformedException.unless(tick > 0 && tick <= ByteReader.MAX_TICK, "replaces an illegal tick");
+        MalformedException.unless(
+                entry.afterTick() >= 0 && entry.afterTick() < (entry.presence() ? 1 : tick),
+                "replaces an illegal span");
         return entry;
     }
 

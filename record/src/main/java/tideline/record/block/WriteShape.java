@@ -14,18 +14,29 @@ import tideline.record.Write;
  *
  * @param names those of the write's fields, in the order in which it gave them
  */
-public record WriteShape(String collection, Op op, Merge merge, List<String> names) {
+public record WriteShape(String collection, Op op, Merge merge, List<String> names, boolean isSparing) {
+    /** In place of the merge, for a {@code keep} write that is sparing. */
+    private static final int SPARING_CODE = 2;
+
+    public WriteShape(String collection, Op op, Merge merge, List<String> names) {
+        this(collection, op, merge, names, false);
+    }
+
     static WriteShape of(Write write) {
         return new WriteShape(
                 write.key().collection(),
                 write.op(),
                 write.merge(),
-                write.fields().stream().map(Field::name).toList());
+                write.fields().stream().map(Field::name).toList(),
+                write.isSparing());
     }
 
     boolean describes(Write write) {
         List<Field> fields = write.fields();
-        if (op != write.op() || merge != write.merge() || names.size() != fields.size()) {
+        if (op != write.op()
+                || merge != write.merge()
+                || isSparing != write.isSparing()
+                || names.size() != fields.size()) {
             return false;
         }
         for (int i = 0; i < fields.size(); i++) {
@@ -44,20 +55,22 @@ public record WriteShape(String collection, Op op, Merge merge, List<String> nam
     void check() {
         MalformedException.unless(Key.isCollection(collection), "illegal collection name");
         MalformedException.unless(op != Op.DELETE || names.isEmpty(), "a delete carries fields");
+        MalformedException.unless(!isSparing || merge == Merge.KEEP, "a latest write is sparing");
         MalformedException.unless(new HashSet<>(names).size() == names.size(), "a field is named twice");
     }
 
     void writeTo(FieldNameLists.Writer writer) {
         writer.write(collection);
-        writer.out.oneByte(op.ordinal()).oneByte(merge.ordinal());
+        writer.out.oneByte(op.ordinal()).oneByte(isSparing ? SPARING_CODE : merge.ordinal());
         writer.write(names);
     }
 
     static WriteShape readFrom(FieldNameLists names) {
         String collection = names.read();
         Op op = Op.values()[(int) names.in.upTo(Op.values().length - 1)];
-        Merge merge = Merge.values()[(int) names.in.upTo(Merge.values().length - 1)];
-        WriteShape shape = new WriteShape(collection, op, merge, names.readList());
+        int code = (int) names.in.upTo(SPARING_CODE);
+        Merge merge = code == SPARING_CODE ? Merge.KEEP : Merge.values()[code];
+        WriteShape shape = new WriteShape(collection, op, merge, names.readList(), code == SPARING_CODE);
         shape.check();
         return shape;
     }

@@ -10,14 +10,15 @@ import tideline.clock.LongTable;
  *
  * <ul>
  *   <li>a newer {@code latest} write hides it,
- *   <li>its own clock has set that field again, or
+ *   <li>its own clock has set that field again, by a write that is not sparing, or
  *   <li>a tombstone reaches it.
  * </ul>
  *
  * A claim that the record exists is no field, so a {@code latest} patch never hides one.
  *
  * <p>Whatever does away with a value stays, or gives way to something that would also have done so. Any part of a record's
- * entries can therefore be reduced alone, in any order and any number of times.
+ * entries can therefore be reduced alone, in any order and any number of times. That is why a span acts only on
+ * sparing versions: they do away with nothing, so nothing comes back when they go.
  */
 public final class EntryReducer {
     private final TombstoneSet tombstones;
@@ -45,7 +46,7 @@ public final class EntryReducer {
     private List<RecordVersion> reduce(List<RecordVersion> all) {
         List<RecordVersion> versions = new ArrayList<>(all.size());
         for (RecordVersion version : all) {
-            if (version.kind() != RecordVersion.KEEP || !isRemovedFromEveryField(version)) {
+            if (!version.isKeep() || !isRemovedFromEveryField(version)) {
                 versions.add(version);
                 versionCounts.raise(version.clock(), versionCounts.get(version.clock()) + 1);
             }
@@ -74,7 +75,7 @@ public final class EntryReducer {
     }
 
     private RecordVersion restOf(RecordVersion version, boolean hasOlder) {
-        boolean isKeep = version.kind() == RecordVersion.KEEP;
+        boolean isKeep = version.isKeep();
         boolean isAllRemoved = !isKeep && isRemovedFromEveryField(version);
         boolean hasSiblings = versionCounts.get(version.clock()) > 1;
         if (!hasSiblings
@@ -96,7 +97,8 @@ public final class EntryReducer {
             boolean isReplaced = cell.hasValue()
                     && (isAllRemoved
                             || (hasSiblings && overwrittenSlots.get(slot) > 0)
-                            || tombstones.reachIn(slot) >= version.tick());
+                            || tombstones.reachIn(slot) >= version.tick()
+                            || (version.isSparing() && tombstones.hasSpanOver(slot, version.tick())));
             if (!isReplaced) {
                 cell.keep();
             } else if (version.kind() == RecordVersion.LATEST && !cell.isClaim()) {
@@ -107,7 +109,7 @@ public final class EntryReducer {
             }
             if (!isKeep && !cell.isClaim()) {
                 hiddenFields.set(field);
-            } else if (hasSiblings) {
+            } else if (hasSiblings && !version.isSparing()) {
                 overwrittenSlots.raise(slot, 1);
             }
         }

@@ -15,6 +15,7 @@ public final class EntryScanner {
     public long tick;
     public long removerClock;
     public long removerTick;
+    public long afterTick;
 
     /** A tombstone's names are its one field, and it has no values. */
     public int namesFrom;
@@ -49,11 +50,11 @@ public final class EntryScanner {
 
     /** Shares the bytes. Only for a tombstone. */
     public Tombstone tombstone() {
-        return new Tombstone(clock, tick, removerClock, removerTick, names());
+        return new Tombstone(clock, tick, removerClock, removerTick, afterTick, names());
     }
 
     public boolean isTombstone() {
-        return kind == Tombstone.KIND;
+        return Tombstone.isKind(kind);
     }
 
     /** Whether the write that brought it is among these. A tombstone was brought by its remover. */
@@ -80,6 +81,7 @@ public final class EntryScanner {
         tick = in.varLong();
         removerClock = in.fixedLong();
         removerTick = in.varLong();
+        afterTick = kind == Tombstone.SPAN_KIND ? in.varLong() : 0;
         namesFrom = in.position();
         EntrySlice.skip(in);
         valuesFrom = in.position();

@@ -20,6 +20,9 @@ public record RecordVersion(int kind, long stamp, long clock, long tick, EntrySl
     /** A {@code latest} put or delete, which hides everything older in the record. */
     public static final int LATEST_WHOLE = 2;
 
+    /** A {@code keep} write that leaves the earlier values of its own clock in place. Kinds 3 to 5 are not versions. */
+    public static final int SPARING = 6;
+
     /** The value of a claim that the record exists. */
     public static final EntrySlice EXISTS = EntrySlice.of("true");
 
@@ -27,6 +30,22 @@ public record RecordVersion(int kind, long stamp, long clock, long tick, EntrySl
             int kind, long stamp, long clock, long tick, int namesSize, int valuesSize, ByteWriter out) {
         out.oneByte(kind).fixedLong(stamp).fixedLong(clock).varLong(tick);
         out.varLong(namesSize).varLong(valuesSize);
+    }
+
+    public static boolean isKind(int kind) {
+        return isKeep(kind) || kind == LATEST || kind == LATEST_WHOLE;
+    }
+
+    public static boolean isKeep(int kind) {
+        return kind == KEEP || kind == SPARING;
+    }
+
+    public boolean isKeep() {
+        return isKeep(kind);
+    }
+
+    public boolean isSparing() {
+        return kind == SPARING;
     }
 
     public void writeTo(ByteWriter out) {

@@ -2,7 +2,7 @@ package tideline.record.entry;
 
 import tideline.clock.LongTable;
 
-/** A <em>slot</em> is one clock's place in one field of a record, which holds one value at most. This numbers them. */
+/** A <em>slot</em> is one clock's place in one field of a record. This numbers them. */
 final class SlotNumbers {
     /** Tables start no larger than a fleet needs, since most of many entries repeat a clock. */
     static final int USUAL_MOST_CLOCKS = 2_500;

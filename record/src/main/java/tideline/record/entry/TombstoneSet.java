@@ -1,7 +1,9 @@
 package tideline.record.entry;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import tideline.clock.LongTable;
 
 /**
@@ -16,6 +18,8 @@ public final class TombstoneSet {
     private final LongTable placesOfClocks;
 
     private final LongTable placesOfSlots = new LongTable(0);
+    private final Map<Long, SpanSet> spansOfSlots = new HashMap<>(0);
+
     private boolean anyNamesField;
 
     public TombstoneSet(List<Tombstone> all) {
@@ -27,7 +31,12 @@ public final class TombstoneSet {
             } else {
                 anyNamesField = true;
                 int field = slots.fields().numberOf(tombstone.field());
-                add(tombstone, placesOfSlots, slots.firstOf(tombstone.clock()) + field);
+                long slot = slots.firstOf(tombstone.clock()) + field;
+                if (tombstone.isSpan()) {
+                    spansOfSlots.computeIfAbsent(slot, _ -> new SpanSet()).add(tombstone);
+                } else {
+                    add(tombstone, placesOfSlots, slot);
+                }
             }
         }
     }
@@ -37,7 +46,7 @@ public final class TombstoneSet {
     }
 
     boolean isEmpty() {
-        return furthest.isEmpty();
+        return furthest.isEmpty() && spansOfSlots.isEmpty();
     }
 
     boolean anyNamesField() {
@@ -52,6 +61,9 @@ public final class TombstoneSet {
                 needed.add(tombstone);
             }
         }
+        spansOfSlots.forEach((slot, spans) -> spans.all().stream()
+                .filter(span -> span.tick() > Math.max(reachIn(slot), reachInEveryField(span.clock())))
+                .forEach(needed::add));
         needed.sort(null);
         return needed;
     }
@@ -64,6 +76,10 @@ public final class TombstoneSet {
     /** The same for one slot, by the tombstones that name its field. */
     long reachIn(long slot) {
         return anyNamesField ? tickAt(placesOfSlots.get(slot)) : 0;
+    }
+
+    boolean hasSpanOver(long slot, long tick) {
+        return spansOfSlots.get(slot) instanceof SpanSet spans && spans.reaches(tick);
     }
 
     private long tickAt(long placeFromOne) {

@@ -44,7 +44,7 @@ public final class EntryStream {
             int kind = reader.oneByte();
             number = nextNumber++;
             cellNumber = nextNumber;
-            RecordEntry entry = kind == Tombstone.KIND ? readTombstone(reader) : readVersion(kind, reader);
+            RecordEntry entry = Tombstone.isKind(kind) ? readTombstone(kind, reader) : readVersion(kind, reader);
             if (leftOut == null || !entry.isKnownTo(leftOut)) {
                 return entry;
             }
@@ -95,9 +95,14 @@ public final class EntryStream {
         return in;
     }
 
-    private Tombstone readTombstone(SourceReader reader) {
+    private Tombstone readTombstone(int kind, SourceReader reader) {
         Tombstone tombstone = new Tombstone(
-                reader.fixedLong(), reader.varLong(), reader.fixedLong(), reader.varLong(), reader.slice());
+                reader.fixedLong(),
+                reader.varLong(),
+                reader.fixedLong(),
+                reader.varLong(),
+                kind == Tombstone.SPAN_KIND ? reader.varLong() : 0,
+                reader.slice());
         entryEnd = reader.position();
         return tombstone;
     }

@@ -60,7 +60,12 @@ public final class FieldEntries {
 
     void add(Tombstone tombstone, long number) {
         Tombstone sharingName = new Tombstone(
-                tombstone.clock(), tombstone.tick(), tombstone.removerClock(), tombstone.removerTick(), name);
+                tombstone.clock(),
+                tombstone.tick(),
+                tombstone.removerClock(),
+                tombstone.removerTick(),
+                tombstone.afterTick(),
+                name);
         tombstones.add(new StoredTombstone(sharingName, number));
         grow(TOMBSTONE_BYTES);
     }

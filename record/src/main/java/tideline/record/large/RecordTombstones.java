@@ -32,7 +32,7 @@ public final class RecordTombstones {
     /** Whether nothing is left of a version. */
     public boolean hide(RecordVersion version) {
         return (newestWhole != null && version.compareTo(newestWhole) > 0)
-                || (version.kind() == RecordVersion.KEEP
+                || (version.isKeep()
                         && tombstoneOf(version.clock()) instanceof Tombstone tombstone
                         && tombstone.tick() >= version.tick());
     }

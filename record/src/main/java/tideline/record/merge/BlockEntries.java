@@ -18,7 +18,9 @@ public final class BlockEntries {
             ByteWriter names = new ByteWriter();
             shape.names().forEach(name -> EntrySlice.of(name).writeTo(names));
             return new Layout(
-                    Entries.kindOf(shape.op(), shape.merge()), shape.names().size(), names.toBytes());
+                    Entries.kindOf(shape.op(), shape.merge(), shape.isSparing()),
+                    shape.names().size(),
+                    names.toBytes());
         }
     }
 

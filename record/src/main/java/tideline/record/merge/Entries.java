@@ -57,7 +57,7 @@ public final class Entries {
             EntrySlice.NONE.writeTo(names);
             RecordVersion.EXISTS.writeTo(values);
         }
-        int kind = kindOf(write.op(), write.merge());
+        int kind = kindOf(write.op(), write.merge(), write.isSparing() && setsValue);
         Tag tag = write.tag();
         if (names.size() > 0 || kind == RecordVersion.LATEST_WHOLE) {
             RecordVersion.writeHead(kind, write.stamp(), tag.clock(), tag.tick(), names.size(), values.size(), out);
@@ -170,9 +170,9 @@ public final class Entries {
         }
     }
 
-    static int kindOf(Op op, Merge merge) {
+    static int kindOf(Op op, Merge merge, boolean isSparing) {
         if (merge == Merge.KEEP) {
-            return RecordVersion.KEEP;
+            return isSparing ? RecordVersion.SPARING : RecordVersion.KEEP;
         }
         return op == Op.PATCH ? RecordVersion.LATEST : RecordVersion.LATEST_WHOLE;
     }
@@ -184,7 +184,8 @@ public final class Entries {
                 new Tombstone(last.clock(), last.tick(), clock, tick, EntrySlice.NONE).writeTo(out);
             }
             for (String field : replaced.fields()) {
-                new Tombstone(last.clock(), last.tick(), clock, tick, EntrySlice.of(field)).writeTo(out);
+                new Tombstone(last.clock(), last.tick(), clock, tick, replaced.afterTick(), EntrySlice.of(field))
+                        .writeTo(out);
             }
         }
     }

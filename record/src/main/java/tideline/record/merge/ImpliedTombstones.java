@@ -64,7 +64,7 @@ public final class ImpliedTombstones {
                 Set<EntrySlice> stillThere = copy == null ? Set.of() : new HashSet<>(namesWithValues(copy));
                 namesWithValues(version).stream()
                         .filter(name -> !stillThere.contains(name))
-                        .forEach(name -> out.accept(tombstoneOf(version.tag(), name)));
+                        .forEach(name -> out.accept(tombstoneOf(version, name)));
             }
         }
     }
@@ -86,7 +86,7 @@ public final class ImpliedTombstones {
             for (StoredCell cell : field.values()) {
                 Tag tag = cell.head().tag();
                 if (reclaimed.covers(tag.clock(), tag.tick()) && !stillThere.contains(tag)) {
-                    out.accept(tombstoneOf(tag, field.name()));
+                    out.accept(tombstoneOf(cell.head(), field.name()));
                 }
             }
         }
@@ -103,11 +103,12 @@ public final class ImpliedTombstones {
 
     /**
      * It reaches the clock's earlier values too, and for a claim that the record exists those in every field. So did
-     * the real one, since no tombstone can do less.
+     * the real one, since no tombstone can do less. Only the value of a sparing write can have gone alone.
      */
-    private static byte[] tombstoneOf(Tag value, EntrySlice field) {
+    private static byte[] tombstoneOf(RecordVersion value, EntrySlice field) {
         ByteWriter out = new ByteWriter();
-        new Tombstone(value.clock(), value.tick(), value.clock(), value.tick(), field).writeTo(out);
+        long afterTick = value.isSparing() && !field.isNone() ? value.tick() - 1 : 0;
+        new Tombstone(value.clock(), value.tick(), value.clock(), value.tick(), afterTick, field).writeTo(out);
         return out.toBytes();
     }
 }

@@ -19,7 +19,7 @@ public record VersionStamps(int versions, long newestKeep, long oldestLatest, bo
         for (EntryScanner entry = new EntryScanner(bytes, offset, length); entry.next(); ) {
             if (entry.isTombstone()) {
                 hasTombstones = true;
-            } else if (entry.kind == RecordVersion.KEEP) {
+            } else if (RecordVersion.isKeep(entry.kind)) {
                 versions++;
                 newestKeep = Math.max(newestKeep, entry.stamp);
             } else {

@@ -1,6 +1,8 @@
 package tideline.record.origin;
 
+import java.util.Optional;
 import tideline.clock.Tag;
+import tideline.record.Replaced;
 
 /**
  * Consecutive writes of one clock that have been {@linkplain Reissue reissued}.
@@ -17,6 +19,16 @@ public record CopiedRun(Tag first, long clock, long length) {
         return original.clock() == first.clock()
                 && first.tick() <= original.tick()
                 && original.tick() <= lastOriginalTick();
+    }
+
+    /** The same values among these copies, if they have any. */
+    Optional<Replaced> copiesOf(Replaced originals) {
+        if (originals.tag().tick() < first.tick() || originals.afterTick() >= lastOriginalTick()) {
+            return Optional.empty();
+        }
+        long afterTick = Math.max(0, originals.afterTick() - first.tick() + 1);
+        return Optional.of(new Replaced(
+                lastCopyUpTo(originals.tag().tick()), originals.fields(), originals.presence(), afterTick));
     }
 
     /** The last copy of the originals up to a tick, which must not be below the first. */

@@ -14,10 +14,12 @@ final class HeapReplacements implements Replacements {
     private final long maxBytes;
     private final ReplacedBudget budget;
     private final List<List<Replaced>> lists;
+    private final boolean[] sparing;
 
     HeapReplacements(Tag first, int edits, long maxBytes) {
         this.firstTick = first.tick();
         this.maxBytes = maxBytes;
+        this.sparing = new boolean[edits];
         this.budget = new ReplacedBudget(maxBytes);
         this.lists = new ArrayList<>(Collections.nCopies(edits, List.of()));
     }
@@ -41,6 +43,16 @@ final class HeapReplacements implements Replacements {
                 before.isEmpty()
                         ? share
                         : Stream.concat(before.stream(), share.stream()).toList());
+    }
+
+    @Override
+    public void noteSparing(Tag write) {
+        sparing[(int) (write.tick() - firstTick)] = true;
+    }
+
+    @Override
+    public boolean isSparing(Tag write) {
+        return sparing[(int) (write.tick() - firstTick)];
     }
 
     @Override

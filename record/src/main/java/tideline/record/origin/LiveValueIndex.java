@@ -7,9 +7,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.Tag;
 import tideline.record.Edit;
@@ -37,7 +40,14 @@ public final class LiveValueIndex {
     /** A put lists no more fields than this for the sake of an older claim that the record exists. */
     private static final int MOST_LISTED_TO_SPARE_A_CLAIM = 256;
 
-    private record Loss(List<Tag> tags, EntrySlice name) {}
+    /** Sorting the values of a field takes about as long as searching them this often. */
+    private static final int MOST_SEARCHES = 32;
+
+    /**
+     * @param afterTick that of the clock's nearest older value that stays in the field, or 0
+     * @param isImplied whether the write's own clock made the value, and the write sets that field
+     */
+    private record Loss(List<Tag> tags, EntrySlice name, long afterTick, boolean isImplied) {}
 
     /** Highest stamp last, so the last is the one shown. Under no name are the claims that the record exists. */
     private final Map<EntrySlice, List<Tag>> byField = new LinkedHashMap<>();
@@ -110,13 +120,19 @@ public final class LiveValueIndex {
                 edit.op() != Op.DELETE && edit.fields().stream().allMatch(field -> field.json() == null);
         List<Loss> lost = new ArrayList<>();
         Set<Tag> resolves = new HashSet<>(edit.resolves());
+        boolean isSparing = false;
         for (EntrySlice name : List.copyOf(edit.op() == Op.PATCH ? fields.keySet() : byField.keySet())) {
             Field field = fields.get(name);
             if (edit.merge() == Merge.KEEP && field != null && field.json() != null) {
-                overwrite(name, tag.clock(), resolves, edit.sparesHidden(), lost);
+                isSparing |= overwrite(name, tag, resolves, edit.cannotSpare(), lost);
             } else if (!name.isNone() || edit.op() == Op.DELETE || edit.merge() == Merge.LATEST) {
                 noteLoss(remove(name, _ -> true), name, lost);
             }
+        }
+        if (isSparing) {
+            out.noteSparing(tag);
+        } else {
+            lost.removeIf(Loss::isImplied);
         }
         if (edit.op() == Op.PUT && byField.containsKey(EntrySlice.NONE) && areTooManyToList(lost)) {
             replaceClaims(lost);
@@ -134,33 +150,48 @@ public final class LiveValueIndex {
         }
     }
 
-    /** A value replaces the one shown, and those that it resolves. It cannot help replacing its own clock's. */
-    private void overwrite(EntrySlice name, long ownClock, Set<Tag> resolves, boolean sparesHidden, List<Loss> losses) {
+    /** A value replaces the one shown, and those that it resolves. Returns whether its own clock has an older one left. */
+    private boolean overwrite(EntrySlice name, Tag by, Set<Tag> resolves, boolean cannotSpare, List<Loss> losses) {
         List<Tag> rivals = byField.get(name);
         if (rivals == null) {
-            return;
+            return false;
         }
-        Tag shown = rivals.getLast();
-        if (shown.clock() == ownClock && resolves.isEmpty()) {
-            // A writer mostly overwrites its own value, and then thousands of conflicts need no looking at.
-            rivals.removeLast();
-            forgetValue(shown);
-            return;
+        Tag shown = rivals.removeLast();
+        forgetValue(shown);
+        List<Tag> lost = List.of(shown);
+        if (cannotSpare || !resolves.isEmpty()) {
+            lost = remove(name, rival -> resolves.contains(rival) || (cannotSpare && rival.clock() == by.clock()));
+            lost.add(shown);
         }
-        Predicate<Tag> goes = rival ->
-                rival.equals(shown) || rival.clock() == ownClock || (!resolves.isEmpty() && resolves.contains(rival));
-        List<Tag> lost = remove(name, goes);
-        if (sparesHidden && lost.stream().anyMatch(each -> !each.equals(shown) && !resolves.contains(each))) {
-            throw new HiddenValueException();
+        ToLongFunction<Tag> olderTicks = olderTicksAmong(rivals, lost.size());
+        for (Tag tag : lost) {
+            losses.add(new Loss(List.of(tag), name, olderTicks.applyAsLong(tag), tag.clock() == by.clock()));
         }
-        // A clock's next value replaces its last, so there is no need to say so.
-        lost.removeIf(each -> each.clock() == ownClock);
-        noteLoss(lost, name, losses);
+        return olderTicks.applyAsLong(by) > 0;
+    }
+
+    /** Gives the tick of the nearest older value that a tag's clock has among the rivals, or 0. */
+    private ToLongFunction<Tag> olderTicksAmong(List<Tag> rivals, int lookUps) {
+        if (lookUps > MOST_SEARCHES) {
+            NavigableSet<Tag> sorted = new TreeSet<>(rivals);
+            return tag -> sorted.lower(tag) instanceof Tag older && isSameClock(older, tag) ? older.tick() : 0;
+        }
+        return tag -> {
+            // A clock mostly has nothing older in the record, and then thousands of conflicts need no looking at.
+            if (!rivals.isEmpty() && isSameClock(valueCounts.lowerKey(tag), tag)) {
+                for (Tag rival : rivals.reversed()) {
+                    if (isSameClock(rival, tag) && rival.tick() < tag.tick()) {
+                        return rival.tick();
+                    }
+                }
+            }
+            return 0;
+        };
     }
 
     private static void noteLoss(List<Tag> tags, EntrySlice name, List<Loss> losses) {
         if (!tags.isEmpty()) {
-            losses.add(new Loss(tags, name));
+            losses.add(new Loss(tags, name, 0, false));
         }
     }
 
@@ -183,7 +214,7 @@ public final class LiveValueIndex {
     private void addShortestForm(List<Loss> lost, @Nullable UnreadFields removed, Tag by, Replacements out) {
         ReplacedValues losses =
                 new ReplacedValues(tag -> unread != null || isSameClock(valueCounts.floorKey(tag), tag), by, out);
-        lost.forEach(loss -> loss.tags().forEach(tag -> losses.add(tag, loss.name())));
+        lost.forEach(loss -> loss.tags().forEach(tag -> losses.add(tag, loss.afterTick(), loss.name())));
         if (removed != null) {
             removed.addTo(losses);
         }

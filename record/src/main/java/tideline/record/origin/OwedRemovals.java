@@ -190,6 +190,7 @@ public final class OwedRemovals {
             }
             Map<Long, Long> wholeTicks = new TreeMap<>();
             Map<Tag, List<String>> listed = new TreeMap<>();
+            Set<Tag> sparing = new HashSet<>();
             forEachValue((version, name) -> {
                 if (!isOwed(version, name)) {
                     return;
@@ -199,19 +200,22 @@ public final class OwedRemovals {
                 } else if (!name.isNone()) {
                     listed.computeIfAbsent(version.tag(), _ -> new ArrayList<>())
                             .add(name.text());
+                    if (version.isSparing()) {
+                        sparing.add(version.tag());
+                    }
                 }
             });
             List<Replaced> replaces = new ArrayList<>();
             wholeTicks.forEach((clock, tick) -> replaces.add(new Replaced(new Tag(clock, tick), List.of(), true)));
-            listed.forEach((tag, names) ->
-                    replaces.add(new Replaced(tag, names.stream().sorted().toList(), false)));
+            listed.forEach((tag, names) -> replaces.add(Replaced.valuesOf(
+                    tag, sparing.contains(tag), names.stream().sorted().toList())));
             return new Removal(replaces, !keepsAny);
         }
 
         private boolean isOwed(RecordVersion version, EntrySlice name) {
             Tag tag = version.tag();
             // A latest write from a clock that was ahead may hide the edits' values, and would go on doing so.
-            boolean mayHideThem = version.kind() != RecordVersion.KEEP && version.stamp() >= lowestStamp;
+            boolean mayHideThem = !version.isKeep() && version.stamp() >= lowestStamp;
             if (!former.include(tag) || (mayHideThem && !isDeleted)) {
                 return false;
             }

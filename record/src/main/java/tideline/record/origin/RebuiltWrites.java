@@ -64,7 +64,8 @@ public final class RebuiltWrites {
         return new Replaced(
                 new Tag(tombstone.clock(), tombstone.tick()),
                 field.isNone() ? List.of() : List.of(field.text()),
-                field.isNone());
+                field.isNone(),
+                tombstone.afterTick());
     }
 
     private static Write writeOf(Tag tag, Key key, Parts parts) {
@@ -81,7 +82,7 @@ public final class RebuiltWrites {
             }
         }
         Op op = version.kind() == RecordVersion.LATEST_WHOLE ? Op.PUT : Op.PATCH;
-        Merge merge = version.kind() == RecordVersion.KEEP ? Merge.KEEP : Merge.LATEST;
-        return new Write(tag, version.stamp(), op, merge, key, fields, parts.replaces);
+        Merge merge = version.isKeep() ? Merge.KEEP : Merge.LATEST;
+        return new Write(tag, version.stamp(), op, merge, key, fields, parts.replaces, version.isSparing());
     }
 }

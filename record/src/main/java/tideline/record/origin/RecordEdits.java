@@ -134,8 +134,8 @@ public final class RecordEdits {
         }
     }
 
-    static Write writeOf(Edit edit, Tag tag, long stamp, List<Replaced> replaces) {
-        return new Write(tag, stamp, edit.op(), edit.merge(), edit.key(), edit.fields(), replaces);
+    static Write writeOf(Edit edit, Tag tag, long stamp, List<Replaced> replaces, boolean isSparing) {
+        return new Write(tag, stamp, edit.op(), edit.merge(), edit.key(), edit.fields(), replaces, isSparing);
     }
 
     private void take(List<Pending> part, LiveValueIndex liveValues) {
@@ -146,7 +146,8 @@ public final class RecordEdits {
         List<EntrySource> sources = new ArrayList<>();
         var versions = new ByteWriter();
         for (Pending each : part) {
-            Entries.append(writeOf(each.edit(), each.tag(), each.stamp(), List.of()), versions);
+            Entries.append(
+                    writeOf(each.edit(), each.tag(), each.stamp(), List.of(), out.isSparing(each.tag())), versions);
             sources.addAll(out.tombstonesOf(each.tag()));
         }
         sources.add(EntrySource.of(versions.toBytes(), 0, versions.size()));

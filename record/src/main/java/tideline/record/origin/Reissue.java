@@ -52,7 +52,9 @@ public final class Reissue {
         Tag tag = nextTagFor(old);
         List<Replaced> named = new ArrayList<>(original.replaces());
         List<Replaced> replaces = new ArrayList<>();
-        if (original.merge() == Merge.KEEP && !original.fields().isEmpty()) {
+        if (original.merge() == Merge.KEEP
+                && !original.isSparing()
+                && !original.fields().isEmpty()) {
             // The original replaced its own clock's earlier values without saying so.
             List<String> fields = original.fields().stream().map(Field::name).toList();
             named.add(new Replaced(new Tag(old.clock(), held.tickOf(old.clock())), fields, false));
@@ -62,10 +64,17 @@ public final class Reissue {
         }
         replaces.addAll(SalvagedCopies.heldPartOf(named, held));
         for (Replaced entry : original.replaces()) {
-            copiesUpTo(entry.tag()).forEach(last -> replaces.add(new Replaced(last, entry.fields(), entry.presence())));
+            runsOf(entry.tag()).flatMap(run -> run.copiesOf(entry).stream()).forEach(replaces::add);
         }
         return new Write(
-                tag, original.stamp(), original.op(), original.merge(), original.key(), original.fields(), replaces);
+                tag,
+                original.stamp(),
+                original.op(),
+                original.merge(),
+                original.key(),
+                original.fields(),
+                replaces,
+                original.isSparing());
     }
 
     /** In place of a copy, for a write that is saved in another way: one that changes nothing. */

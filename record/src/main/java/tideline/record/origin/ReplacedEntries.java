@@ -20,21 +20,10 @@ final class ReplacedEntries {
     }
 
     static List<Replaced> listOf(byte[] entries) {
-        List<Replaced> list = new ArrayList<>();
+        List<Tombstone> tombstones = new ArrayList<>();
         for (EntryScanner entry = new EntryScanner(entries, 0, entries.length); entry.next(); ) {
-            Tombstone tombstone = entry.tombstone();
-            Tag lost = new Tag(tombstone.clock(), tombstone.tick());
-            if (tombstone.field().isNone()) {
-                list.add(new Replaced(lost, List.of(), true));
-                continue;
-            }
-            if (list.isEmpty()
-                    || list.getLast().presence()
-                    || !list.getLast().tag().equals(lost)) {
-                list.add(new Replaced(lost, new ArrayList<>(2), false));
-            }
-            list.getLast().fields().add(tombstone.field().text());
+            tombstones.add(entry.tombstone());
         }
-        return list;
+        return Tombstone.asReplaced(tombstones);
     }
 }

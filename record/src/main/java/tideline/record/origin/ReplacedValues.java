@@ -1,6 +1,7 @@
 package tideline.record.origin;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -14,11 +15,16 @@ import tideline.record.entry.EntrySlice;
  * up to a lost value, that one tag says it all. Other values are listed by field.
  */
 final class ReplacedValues {
+    private record Reach(Tag last, long afterTick) {}
+
+    private static final Comparator<Reach> ORDER =
+            Comparator.comparing(Reach::last).thenComparingLong(Reach::afterTick);
+
     private final Predicate<Tag> leavesOlder;
     private final Tag by;
     private final Replacements out;
     private final Map<Long, Tag> wholeUpTo = new TreeMap<>();
-    private final Map<Tag, List<String>> listed = new TreeMap<>();
+    private final Map<Reach, List<String>> listed = new TreeMap<>(ORDER);
     private long listedBytes;
 
     /** @param leavesOlder whether a tag's clock may have a value left at or before it */
@@ -28,9 +34,10 @@ final class ReplacedValues {
         this.out = out;
     }
 
-    void add(Tag lost, EntrySlice name) {
+    /** @param afterTick that of the clock's nearest older value that stays in the field, or 0 */
+    void add(Tag lost, long afterTick, EntrySlice name) {
         if (!addWhole(lost)) {
-            List<String> names = listed.computeIfAbsent(lost, _ -> new ArrayList<>(2));
+            List<String> names = listed.computeIfAbsent(new Reach(lost, afterTick), _ -> new ArrayList<>(2));
             listedBytes += (names.isEmpty() ? ReplacedBudget.TAG_BYTES : 0) + ReplacedBudget.NAME_BYTES + name.size();
             names.add(name.text());
             if (listedBytes > out.shareBytes()) {
@@ -57,7 +64,7 @@ final class ReplacedValues {
         wholeUpTo.values().forEach(lost -> replaces.add(new Replaced(lost, List.of(), true)));
         // Sorted, so that a write does not depend on the order in which its origin happened to meet the fields.
         listed.forEach((lost, names) ->
-                replaces.add(new Replaced(lost, names.stream().sorted().toList(), false)));
+                replaces.add(new Replaced(lost.last(), names.stream().sorted().toList(), false, lost.afterTick())));
         if (!replaces.isEmpty()) {
             out.add(by, replaces);
         }

@@ -18,6 +18,11 @@ interface Replacements {
 
     void add(Tag by, List<Replaced> share);
 
+    void noteSparing(Tag write);
+
+    /** See {@link tideline.record.Write#isSparing}. */
+    boolean isSparing(Tag write);
+
     /** All that has been added for a write. */
     List<EntrySource> tombstonesOf(Tag by);
 }

@@ -78,8 +78,10 @@ public final class SalvagedCopies {
         Salvaged original = originalOf(edit);
         List<Replaced> replaces = new ArrayList<>(original.replaces());
         if (edit.merge() == Merge.KEEP && !edit.fields().isEmpty()) {
-            replaces.add(new Replaced(
-                    original.tag(), edit.fields().stream().map(Field::name).toList(), false));
+            replaces.add(Replaced.valuesOf(
+                    original.tag(),
+                    original.isSparing(),
+                    edit.fields().stream().map(Field::name).toList()));
         }
         return replaces;
     }
@@ -89,8 +91,8 @@ public final class SalvagedCopies {
         List<Replaced> part = new ArrayList<>();
         for (Replaced entry : replaces) {
             long tick = Math.min(entry.tag().tick(), held.tickOf(entry.tag().clock()));
-            if (tick > 0) {
-                part.add(new Replaced(new Tag(entry.tag().clock(), tick), entry.fields(), entry.presence()));
+            if (tick > entry.afterTick()) {
+                part.add(entry.withTag(new Tag(entry.tag().clock(), tick)));
             }
         }
         return part;

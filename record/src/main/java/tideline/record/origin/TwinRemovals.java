@@ -25,7 +25,7 @@ import tideline.record.entry.Tombstone;
 public final class TwinRemovals {
     private static final int STEP_BYTES = 256 << 10;
 
-    private record Standing(boolean isKeep, List<EntrySlice> names) {}
+    private record Standing(boolean isKeep, boolean isSparing, List<EntrySlice> names) {}
 
     private final TickSet originals;
     private final List<CopiedRun> runs;
@@ -62,7 +62,7 @@ public final class TwinRemovals {
             values += names.size();
             if (matters && !names.isEmpty()) {
                 Standing left = standing.computeIfAbsent(
-                        version.tag(), _ -> new Standing(version.kind() == RecordVersion.KEEP, new ArrayList<>()));
+                        version.tag(), _ -> new Standing(version.isKeep(), version.isSparing(), new ArrayList<>()));
                 names.forEach(name -> left.names.add(name.copy()));
             }
         } else if (matters) {
@@ -71,6 +71,7 @@ public final class TwinRemovals {
                     entry.tick,
                     entry.removerClock,
                     entry.removerTick,
+                    entry.afterTick,
                     entry.tombstone().field().copy()));
         }
     }
@@ -92,7 +93,7 @@ public final class TwinRemovals {
                 replaces.add(new Replaced(tag, List.of(), true));
                 values -= gone.size();
             } else if (!fields.isEmpty()) {
-                replaces.add(new Replaced(tag, fields, false));
+                replaces.add(Replaced.valuesOf(tag, left.isSparing, fields));
                 values -= fields.size();
             }
         });
@@ -124,6 +125,7 @@ public final class TwinRemovals {
         return tombstones.stream()
                 .anyMatch(each -> each.clock() == tag.clock()
                         && each.tick() >= tag.tick()
+                        && each.afterTick() < tag.tick()
                         && (each.field().isNone() || each.field().equals(name)));
     }
 

@@ -40,7 +40,7 @@ record UnreadFields(LargeRecord record, Set<EntrySlice> indexed) {
                     && !losses.addWhole(version.tag())) {
                 for (EntrySlice name : version.names().parts()) {
                     if (!indexed.contains(name)) {
-                        losses.add(version.tag(), name);
+                        losses.add(version.tag(), 0, name);
                     }
                 }
             }

@@ -31,6 +31,7 @@ public final class WriteDraft {
     private final List<Edit> edits;
     private final long clock;
     private final List<List<EntrySource>> shares;
+    private final boolean[] sparing;
     private final AtomicLong heapBytes = new AtomicLong();
 
     /**
@@ -48,6 +49,7 @@ public final class WriteDraft {
             Consumer<List<RecordEdits>> lookUp) {
         this.edits = edits;
         this.clock = clock;
+        this.sparing = new boolean[edits.size()];
         this.shares = Stream.<List<EntrySource>>generate(ArrayList::new)
                 .limit(edits.size())
                 .toList();
@@ -57,6 +59,10 @@ public final class WriteDraft {
     /** About what all the lists would take on the heap. */
     public long heapBytes() {
         return heapBytes.get();
+    }
+
+    public boolean hasSparingWrite() {
+        return IntStream.range(0, sparing.length).anyMatch(i -> sparing[i]);
     }
 
     /** The edit of each write. */
@@ -80,7 +86,9 @@ public final class WriteDraft {
                 List<Replaced> share = own.isEmpty()
                         ? List.of()
                         : renumbered(ReplacedEntries.listOf(own.get(copy).toBytes()), tags);
-                out.accept(RecordEdits.writeOf(edits.get(i), new Tag(clock, firstTick + made), stamps[made], share));
+                Write write = RecordEdits.writeOf(
+                        edits.get(i), new Tag(clock, firstTick + made), stamps[made], share, sparing[i]);
+                out.accept(copy == 0 ? write : write.asRepeat());
             }
             tags.add(new Tag(clock, firstTick + made - 1));
         }
@@ -89,7 +97,7 @@ public final class WriteDraft {
 
     private List<Replaced> renumbered(List<Replaced> share, List<Tag> tags) {
         share.replaceAll(entry -> entry.tag().clock() == clock && entry.tag().tick() >= FIRST_TICK
-                ? new Replaced(tags.get((int) (entry.tag().tick() - FIRST_TICK)), entry.fields(), entry.presence())
+                ? entry.withTag(tags.get((int) (entry.tag().tick() - FIRST_TICK)))
                 : entry);
         return share;
     }
@@ -119,6 +127,16 @@ public final class WriteDraft {
             for (List<Replaced> fitted : FittedWrites.sharesOf(share)) {
                 tombstonesOf(by).add(shelf.apply(ReplacedEntries.of(by, fitted)));
             }
+        }
+
+        @Override
+        public void noteSparing(Tag write) {
+            sparing[(int) (write.tick() - FIRST_TICK)] = true;
+        }
+
+        @Override
+        public boolean isSparing(Tag write) {
+            return sparing[(int) (write.tick() - FIRST_TICK)];
         }
 
         @Override

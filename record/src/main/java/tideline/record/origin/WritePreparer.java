@@ -66,7 +66,8 @@ public final class WritePreparer {
         List<Write> writes = new ArrayList<>(edits.size());
         for (int i = 0; i < edits.size(); i++) {
             Tag tag = new Tag(first.clock(), first.tick() + i);
-            writes.add(RecordEdits.writeOf(edits.get(i), tag, chosen[i], replaced.listOf(tag)));
+            writes.add(
+                    RecordEdits.writeOf(edits.get(i), tag, chosen[i], replaced.listOf(tag), replaced.isSparing(tag)));
         }
         return writes;
     }

@@ -57,14 +57,23 @@ public record WriteRemains(Write write, @Nullable RecordVersion left, List<Recor
         if (hasValue.containsKey(EntrySlice.NONE) && !hasSentValue(sentTick)) {
             replaces.add(new Replaced(write.tag(), List.of(), true));
         } else if (isKeep && !fields.isEmpty()) {
-            replaces.add(
-                    new Replaced(write.tag(), fields.stream().map(Field::name).toList(), false));
+            replaces.add(Replaced.valuesOf(
+                    write.tag(),
+                    write.isSparing(),
+                    fields.stream().map(Field::name).toList()));
         }
         // Any write but a delete says that its record exists, and a latest delete hides all that is older.
         boolean isWhole = !isKeep && write.op() != Op.PATCH;
         if (hasValue.containsValue(true)) {
             return new Write(
-                    tag, write.stamp(), isWhole ? Op.PUT : Op.PATCH, write.merge(), write.key(), fields, replaces);
+                    tag,
+                    write.stamp(),
+                    isWhole ? Op.PUT : Op.PATCH,
+                    write.merge(),
+                    write.key(),
+                    fields,
+                    replaces,
+                    write.isSparing());
         } else if (isWhole
                 || record.stream().noneMatch(version -> cellsOf(version).containsValue(true))) {
             return new Write(tag, write.stamp(), Op.DELETE, write.merge(), write.key(), List.of(), replaces);

@@ -7,31 +7,43 @@ import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
 import tideline.base.bytes.MalformedException;
 import tideline.record.entry.EntrySlice;
+import tideline.record.entry.RecordVersion;
 import tideline.record.entry.Tombstone;
 
 /**
  * What many of a page's entries have in common. Tombstones that follow one another and differ only in their field count
  * as one entry there, with all of those fields for its names.
+ *
+ * @param afterTick that of a span, and otherwise 0
  */
-record EntryShape(int kind, EntrySlice names) {
+record EntryShape(int kind, long afterTick, EntrySlice names) {
     static EntryShape readFrom(ByteReader in) {
-        int kind = (int) in.upTo(Tombstone.KIND);
+        int kind = (int) in.upTo(Byte.MAX_VALUE);
+        MalformedException.unless(RecordVersion.isKind(kind) || Tombstone.isKind(kind), "unknown kind of entry");
+        long afterTick = kind == Tombstone.SPAN_KIND ? in.upTo(ByteReader.MAX_TICK) : 0;
         byte[] bytes = in.sized();
         EntrySlice names = new EntrySlice(bytes, 0, bytes.length);
         List<EntrySlice> parts = names.parts();
         MalformedException.unless(
                 parts.stream().allMatch(EntrySlice::isLegalName)
-                        && (kind == Tombstone.KIND ? !parts.isEmpty() : new HashSet<>(parts).size() == parts.size()),
+                        && (afterTick == 0 || parts.stream().noneMatch(EntrySlice::isNone))
+                        && (Tombstone.isKind(kind) ? !parts.isEmpty() : new HashSet<>(parts).size() == parts.size()),
                 "illegal field names");
-        return new EntryShape(kind, names);
+        return new EntryShape(kind, afterTick, names);
     }
 
     void writeTo(ByteWriter out) {
-        names.writeTo(out.varLong(kind).varLong(names.size()));
+        out.varLong(kind);
+        if (kind == Tombstone.SPAN_KIND) {
+            out.varLong(afterTick);
+        }
+        names.writeTo(out.varLong(names.size()));
     }
 
-    boolean is(int otherKind, byte[] bytes, int namesFrom, int namesTo) {
-        return kind == otherKind && Arrays.equals(names.bytes(), names.from(), names.to(), bytes, namesFrom, namesTo);
+    boolean is(int otherKind, long otherAfterTick, byte[] bytes, int namesFrom, int namesTo) {
+        return kind == otherKind
+                && afterTick == otherAfterTick
+                && Arrays.equals(names.bytes(), names.from(), names.to(), bytes, namesFrom, namesTo);
     }
 
     List<EntrySlice> namesOfValues() {
@@ -39,6 +51,6 @@ record EntryShape(int kind, EntrySlice names) {
     }
 
     boolean isTombstone() {
-        return kind == Tombstone.KIND;
+        return Tombstone.isKind(kind);
     }
 }

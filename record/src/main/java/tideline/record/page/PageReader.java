@@ -76,7 +76,7 @@ public final class PageReader {
         for (long left = entryCounts.next(); left > 0; left--) {
             Group group = groups[(int) groupNumbers.next()];
             if (group.shape().isTombstone()) {
-                appendTombstones(group.names(), out);
+                appendTombstones(group.names(), group.shape().afterTick(), out);
             } else {
                 appendVersion(group.shape(), group.columns(), out);
             }
@@ -113,7 +113,7 @@ public final class PageReader {
     }
 
     private void appendVersion(EntryShape shape, List<TextColumn> columns, ByteWriter out) {
-        TagColumns own = tags[shape.kind()];
+        TagColumns own = tags[TagColumns.partOf(shape.kind())];
         own.takeStamped();
         MalformedException.unless(own.stamp >= 0 && own.stamp <= context.highestStamp(), "illegal stamp");
         int valuesSize = values.next(own.clock, own.stamp, columns);
@@ -128,16 +128,18 @@ public final class PageReader {
     }
 
     /** What a tombstone reaches need not be claimed, since no block is asked that either. */
-    private void appendTombstones(List<EntrySlice> fields, ByteWriter out) {
+    private void appendTombstones(List<EntrySlice> fields, long afterTick, ByteWriter out) {
         TagColumns reached = tags[Tombstone.KIND];
         TagColumns remover = tags[TagColumns.REMOVERS];
         remover.take();
         reached.take();
+        MalformedException.unless(afterTick == 0 || afterTick < reached.tick, "a span is empty");
         long removerClock = claimedClock(remover);
         if (context.wants(removerClock, remover.tick)) {
             context.watch().note(clocks.id(reached.clock), reached.tick);
             for (EntrySlice field : fields) {
-                new Tombstone(clocks.id(reached.clock), reached.tick, removerClock, remover.tick, field).writeTo(out);
+                new Tombstone(clocks.id(reached.clock), reached.tick, removerClock, remover.tick, afterTick, field)
+                        .writeTo(out);
             }
         }
     }

@@ -86,8 +86,8 @@ public final class PageWriter {
     /** Steps past the version, and returns whether an entry follows. */
     private boolean addVersion(EntryScanner version) {
         int clock = clocks.numberOf(version.clock);
-        tags[version.kind].putStamped(clock, version.tick, version.stamp);
-        Group group = groupOf(version.kind, version.bytes, version.namesFrom, version.valuesFrom);
+        tags[TagColumns.partOf(version.kind)].putStamped(clock, version.tick, version.stamp);
+        Group group = groupOf(version.kind, 0, version.bytes, version.namesFrom, version.valuesFrom);
         shapeNumbers.addLong(group.number());
         int valuesFrom = text.size();
         text.raw(version.bytes, version.valuesFrom, version.end - version.valuesFrom);
@@ -101,6 +101,8 @@ public final class PageWriter {
 
     /** Steps past all the tombstones that differ from this one only in their field. */
     private boolean addTombstones(EntryScanner tombstone) {
+        int kind = tombstone.kind;
+        long afterTick = tombstone.afterTick;
         long clock = tombstone.clock;
         long tick = tombstone.tick;
         long removerClock = tombstone.removerClock;
@@ -115,9 +117,10 @@ public final class PageWriter {
                 && tombstone.isTombstone()
                 && tombstone.clock == clock
                 && tombstone.tick == tick
+                && tombstone.afterTick == afterTick
                 && tombstone.removerClock == removerClock
                 && tombstone.removerTick == removerTick);
-        int shape = groupOf(Tombstone.KIND, fields.buffer(), 0, fields.size()).number();
+        int shape = groupOf(kind, afterTick, fields.buffer(), 0, fields.size()).number();
         tombstones.add(new TombstoneChains.Link(
                 clocks.numberOf(clock), tick, clocks.numberOf(removerClock), removerTick, shape));
         return more;
@@ -129,13 +132,13 @@ public final class PageWriter {
         tags[Tombstone.KIND].put(tombstone.clock, tombstone.tick);
     }
 
-    private Group groupOf(int kind, byte[] bytes, int namesFrom, int namesTo) {
+    private Group groupOf(int kind, long afterTick, byte[] bytes, int namesFrom, int namesTo) {
         int slot = (4 * (namesTo - namesFrom) + kind) % lastGroups.length;
         Group group = lastGroups[slot];
-        if (group == null || !group.shape().is(kind, bytes, namesFrom, namesTo)) {
+        if (group == null || !group.shape().is(kind, afterTick, bytes, namesFrom, namesTo)) {
             byte[] names = Arrays.copyOfRange(bytes, namesFrom, namesTo);
             group = groups.computeIfAbsent(
-                    new EntryShape(kind, new EntrySlice(names, 0, names.length)),
+                    new EntryShape(kind, afterTick, new EntrySlice(names, 0, names.length)),
                     shape -> new Group(groups.size(), shape, values.columnsOf(shape)));
             lastGroups[slot] = group;
         }

@@ -6,6 +6,7 @@ import tideline.base.bytes.MalformedException;
 import tideline.clock.Stamps;
 import tideline.record.column.ColumnReader;
 import tideline.record.column.ColumnWriter;
+import tideline.record.entry.RecordVersion;
 import tideline.record.entry.Tombstone;
 
 /**
@@ -53,6 +54,11 @@ final class TagColumns {
         return Stream.generate(() -> new TagColumns(clocks, recentTags))
                 .limit(REMOVERS + 1)
                 .toArray(TagColumns[]::new);
+    }
+
+    /** Sparing versions share the part of other {@code keep} versions. */
+    static int partOf(int versionKind) {
+        return RecordVersion.isKeep(versionKind) ? RecordVersion.KEEP : versionKind;
     }
 
     void put(int clock, long tick) {

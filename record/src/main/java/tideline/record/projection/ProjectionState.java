@@ -1,6 +1,8 @@
 package tideline.record.projection;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.CachedCausalContext;
 import tideline.clock.ClockMap;
@@ -30,9 +32,12 @@ public final class ProjectionState {
         int keep(int place, byte[] json, int from, int to);
     }
 
+    private record Span(long clock, long afterTick, long tick, int places) {}
+
     private final FieldProjection fields;
     private final ValueKeeper keeper;
     private final LongTable reach = new LongTable(0);
+    private final List<Span> spans = new ArrayList<>();
     private ProjectionVersion[] versions = {};
     private int size;
 
@@ -53,11 +58,12 @@ public final class ProjectionState {
         size = 0;
         clocks = null;
         goneThroughSize = 0;
+        spans.clear();
     }
 
     /** Whether it has been given nothing that bears on the fields. */
     public boolean isEmpty() {
-        return size == 0 && clocks == null;
+        return size == 0 && clocks == null && spans.isEmpty();
     }
 
     /** @param known the writes that earlier steps have brought, if there were any */
@@ -65,7 +71,11 @@ public final class ProjectionState {
         for (EntryScanner entry = new EntryScanner(bytes, offset, length); entry.next(); ) {
             if (entry.isTombstone()) {
                 // Even a known write's: the tombstones that a snapshot's join makes up carry old tags.
-                noteGone(entry.clock, entry.tick, fields.placesRemovedBy(bytes, entry.namesFrom, entry.end));
+                noteGone(
+                        entry.clock,
+                        entry.afterTick,
+                        entry.tick,
+                        fields.placesRemovedBy(bytes, entry.namesFrom, entry.end));
             } else if (known == null || !known.covers(entry.clock, entry.tick)) {
                 addVersion(entry);
             }
@@ -97,7 +107,7 @@ public final class ProjectionState {
 
     /** Leaves only what survives, highest stamp first. Returns whether that differs from the old versions. */
     public boolean reduce() {
-        if (size == 1 && clocks == null) {
+        if (size == 1 && clocks == null && spans.isEmpty()) {
             return !versions[0].isOld;
         }
         Arrays.sort(versions, 0, size);
@@ -140,18 +150,29 @@ public final class ProjectionState {
     private int reduce(ProjectionVersion version, int hidden) {
         int named = (version.valued | version.blank) & ~hidden;
         int ticksFrom = ticksOf(version.clock);
-        version.valued &= named;
+        boolean isSparing = version.kind == RecordVersion.SPARING;
+        version.valued &= isSparing ? named & ~placesSpanned(version) : named;
         for (int left = version.valued; left != 0; left &= left - 1) {
             int place = Integer.numberOfTrailingZeros(left);
             if (goneThrough[ticksFrom + place] >= version.tick) {
                 version.valued &= ~(1 << place);
-            } else {
+            } else if (!isSparing) {
                 // A clock's value replaces its own earlier ones.
                 goneThrough[ticksFrom + place] = version.tick;
             }
         }
         version.blank = version.kind == RecordVersion.LATEST ? named & ~version.valued : 0;
-        return version.kind == RecordVersion.KEEP ? hidden : hidden | named;
+        return RecordVersion.isKeep(version.kind) ? hidden : hidden | named;
+    }
+
+    private int placesSpanned(ProjectionVersion version) {
+        int places = 0;
+        for (Span span : spans) {
+            if (span.clock == version.clock && span.afterTick < version.tick && version.tick <= span.tick) {
+                places |= span.places;
+            }
+        }
+        return places;
     }
 
     private void addVersion(EntryScanner entry) {
@@ -195,11 +216,15 @@ public final class ProjectionState {
         return versions[size];
     }
 
-    private void noteGone(long clock, long tick, int places) {
+    private void noteGone(long clock, long afterTick, long tick, int places) {
         if (places == 0) {
             return;
         }
         reach.raise(clock, tick);
+        if (afterTick > 0) {
+            spans.add(new Span(clock, afterTick, tick, places));
+            return;
+        }
         for (int ticksFrom = ticksOf(clock); places != 0; places &= places - 1) {
             int at = ticksFrom + Integer.numberOfTrailingZeros(places);
             goneThrough[at] = Math.max(goneThrough[at], tick);

@@ -8,7 +8,7 @@ public final class ProjectionVersion implements Comparable<ProjectionVersion> {
     /** For each place in {@link #valued}, whatever number the caller knows its value by. */
     public final int[] values = new int[FieldProjection.MAX_PLACES];
 
-    /** How it merges, in two bits. */
+    /** How it merges, as in a {@code RecordVersion}. */
     public int kind;
 
     public long stamp;

@@ -89,7 +89,9 @@ public final class RandomWrites {
         List<Replaced> replaced =
                 Stream.generate(this::replaced).limit(random.nextInt(8) / 3).toList();
         Tag tag = new Tag(writer.clock, ++writer.tick);
-        made.add(new Write(tag, stamp(writer), op, pick(List.of(Merge.values())), key, fields, replaced));
+        long stamp = stamp(writer);
+        Merge merge = pick(List.of(Merge.values()));
+        made.add(new Write(tag, stamp, op, merge, key, fields, replaced, merge == Merge.KEEP && stamp % 5 == 0));
         return made.getLast();
     }
 
@@ -151,7 +153,9 @@ public final class RandomWrites {
             case 1 -> new Tag(pick(made).tag().clock(), random.nextInt(1, 5_000));
             default -> pick(made).tag();
         };
-        return new Replaced(tag, someNames(), random.nextBoolean());
+        List<String> names = someNames();
+        boolean presence = random.nextBoolean();
+        return new Replaced(tag, names, presence, presence || tag.tick() % 5 > 0 ? 0 : tag.tick() / 2);
     }
 
     private List<String> someNames() {

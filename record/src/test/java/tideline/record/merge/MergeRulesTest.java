@@ -64,6 +64,53 @@ class MergeRulesTest {
     }
 
     @Test
+    void aClockKeepsEachValueThatLostUntilThatValueIsNamed() {
+        Tag first = ann.write(PATCH, KEEP, "a=1").tag();
+        bob.write(PATCH, KEEP, "a=2");
+        converged();
+        Tag second = ann.write(PATCH, KEEP, "a=3").tag();
+        bob.write(PATCH, KEEP, "a=4");
+        converged();
+        ann.write(PATCH, KEEP, "a=5");
+        assertEquals("a=5 !a=3 !a=1", converged());
+
+        cat.write(PATCH, KEEP, "a=6", second);
+        assertEquals("a=6 !a=1", converged());
+
+        ann.write(PATCH, KEEP, "a=7");
+        cat.write(PATCH, KEEP, "a=8", first);
+        assertEquals("a=8 !a=7", converged());
+    }
+
+    @Test
+    void aSparingWriteStillReplacesItsClocksShownValuesAndItsTombstonesDoNotPileUp() {
+        ann.write(PUT, KEEP, "a=1 b=1 c=1");
+        bob.write(PATCH, KEEP, "a=2");
+        converged();
+        ann.write(PUT, KEEP, "a=3 b=3");
+        ann.write(PUT, KEEP, "a=4 b=4");
+        long sizeBytes = ann.state.sizeBytes();
+
+        for (int i = 0; i < 100; i++) {
+            ann.write(PUT, KEEP, "a=5 b=5");
+        }
+
+        assertEquals("a=5 b=5 !a=1", converged());
+        assertEquals(sizeBytes, ann.state.sizeBytes());
+    }
+
+    @Test
+    void aConcurrentDeleteRemovesASparedValue() {
+        ann.write(PATCH, KEEP, "a=1");
+        bob.write(PATCH, KEEP, "a=2");
+        converged();
+
+        ann.write(PATCH, KEEP, "a=3");
+        cat.write(DELETE, KEEP, "");
+        assertEquals("a=3", converged());
+    }
+
+    @Test
     void bothBranchesOfARestoredDiskSurvive() {
         ann.write(PATCH, KEEP, "a=1");
         Replica restored = new Replica("ann");

@@ -152,7 +152,10 @@ public final class RandomHistory {
                     .toList();
             boolean resolves = merge == Merge.KEEP && op != Op.DELETE && random.nextInt(4) == 0;
             List<Tag> conflicts = resolves && state.visible(KEY) instanceof Merged shown
-                    ? shown.conflicts().stream().map(Merged.Conflict::tag).toList()
+                    ? shown.conflicts().stream()
+                            .map(Merged.Conflict::tag)
+                            .filter(_ -> random.nextInt(3) > 0)
+                            .toList()
                     : List.of();
             return new Edit(op, merge, KEY, fields, conflicts);
         }

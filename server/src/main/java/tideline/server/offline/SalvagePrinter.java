@@ -115,11 +115,17 @@ final class SalvagePrinter {
                 json.writeStartObject();
                 json.writeStringField("tag", textOf(entry.tag()));
                 printUnlessEmpty("fields", entry.fields());
+                if (entry.afterTick() > 0) {
+                    json.writeStringField("after_tick", Long.toString(entry.afterTick()));
+                }
                 json.writeEndObject();
             }
             json.writeEndArray();
         }
         printUnlessEmpty("after", original.after().stream().map(this::textOf).toList());
+        if (original.isSparing()) {
+            json.writeBooleanField("sparing", true);
+        }
         if (original.onlyRemoves()) {
             json.writeBooleanField("only_removes", true);
         }

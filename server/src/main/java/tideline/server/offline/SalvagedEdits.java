@@ -2,7 +2,6 @@ package tideline.server.offline;
 
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -85,9 +84,7 @@ final class SalvagedEdits {
     private List<Tag> replacedIn(RecordState live, RecordState whole) {
         Set<Long> named = new HashSet<>();
         tombstones.values().forEach(some -> some.forEach(tombstone -> named.add(tombstone.clock())));
-        versions.stream()
-                .filter(version -> version.kind() == RecordVersion.KEEP)
-                .forEach(version -> named.add(version.clock()));
+        versions.stream().filter(RecordVersion::isKeep).forEach(version -> named.add(version.clock()));
         Set<RecordVersion> unchanged = new HashSet<>(whole.survivors());
         Map<Long, Long> lastTicks = new TreeMap<>();
         live.survivors().stream()
@@ -121,11 +118,11 @@ final class SalvagedEdits {
         }
         boolean onlyRemoves = OwedRemovals.namesWithValues(version).isEmpty();
         Op op = version.kind() != RecordVersion.LATEST_WHOLE ? Op.PATCH : onlyRemoves ? Op.DELETE : Op.PUT;
-        Merge merge = version.kind() == RecordVersion.KEEP ? Merge.KEEP : Merge.LATEST;
+        Merge merge = version.isKeep() ? Merge.KEEP : Merge.LATEST;
         List<Edit> edits = new ArrayList<>();
         for (List<Field> fields : shares) {
             var original = edits.isEmpty()
-                    ? new Salvaged(version.tag(), version.stamp(), replaces, after, onlyRemoves)
+                    ? new Salvaged(version.tag(), version.stamp(), replaces, after, onlyRemoves, version.isSparing())
                     : new Salvaged(version.tag(), version.stamp(), List.of(), after, true);
             edits.add(new Edit(op, merge, key, fields, original));
         }
@@ -149,28 +146,12 @@ final class SalvagedEdits {
         for (int i = 0; i < all.size(); i++) {
             chars += CHARS_PER_TOMBSTONE + all.get(i).field().size();
             if (chars > LISTED_CHARS && i > from) {
-                shares.add(listOf(all.subList(from, i)));
+                shares.add(Tombstone.asReplaced(all.subList(from, i)));
                 from = i;
                 chars = CHARS_PER_TOMBSTONE + all.get(i).field().size();
             }
         }
-        shares.add(listOf(all.subList(from, all.size())));
+        shares.add(Tombstone.asReplaced(all.subList(from, all.size())));
         return shares;
-    }
-
-    private static List<Replaced> listOf(List<Tombstone> tombstones) {
-        List<Replaced> list = new ArrayList<>();
-        Map<Tag, List<String>> named = new LinkedHashMap<>();
-        for (Tombstone tombstone : tombstones) {
-            var last = new Tag(tombstone.clock(), tombstone.tick());
-            if (tombstone.field().isNone()) {
-                list.add(new Replaced(last, List.of(), true));
-            } else {
-                named.computeIfAbsent(last, _ -> new ArrayList<>())
-                        .add(tombstone.field().text());
-            }
-        }
-        named.forEach((last, fields) -> list.add(new Replaced(last, fields, false)));
-        return list;
     }
 }

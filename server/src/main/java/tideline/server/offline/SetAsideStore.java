@@ -102,7 +102,13 @@ final class SetAsideStore implements AutoCloseable {
         var removals = new ByteWriter();
         for (var entry = new EntryScanner(found.buffer(), 0, whole == null ? 0 : found.size()); entry.next(); ) {
             Tombstone implied = entry.tombstone();
-            new Tombstone(implied.clock(), implied.tick(), remover.clock(), remover.tick(), implied.field())
+            new Tombstone(
+                            implied.clock(),
+                            implied.tick(),
+                            remover.clock(),
+                            remover.tick(),
+                            implied.afterTick(),
+                            implied.field())
                     .writeTo(removals);
         }
         return new RecordState(removals.toBytes());

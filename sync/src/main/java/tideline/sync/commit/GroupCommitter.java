@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 import tideline.base.disk.DiskFullException;
 import tideline.clock.ClockMap;
 import tideline.record.Edit;
-import tideline.record.origin.HiddenValueException;
 import tideline.store.api.Draft;
 import tideline.store.api.StoreDamagedException;
 import tideline.store.api.TooHeavyException;
@@ -101,7 +100,7 @@ public final class GroupCommitter {
     }
 
     public void write(List<Edit> edits, @Nullable String key, Consumer<WriteOutcome> done) {
-        requests.add(new ClientRequest(spareClocks.allowFor(edits), key, done));
+        requests.add(new ClientRequest(spareClocks.limit(edits), key, done));
         commitNext();
     }
 

@@ -83,6 +83,14 @@ public final class RecordProbe {
         List<Field> fields = write.fields().stream()
                 .map(field -> field.json() == null ? field : Field.of(field.name(), "0"))
                 .toList();
-        return new Write(write.tag(), write.stamp(), write.op(), write.merge(), write.key(), fields, write.replaces());
+        return new Write(
+                write.tag(),
+                write.stamp(),
+                write.op(),
+                write.merge(),
+                write.key(),
+                fields,
+                write.replaces(),
+                write.isSparing());
     }
 }

@@ -9,8 +9,9 @@ import tideline.record.Precondition;
 import tideline.sync.host.Environment;
 
 /**
- * A clock has room for one value in a field. So if the running clock's value has lost a conflict, the next write to that
- * field opens a new clock, and the value stays until somebody resolves it.
+ * Stands in for {@linkplain tideline.record.Write#isSparing sparing writes} while some member cannot read them. A clock then
+ * has room for one value in a field. So if the running clock's value has lost a conflict, the next write to that field opens
+ * a new clock.
  *
  * <p>Every replica remembers every clock for ever, and programs that contend for a field could open several a second. So
  * once the fleet has many clocks, writes without a condition may open only a few a day. On the loop.
@@ -27,14 +28,16 @@ final class SpareClocks {
         this.env = env;
     }
 
-    /** Marks the edits for which a clock may be opened. */
-    List<Edit> allowFor(List<Edit> edits) {
-        boolean hasAnyLeft = openedMillis.size() < MOST_A_DAY
+    /** Marks the edits for which no clock may be opened. */
+    List<Edit> limit(List<Edit> edits) {
+        if (env.runningClock().maySpare()
+                || openedMillis.size() < MOST_A_DAY
                 || env.nowMillis() - openedMillis.getFirst() >= DAY_MILLIS
-                || env.lineage().size() < MANY_CLOCKS;
+                || env.lineage().size() < MANY_CLOCKS) {
+            return edits;
+        }
         return edits.stream()
-                .map(edit ->
-                        hasAnyLeft || !(edit.precondition() instanceof Precondition.None) ? edit.sparingHidden() : edit)
+                .map(edit -> edit.precondition() instanceof Precondition.None ? edit.withoutSparing() : edit)
                 .toList();
     }
 

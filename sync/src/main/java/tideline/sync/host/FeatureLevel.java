@@ -16,6 +16,9 @@ public final class FeatureLevel {
     /** Under TLS, a depot must have a depot's certificate, and a train needs a signature for any write but its own. */
     public static final int SIGNED = 1;
 
+    /** Blocks and snapshots may have {@linkplain tideline.record.Write#isSparing sparing writes} and spans. */
+    public static final int SPARING = 2;
+
     private static final String KEY = "feature-level";
 
     private FeatureLevel() {}
@@ -34,7 +37,7 @@ public final class FeatureLevel {
         boolean lacksRole = env.isDepot()
                 && env.signatures() instanceof Signatures signatures
                 && signatures.self().role() == null;
-        return lacksRole || env.settings().linkVersion() < ProtocolVersions.NEWEST ? MIXED : SIGNED;
+        return lacksRole || env.settings().linkVersion() < ProtocolVersions.NEWEST ? MIXED : SPARING;
     }
 
     /** Does nothing if that level is known to have been reached. */

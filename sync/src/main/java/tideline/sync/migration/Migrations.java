@@ -1,6 +1,7 @@
 package tideline.sync.migration;
 
 import java.util.List;
+import java.util.Map;
 import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
 import tideline.log.UnknownFormatException;
@@ -20,7 +21,10 @@ import tideline.sync.model.ReplicaSettings;
 public final class Migrations {
     private static final String COUNT = "migrations";
 
-    private static final List<Migration> ALL = List.of(new UnsentWrites());
+    /** Changes nothing but the count, which keeps out the builds that would misread the sparing writes in a store. */
+    private static final Migration SPARING_WRITES = (_, _) -> Map.of();
+
+    private static final List<Migration> ALL = List.of(new UnsentWrites(), SPARING_WRITES);
 
     private Migrations() {}
 

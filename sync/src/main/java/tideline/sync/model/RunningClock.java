@@ -23,6 +23,7 @@ public final class RunningClock {
     private boolean isSpent;
     private long wallLeadMillis;
     private long revocations;
+    private volatile boolean maySpare;
 
     /** The last two are as in {@link #review}. */
     public RunningClock(long id, long wallLeadMillis, long revocations) {
@@ -65,6 +66,15 @@ public final class RunningClock {
     /** If so, this process has seen all that was done under it, unless the machine was reverted with no sign at all. */
     public synchronized boolean isOfThisRun(long clock) {
         return ofThisRun.contains(clock);
+    }
+
+    /** Whether every member can read a {@linkplain tideline.record.Write#isSparing sparing write}. */
+    public boolean maySpare() {
+        return maySpare;
+    }
+
+    public void allowSparing(boolean isAllowed) {
+        maySpare = isAllowed;
     }
 
     /** For a write that cannot be made under this clock. */

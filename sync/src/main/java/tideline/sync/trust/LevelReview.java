@@ -119,7 +119,7 @@ final class LevelReview {
     }
 
     /** A member whose key is revoked counts until it is retired, because it may come back with a new key. */
-    private static List<String> membersWith(Roster roster, Predicate<Member> test) {
+    static List<String> membersWith(Roster roster, Predicate<Member> test) {
         return roster.all().stream()
                 .filter(listing -> listing.current().stream().anyMatch(test))
                 .map(Listing::name)

@@ -83,8 +83,8 @@ public final class SignatureExchange implements LinkFeature, Trust.Exchange {
 
     @Override
     public void pump() {
-        if (trust.isLevelKnown() && toldLevel < trust.level()) {
-            toldLevel = trust.level();
+        if (trust.isLevelKnown() && toldLevel < trust.levelReached()) {
+            toldLevel = trust.levelReached();
             send.accept(new LevelReached(toldLevel));
         }
         if (env.signatures() == null) {

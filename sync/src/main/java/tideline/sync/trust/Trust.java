@@ -27,6 +27,7 @@ public final class Trust {
     private final Environment env;
     private final UnsettledWrites unsettled;
     private final LevelReview review;
+    private final SparingReview sparing = new SparingReview();
     private final CarriedSignatures carried;
     private final DepotsSignedMap depotsMap;
     private final ConcurrentClocks concurrentClocks;
@@ -62,11 +63,24 @@ public final class Trust {
                 raise(awaited.isEmpty() ? FeatureLevel.SIGNED : FeatureLevel.MIXED);
             }
         }
+        if (level >= FeatureLevel.SIGNED) {
+            sparing.review(roster);
+            if (level < FeatureLevel.SPARING
+                    && env.isDepot()
+                    && own.isLevel()
+                    && sparing.awaited().isEmpty()) {
+                raise(FeatureLevel.SPARING);
+            }
+            env.runningClock().allowSparing(level >= FeatureLevel.SPARING && !sparing.hasOlderBuild());
+        }
     }
 
     /** Whom the next feature level is waiting for. Only a depot can tell. */
     public List<String> awaited() {
-        return level < FeatureLevel.SIGNED && review.awaited() instanceof List<String> awaited ? awaited : List.of();
+        if (level >= FeatureLevel.SIGNED) {
+            return env.isDepot() && !env.runningClock().maySpare() ? sparing.awaited() : List.of();
+        }
+        return review.awaited() instanceof List<String> awaited ? awaited : List.of();
     }
 
     /** Takes the writes that are waiting for a signature, on an operator's word. Returns the trains that are sending them. */
@@ -107,12 +121,17 @@ public final class Trust {
         withTrains.remove(exchange);
     }
 
+    /** For the status, where it stops at 1, because programs wait for exactly that. {@link #awaited} goes on beyond it. */
     public int level() {
+        return Math.min(level, FeatureLevel.SIGNED);
+    }
+
+    int levelReached() {
         return level;
     }
 
     void raise(int heard) {
-        int next = Math.min(heard, FeatureLevel.SIGNED);
+        int next = Math.min(heard, FeatureLevel.SPARING);
         // The level waits for no train that is new or retired, and its neighbours may have taken its writes unsigned.
         if (next > level
                 && !env.isDepot()

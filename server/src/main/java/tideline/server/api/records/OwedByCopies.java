@@ -46,7 +46,7 @@ import tideline.sync.commit.CopyNotes;
  * their originals had replaced, and of those originals themselves. Should an absent peer bring such a value after all, a
  * write removes it. Usually none ever comes. Thread-safe, with one {@link Round} at a time.
  *
- * <pre>a file for each batch   CRC-32C | its last tag | what was held before it | (key | (tag | all fields? | names)...)...</pre>
+ * <pre>a file for each batch   CRC-32C | its last tag | what was held before it | (key | (tag | scope | names)...)...</pre>
  */
 public final class OwedByCopies implements CopyNotes {
     private static final Logger LOG = LoggerFactory.getLogger(OwedByCopies.class);
@@ -56,6 +56,9 @@ public final class OwedByCopies implements CopyNotes {
      * with all the earlier values of its clock, so these come last by name, and remove nothing if one of those stands.
      */
     private static final String CLAIMS = "record-claims-";
+
+    /** The scope of a span, which its after tick follows. The others are 1 for all fields, and 0 for those named. */
+    private static final int SPAN = 2;
 
     /** @param done to be run once the removals, if there are any, are saved */
     public record Round(List<Edit> removals, Runnable done) {}
@@ -258,7 +261,12 @@ public final class OwedByCopies implements CopyNotes {
             out.string(debt.key().collection()).string(debt.key().id());
             out.list(debt.replaces(), (entry, _) -> {
                 entry.tag().writeTo(out);
-                out.bool(entry.presence()).list(entry.fields(), (name, _) -> out.string(name));
+                if (entry.afterTick() > 0) {
+                    out.oneByte(SPAN).varLong(entry.afterTick());
+                } else {
+                    out.bool(entry.presence());
+                }
+                out.list(entry.fields(), (name, _) -> out.string(name));
             });
         });
     }
@@ -274,7 +282,8 @@ public final class OwedByCopies implements CopyNotes {
 
     private static Replaced readEntry(ByteReader in) {
         Tag last = Tag.readFrom(in);
-        boolean presence = in.bool();
-        return new Replaced(last, in.list(ByteReader::string), presence);
+        int scope = in.oneByte();
+        long afterTick = scope == SPAN ? in.varLong() : 0;
+        return new Replaced(last, in.list(ByteReader::string), scope == 1, afterTick);
     }
 }

@@ -38,6 +38,7 @@ final class SalvagedLines {
     private @Nullable Tag tag;
     private long stamp = -1;
     private boolean onlyRemoves;
+    private boolean isSparing;
 
     private SalvagedLines(JsonInput json) {
         this.json = json;
@@ -86,35 +87,42 @@ final class SalvagedLines {
         readObject(member -> {
             switch (member) {
                 case "tag" -> tag = InputChecks.tag(string());
-                case "stamp" -> stamp = stampOf(string());
+                case "stamp" -> stamp = numberOf(string());
                 case "replaces" -> readArray(() -> replaces.add(readReplaced()));
                 case "after" -> readArray(() -> after.add(InputChecks.tag(string())));
                 case "only_removes" -> onlyRemoves = isTrue();
+                case "sparing" -> isSparing = isTrue();
                 default -> throw badRequest(AS_PRINTED);
             }
         });
         if (tag == null || !Stamps.isLegal(stamp)) {
             throw badRequest(AS_PRINTED);
         }
-        return new Salvaged(tag, stamp, replaces, after, onlyRemoves);
+        return new Salvaged(tag, stamp, replaces, after, onlyRemoves, isSparing);
     }
 
     /** One that names no fields is for all of them. */
     private Replaced readReplaced() {
         List<Tag> last = new ArrayList<>(1);
+        List<Long> afterTick = new ArrayList<>(1);
         Set<String> fields = new LinkedHashSet<>();
         Set<String> members = readObject(member -> {
             switch (member) {
                 case "tag" -> last.add(InputChecks.tag(string()));
+                case "after_tick" -> afterTick.add(numberOf(string()));
                 case "fields" -> readArray(() -> fields.add(string()));
                 default -> throw badRequest(AS_PRINTED);
             }
         });
-        if (last.isEmpty() || (members.contains("fields") && fields.isEmpty())) {
+        if (last.isEmpty()
+                || (members.size() > 1 && fields.isEmpty())
+                || afterTick.stream()
+                        .anyMatch(tick -> tick <= 0 || tick >= last.getFirst().tick())) {
             throw badRequest(AS_PRINTED);
         }
         fields.forEach(InputChecks::requireUnicode);
-        return new Replaced(last.getFirst(), List.copyOf(fields), fields.isEmpty());
+        return new Replaced(
+                last.getFirst(), List.copyOf(fields), fields.isEmpty(), afterTick.isEmpty() ? 0 : afterTick.getFirst());
     }
 
     private Set<String> readObject(Consumer<String> readMember) {
@@ -157,7 +165,7 @@ final class SalvagedLines {
     }
 
     /** It is a string, since many tools round a number of 64 bits. */
-    private static long stampOf(String text) {
+    private static long numberOf(String text) {
         try {
             return Long.parseLong(text);
         } catch (NumberFormatException _) {

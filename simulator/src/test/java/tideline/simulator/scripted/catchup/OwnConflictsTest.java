@@ -5,9 +5,9 @@ import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
 import tideline.clock.Clock;
 import tideline.clock.Lineage;
@@ -16,12 +16,14 @@ import tideline.record.Edit;
 import tideline.record.Field;
 import tideline.record.Key;
 import tideline.record.Merge;
+import tideline.record.Merged;
 import tideline.record.Op;
 import tideline.record.Precondition;
 import tideline.simulator.scripted.Script;
 import tideline.simulator.store.MemoryDraft;
 import tideline.simulator.world.Machine;
 import tideline.sync.host.Lane;
+import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.WriteOutcome;
 
 /** A write spares a conflicting value that it does not name, even if its own replica made that value. */
@@ -29,15 +31,67 @@ class OwnConflictsTest extends Script {
     private Machine depot;
     private Machine train;
 
-    @BeforeEach
-    void link() {
+    /** A fleet with members of an older release cannot use sparing writes. */
+    private void link(int version) {
+        fleet.speak(version);
         depot = fleet.addDepot("depot-1");
         train = fleet.addTrain("train-1", "depot-1");
         fleet.converge();
+        fleet.runFor(ofSeconds(5));
     }
 
     @RepeatedTest(SEEDS)
     void underTheSameClockWhetherOrNotItIsDrafted() {
+        link(ProtocolVersions.NEWEST);
+        spareALightAndADraftedValue();
+        assertEquals(2, train.process().lineage().size());
+    }
+
+    @RepeatedTest(SEEDS)
+    void byANewClockUntilTheLastMemberIsUpgraded() {
+        link(ProtocolVersions.OLDEST);
+        train.restartSpeaking(ProtocolVersions.NEWEST);
+        fleet.converge();
+        spareALightAndADraftedValue();
+        assertEquals(2 + 2, train.process().lineage().size());
+
+        depot.restartSpeaking(ProtocolVersions.NEWEST);
+        fleet.runFor(ofSeconds(30));
+        loseAConflictIn("later");
+        rate("later", Precondition.NONE);
+
+        Merged record = read(train, "later");
+        assertEquals(record.tag().clock(), record.conflicts().getFirst().tag().clock());
+    }
+
+    @RepeatedTest(SEEDS)
+    void byANewClockAgainIfAnOlderReleaseJoinsLater() {
+        link(ProtocolVersions.NEWEST);
+        fleet.speak(ProtocolVersions.OLDEST);
+        fleet.addTrain("old", "depot-1");
+        fleet.runFor(ofSeconds(30));
+
+        spareALightAndADraftedValue();
+
+        assertEquals(2 + 2, train.process().lineage().size());
+        assertEquals(List.of("old"), depot.status().featureLevelAwaits());
+    }
+
+    @RepeatedTest(1)
+    void amongManyClocksEveryValueThatLosesStaysAndNoClockIsOpened() {
+        link(ProtocolVersions.NEWEST);
+        Lineage lineage = addManyClocks();
+
+        for (int i = 1; i <= 12; i++) {
+            loseAConflictIn("1", i);
+            rate("1", i % 6 == 0 ? new Precondition.Present() : Precondition.NONE);
+        }
+
+        assertEquals(Collections.nCopies(12, "5"), conflictsIn("1"));
+        assertEquals(1_000 + 2, lineage.size());
+    }
+
+    private void spareALightAndADraftedValue() {
         for (String id : List.of("light", MemoryDraft.HEAVY_ID)) {
             loseAConflictIn(id);
             rate(id, Precondition.NONE);
@@ -47,6 +101,7 @@ class OwnConflictsTest extends Script {
 
     @RepeatedTest(SEEDS)
     void aNewClockWaitsForADraftAndDoesNotStartItAgain() {
+        link(ProtocolVersions.OLDEST);
         loseAConflictIn("light");
         train.slowDown(Lane.DRAFT, 10_000, 10_001);
         List<WriteOutcome> outcomes = new ArrayList<>();
@@ -63,6 +118,7 @@ class OwnConflictsTest extends Script {
 
     @RepeatedTest(SEEDS)
     void afterARestart() {
+        link(ProtocolVersions.NEWEST);
         loseAConflictIn("1");
         train.kill();
         fleet.converge();
@@ -72,6 +128,7 @@ class OwnConflictsTest extends Script {
 
     @RepeatedTest(SEEDS)
     void aWriteThatNamesTheValueRemovesItAndOpensNoClock() {
+        link(ProtocolVersions.OLDEST);
         loseAConflictIn("1");
         Tag lost = read(train, "1").conflicts().getFirst().tag();
         rate("1", Precondition.NONE, lost);
@@ -80,11 +137,9 @@ class OwnConflictsTest extends Script {
     }
 
     @RepeatedTest(1)
-    void amongManyClocksPlainWritesOpenOnlyAFewAndAConditionalWriteStillSparesTheValue() {
-        Lineage lineage = train.process().lineage();
-        IntStream.range(0, 1_000)
-                .forEach(n -> lineage.add(
-                        new Clock(Clock.idFor("old-" + n, fleet.random().nextLong()), "old-" + n, List.of())));
+    void beforeTheUpgradePlainWritesOpenOnlyAFewClocksAndAConditionalWriteStillSparesTheValue() {
+        link(ProtocolVersions.OLDEST);
+        Lineage lineage = addManyClocks();
         for (int i = 0; i < 12; i++) {
             loseAConflictIn("plain-" + i);
             rate("plain-" + i, Precondition.NONE);
@@ -96,13 +151,25 @@ class OwnConflictsTest extends Script {
         assertEquals(List.of("5"), conflictsIn("conditional"));
     }
 
+    private Lineage addManyClocks() {
+        Lineage lineage = train.process().lineage();
+        IntStream.range(0, 1_000)
+                .forEach(n -> lineage.add(
+                        new Clock(Clock.idFor("old-" + n, fleet.random().nextLong()), "old-" + n, List.of())));
+        return lineage;
+    }
+
     private void loseAConflictIn(String id) {
+        loseAConflictIn(id, 1);
+    }
+
+    private void loseAConflictIn(String id, int conflicts) {
         Runnable exit = fleet.network().isolate(train);
         save(train, Op.PATCH, Merge.KEEP, id, Field.of("severity", "5"));
         fleet.runFor(ofSeconds(5));
         save(depot, Op.PATCH, Merge.KEEP, id, Field.of("severity", "1"));
         exit.run();
-        assertEquals(List.of("5"), conflictsIn(id));
+        assertEquals(Collections.nCopies(conflicts, "5"), conflictsIn(id));
     }
 
     private void rate(String id, Precondition condition, Tag... resolves) {
