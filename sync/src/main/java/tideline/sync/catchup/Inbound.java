@@ -426,8 +426,7 @@ public final class Inbound implements CatchUpPermit.Holder {
 
     private void take(Offer offer, Unsettled marked) {
         receiver(SnapshotReceiver.class).on(offer);
-        // A depot takes a train's snapshot only with the other depots in reach, so it is soon settled.
-        if (marked.isAll() && !env.isDepot()) {
+        if (marked.isAll()) {
             confirmations.unsettled().doubt(offer.map());
         }
     }

@@ -77,6 +77,38 @@ class LostOutboxTest extends Script {
         assertKeptUntilSettled(neighbour);
     }
 
+    @RepeatedTest(SEEDS)
+    void aCutOffDepotThatTookSuchATrainsSnapshotCallsNothingInItSettled() {
+        fleet.loseOutboxesWithLogs();
+        List<Machine> depots = addDepots(2);
+        Machine depot = depots.getFirst();
+        Machine source = fleet.addTrain("train-1", "depot-1");
+        Machine keeper = fleet.addTrain("train-2", "depot-1");
+        fleet.converge();
+        fleet.runFor(ofSeconds(10));
+        DiskImage old = depot.backUp();
+        save(depot, 5);
+        fleet.runFor(BEYOND_RETENTION);
+        fleet.network().isolate(depots.getLast());
+        save(keeper, 3);
+        runUntilCaughtUp(source);
+        Runnable keeperIsBack = fleet.network().isolate(keeper);
+        depot.restore(old);
+        loseOutboxAndStartTwice(source);
+        save(source, 1);
+        depot.start();
+        fleet.runUntil(() -> depot.status().outbox().parkedWrites() > 0);
+        depot.acceptLoss();
+        runUntilCaughtUp(depot);
+        keeperIsBack.run();
+        fleet.runFor(ofSeconds(40));
+
+        assertEquals(1, snapshotsInstalled());
+        assertEquals(4, keeper.status().outbox().unsettledWrites());
+        finish();
+        fleet.machines().forEach(this::runUntilOutboxIsEmpty);
+    }
+
     private void loseOutboxAndStartTwice(Machine machine) {
         machine.kill();
         machine.disk().list().stream()
