@@ -9,6 +9,7 @@ import tideline.base.bytes.ByteWriter;
 import tideline.base.bytes.Checksums;
 import tideline.base.bytes.MalformedException;
 import tideline.clock.ClockMap;
+import tideline.clock.TickSet;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
 
@@ -82,6 +83,12 @@ public record Parcel(
     /** The last write of each clock that has any here. */
     public ClockMap lastTags() {
         return lastTagsOf(blocks);
+    }
+
+    public TickSet writes() {
+        var writes = new TickSet();
+        blocks.forEach(block -> writes.add(block.ranges()));
+        return writes;
     }
 
     public long writeCount() {

@@ -12,8 +12,10 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
+import tideline.base.bytes.Checksums;
 import tideline.sync.host.Signatures;
 
 /** {@link Signatures} by one key, under one set of authorities. */
@@ -30,8 +32,8 @@ final class CertificateSignatures implements Signatures {
     private final PrivateKey key;
     private final List<X509Certificate> authorities;
 
-    /** By the bytes of their certificates, each of which would otherwise double the cost of verifying. */
-    private final Map<ByteBuffer, Member> members = new ConcurrentHashMap<>();
+    /** By the hashes of their certificates, each of which would otherwise double the cost of verifying. */
+    private final Map<ByteBuffer, Optional<Member>> members = new ConcurrentHashMap<>();
 
     CertificateSignatures(X509Certificate certificate, PrivateKey key, List<X509Certificate> authorities)
             throws CertificateException {
@@ -60,9 +62,16 @@ final class CertificateSignatures implements Signatures {
     }
 
     @Override
+    public boolean isFromAuthority(byte[] certificate) {
+        return memberOf(certificate).isPresent();
+    }
+
+    @Override
     public @Nullable Signer verify(byte[] statement, Signature signature) {
+        if (!(memberOf(signature.certificate()).orElse(null) instanceof Member member)) {
+            return null;
+        }
         try {
-            Member member = memberOf(signature.certificate());
             var verifying = algorithmFor(member.key());
             verifying.initVerify(member.key());
             verifying.update(PURPOSE);
@@ -78,20 +87,22 @@ final class CertificateSignatures implements Signatures {
                 key.getAlgorithm().equals("EC") ? "SHA256withECDSA" : "SHA256withRSA");
     }
 
-    private Member memberOf(byte[] encoded) throws CertificateException {
-        if (members.get(ByteBuffer.wrap(encoded)) instanceof Member known) {
-            return known;
-        }
-        var theirs = (X509Certificate)
-                CertificateFactory.getInstance("X.509").generateCertificate(new ByteArrayInputStream(encoded));
-        if (authorities.stream().noneMatch(authority -> PeerTrust.hasSigned(authority, theirs))) {
-            throw new CertificateException("it is from no authority of this fleet");
-        }
-        var member = new Member(Credentials.holderOf(theirs), theirs.getPublicKey());
+    private Optional<Member> memberOf(byte[] encoded) {
         if (members.size() >= MOST_REMEMBERED) {
             members.clear();
         }
-        members.put(ByteBuffer.wrap(theirs.getEncoded()), member);
-        return member;
+        return members.computeIfAbsent(ByteBuffer.wrap(Checksums.sha256().digest(encoded)), _ -> check(encoded));
+    }
+
+    private Optional<Member> check(byte[] encoded) {
+        try {
+            var theirs = (X509Certificate)
+                    CertificateFactory.getInstance("X.509").generateCertificate(new ByteArrayInputStream(encoded));
+            return authorities.stream().anyMatch(authority -> PeerTrust.hasSigned(authority, theirs))
+                    ? Optional.of(new Member(Credentials.holderOf(theirs), theirs.getPublicKey()))
+                    : Optional.empty();
+        } catch (CertificateException _) {
+            return Optional.empty();
+        }
     }
 }

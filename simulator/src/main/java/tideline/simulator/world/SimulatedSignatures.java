@@ -23,6 +23,11 @@ record SimulatedSignatures(Signer self) implements Signatures {
     }
 
     @Override
+    public boolean isFromAuthority(byte[] certificate) {
+        return true;
+    }
+
+    @Override
     public @Nullable Signer verify(byte[] statement, Signature signature) {
         if (!Arrays.equals(signature.value(), hashOf(signature.certificate(), statement))) {
             return null;

@@ -30,6 +30,7 @@ public final class UnsettledWrites {
     private final Environment env;
     private final BooleanSupplier mayLackParcels;
     private final UnprovenWrites unproven;
+    private final ParcelVersions versions;
 
     /** Has no write that {@link #settled} covers. */
     private TickSet ticks = new TickSet();
@@ -50,7 +51,12 @@ public final class UnsettledWrites {
         this.mayLackParcels = mayLackParcels;
         this.env = env;
         unproven = new UnprovenWrites(env);
+        versions = new ParcelVersions(env);
         env.outbox().listen(entry -> add(entry.parcel()));
+    }
+
+    public ParcelVersions versions() {
+        return versions;
     }
 
     /** A copy. */
@@ -142,6 +148,7 @@ public final class UnsettledWrites {
     /** Two depots have logged all of these writes. On the loop. */
     public synchronized void settle(CausalContext known) {
         unproven.settle(known);
+        versions.settle(known);
         TickSet newlySettled = ticks.within(known);
         if (!newlySettled.isEmpty()) {
             settled = settled.union(newlySettled.lastTags());
@@ -183,6 +190,7 @@ public final class UnsettledWrites {
     }
 
     private synchronized void add(Parcel parcel) {
+        versions.add(parcel);
         for (Block block : parcel.blocks()) {
             TickRanges ranges = block.ranges();
             for (int i = 0; i < ranges.size(); i++) {

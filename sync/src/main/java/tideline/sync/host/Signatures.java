@@ -26,6 +26,9 @@ public interface Signatures {
 
     Signature sign(byte[] statement);
 
+    /** Whether an authority that the fleet has at present issued this certificate. */
+    boolean isFromAuthority(byte[] certificate);
+
     /**
      * Null unless the holder of a certificate from the fleet's authority signed these bytes. That certificate may since have
      * been revoked or have expired, because trains still carry the last writes of a depot that is revoked when it dies.

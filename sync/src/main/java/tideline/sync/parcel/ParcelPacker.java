@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +25,7 @@ import tideline.sync.wire.ParcelMessage;
  *
  * <p>A lone write takes over ten times the bytes of a packed one, so consecutive parcels are joined. That is done only if
  * the later parcel needs nothing but the earlier one and its needs. Otherwise two neighbours, each of which had seen the
- * other's writes, would send parcels that wait for each other. A signed or blind parcel always goes as it is.
+ * other's writes, would send parcels that wait for each other. A signed, blind or freed parcel always goes as it is.
  */
 final class ParcelPacker {
     /** A few bytes of changes stand for a whole map, so an offer's needs could otherwise fill the receiver's heap. */
@@ -85,12 +86,12 @@ final class ParcelPacker {
         bytesLeft = mostBytes;
     }
 
-    Packed pack(Outbox outbox, long from, int readBytes) {
+    Packed pack(Outbox outbox, long from, int readBytes, Predicate<Parcel> isSuperseded) {
         long next = from;
         for (int reads = 0; reads < MOST_SCANNED_READS && next < outbox.end(); reads++) {
             Outbox.Read read = outbox.read(next, readBytes);
             for (Outbox.Entry entry : read.entries()) {
-                if (!add(entry.parcel())) {
+                if (!add(entry.parcel(), isSuperseded)) {
                     return finish(entry.position());
                 }
             }
@@ -100,11 +101,11 @@ final class ParcelPacker {
     }
 
     /** False if some of it is wanted and does not fit. */
-    private boolean add(Parcel parcel) {
-        if (parcel.blocks().stream().noneMatch(this::isWanted)) {
+    private boolean add(Parcel parcel, Predicate<Parcel> isSuperseded) {
+        if (parcel.blocks().stream().noneMatch(this::isWanted) || isSuperseded.test(parcel)) {
             return true;
         }
-        if (parcel.isBlind() || parcel.signature().length > 0) {
+        if (parcel.isBlind() || parcel.lacksNeeds() || parcel.signature().length > 0) {
             return addWhole(parcel);
         }
         ClockMap needs = parcel.needs();

@@ -6,13 +6,13 @@ import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.clock.TickSet;
 import tideline.sync.commit.Confirmations;
+import tideline.sync.custody.ParcelSeal;
 import tideline.sync.custody.PeerCustody;
 import tideline.sync.custody.UnsettledWrites;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
 import tideline.sync.link.Session;
 import tideline.sync.parcel.ParcelPacker.Packed;
-import tideline.sync.trust.ParcelSeal;
 import tideline.sync.wire.ParcelMessage.Offer;
 import tideline.sync.wire.ParcelMessage.Receipt;
 import tideline.sync.wire.Peer;
@@ -58,6 +58,7 @@ final class ParcelSender {
     private final UnsettledWrites unsettled;
     private final PeerCustody custody;
     private final ParcelRoute route;
+    private final FreedParcelResends resends;
     private final long leastBytes;
     private Phase phase = new Ready();
 
@@ -90,6 +91,7 @@ final class ParcelSender {
         unsettled = confirmations.unsettled();
         custody = session.outbound().peerCustody();
         route = new ParcelRoute(env, session, confirmations);
+        resends = new FreedParcelResends(env, session, unsettled.versions());
         leastBytes = Math.ceilDiv(env.tuning().readBytes(), LEAST_SHARE_OF_A_READ);
         offerBytes = leastBytes;
     }
@@ -114,6 +116,9 @@ final class ParcelSender {
         seenRevision = revision;
         TickSet writes = route.writesToOffer();
         TickSet wanted = custody.lackingAmong(sendsAll() ? writes : writes.minus(env.logged()));
+        if (sendsAll()) {
+            wanted.add(resends.dueAmong(writes));
+        }
         if (!wanted.isEmpty() && hasReceipt && env.nowMillis() >= restUntilMillis) {
             pack(wanted);
         } else if (isDue || !wanted.minus(offered).isEmpty()) {
@@ -179,7 +184,8 @@ final class ParcelSender {
         env.loop()
                 .offload(
                         Lane.LIVE,
-                        () -> packer.pack(env.outbox(), from, env.tuning().readBytes()),
+                        () -> packer.pack(
+                                env.outbox(), from, env.tuning().readBytes(), unsettled.versions()::isSuperseded),
                         packed -> onPacked(packed, logged, from == first));
     }
 
@@ -201,6 +207,7 @@ final class ParcelSender {
             peer.willSendWrites(env.log().extent().end());
             offer(writes, packed.parcels(), packed.base());
             lastSent = packed.writes();
+            resends.noteSent(lastSent);
             return;
         }
         if (readFromFront && position >= env.outbox().end()) {

@@ -37,8 +37,8 @@ public final class CopyFinder {
         this.lineage = lineage;
     }
 
-    /** The clock under which a replica first reissues a run. Earlier builds make no marks, and know copies only by this. */
-    static long clockFor(String reissuer, Tag first) {
+    /** The clock under which earlier builds reissue a run. Some of them make no marks. */
+    private static long clockFor(String reissuer, Tag first) {
         return Clock.idFor(reissuer, hashOf(first));
     }
 

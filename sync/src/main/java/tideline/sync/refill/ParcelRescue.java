@@ -20,6 +20,7 @@ import tideline.record.Write;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
 import tideline.record.origin.Reissue;
+import tideline.sync.custody.ParcelSeal;
 import tideline.sync.host.Environment;
 
 /**
@@ -190,7 +191,7 @@ final class ParcelRescue {
 
     private void free(Parcel parcel) {
         freed += parcel.writeCount();
-        batch.add(parcel.withLoweredNeeds(whatIsLeftOf(parcel.needs(), parcel)));
+        batch.add(ParcelSeal.free(parcel, whatIsLeftOf(parcel.needs(), parcel)));
     }
 
     private ClockMap whatIsLeftOf(ClockMap needs, Parcel parcel) {
@@ -235,10 +236,8 @@ final class ParcelRescue {
     }
 
     private long openRun(Tag first) {
-        long named = CopyFinder.clockFor(env.name(), first);
-        List<Long> namedMarks = CopyFinder.markClocksFor(env.name(), first, named);
-        boolean isUsed = env.lineage().knows(named) || namedMarks.stream().anyMatch(env.lineage()::knows);
-        long clock = isUsed ? Clock.idFor(env.name(), ids.nextLong()) : named;
+        // Drawn at random, since another disk of this name may have made different copies of the same run.
+        long clock = Clock.idFor(env.name(), ids.nextLong());
         open(clock);
         for (long mark : CopyFinder.markClocksFor(env.name(), first, clock)) {
             open(mark);

@@ -33,8 +33,8 @@ class ParcelPackerTest {
         wanted.add(CLOCK, 5, 5);
         wanted.add(CLOCK, 11, 11);
 
-        var packed =
-                new ParcelPacker(wanted, ClockMap.EMPTY, 1 << 20, UnaryOperator.identity()).pack(outbox, 0, 1 << 20);
+        var packed = new ParcelPacker(wanted, ClockMap.EMPTY, 1 << 20, UnaryOperator.identity())
+                .pack(outbox, 0, 1 << 20, _ -> false);
 
         assertEquals(wanted, packed.writes());
         assertEquals(2, packed.parcels().size());

@@ -2,6 +2,7 @@ package tideline.simulator.scripted.recovery;
 
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -27,6 +28,7 @@ class ReissuedOnceTest extends Script {
     private List<Machine> depots;
     private Machine depot;
     private Machine train;
+    private Parcel destroyed;
     private Parcel first;
     private Parcel second;
 
@@ -37,7 +39,7 @@ class ReissuedOnceTest extends Script {
         train = fleet.addTrain("train-1", "depot-1");
         fleet.converge();
         fleet.network().isolate(train);
-        parcelOf(train, "destroyed");
+        destroyed = parcelOf(train, "destroyed");
         first = parcelOf(train, "first");
         second = parcelOf(train, "second");
     }
@@ -153,6 +155,23 @@ class ReissuedOnceTest extends Script {
 
         assertNotNull(read(depot, "second"));
         assertNull(read(depot, "effect"));
+    }
+
+    /** A copy replaces the earlier values that its reissuer holds, so the two disks make different copies. */
+    @RepeatedTest(SEEDS)
+    void twoDisksOfOneNameGiveTheirCopiesDifferentTags() {
+        var backup = depot.backUp();
+        park(depot, second);
+        reissueAt(depot);
+        var firstCopy = read(depot, "second").tag();
+
+        fleet.network().isolate(depot);
+        depot.restore(backup);
+        depot.start();
+        park(depot, destroyed, second);
+        reissueAt(depot);
+
+        assertNotEquals(firstCopy, read(depot, "second").tag());
     }
 
     /** One depot after another, so that they do not all review their parcels at the same instant. */
