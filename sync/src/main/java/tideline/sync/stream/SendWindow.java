@@ -25,7 +25,8 @@ public final class SendWindow<T> {
     private static final long PROMPT_MILLIS = 1_000;
     private static final long LONGEST_ROUND_TRIP_MILLIS = 3_000;
 
-    private record Sent<T>(long bytes, long atMillis, T note) {}
+    /** @param bytesAhead how much was unconfirmed when it was sent */
+    private record Sent<T>(long bytes, long bytesAhead, long atMillis, T note) {}
 
     private final long minBytes;
     private final Deque<Sent<T>> unconfirmed = new ArrayDeque<>();
@@ -85,7 +86,7 @@ public final class SendWindow<T> {
     }
 
     public void sent(long payloadBytes, long nowMillis, T note) {
-        unconfirmed.add(new Sent<>(payloadBytes + MESSAGE_BYTES, nowMillis, note));
+        unconfirmed.add(new Sent<>(payloadBytes + MESSAGE_BYTES, unconfirmedBytes, nowMillis, note));
         unconfirmedBytes += payloadBytes + MESSAGE_BYTES;
     }
 
@@ -94,12 +95,23 @@ public final class SendWindow<T> {
         open = true;
         for (; confirmedMessages < messages; confirmedMessages++) {
             Sent<T> sent = unconfirmed.remove();
-            // Doubling right up to the mark would overshoot it twofold, and all of that is lost if the receiver is.
-            long spareMillis = PROMPT_MILLIS - (nowMillis - sent.atMillis());
-            long growth = spareMillis > 0 ? sent.bytes() * spareMillis / PROMPT_MILLIS : -sent.bytes() / 2;
+            long tookMillis = Math.max(1, nowMillis - sent.atMillis());
+            long growth = tookMillis < PROMPT_MILLIS ? growthAfter(sent, tookMillis) : -sent.bytes() / 2;
             limitBytes = Math.clamp(limitBytes + growth, minBytes, MAX_BYTES);
             unconfirmedBytes -= sent.bytes();
             each.accept(sent.note());
         }
+    }
+
+    /**
+     * All that is on the way is lost if the receiver is. A confirmation tells of the window of a round trip ago, so it
+     * justifies no more than the link would then have carried promptly. The oldest and newest messages come on top of the limit.
+     */
+    private long growthAfter(Sent<T> sent, long tookMillis) {
+        long growth = sent.bytes() * (PROMPT_MILLIS - tookMillis) / PROMPT_MILLIS;
+        long onTheWayBytes = sent.bytesAhead() + sent.bytes();
+        long justifiedBytes = onTheWayBytes * PROMPT_MILLIS / tookMillis - 2 * sent.bytes();
+        boolean measuresLink = 2 * onTheWayBytes >= limitBytes;
+        return measuresLink ? Math.clamp(justifiedBytes - limitBytes, 0, growth) : growth;
     }
 }
