@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import tideline.base.bytes.MalformedException;
 import tideline.clock.ClockMap;
 import tideline.clock.Tag;
@@ -15,6 +16,7 @@ import tideline.sync.commit.RecordProbe;
 import tideline.sync.commit.TickSpan;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
+import tideline.sync.link.PageDigests.Page;
 import tideline.sync.wire.Message;
 import tideline.sync.wire.Message.CompareWrites;
 import tideline.sync.wire.Message.ProbeWrites;
@@ -25,6 +27,9 @@ import tideline.sync.wire.Peer;
  * A map names only tags. So before a peer's map confirms writes that this process has not sent it, this asks whether the
  * peer holds the same writes under those tags. Nearly always it does: a neighbour has carried them, or this replica has
  * restarted. If not, they are a {@linkplain Forks fork}. {@link ForkWitness} is the other end.
+ *
+ * <p>While all writes prove the same, each question covers twice as many as the last, by {@link PageDigests}. A page that is not
+ * the same is asked about again, write by write.
  *
  * <pre>
  * Ready   -> Working   some ticks are unchecked, and no fork is open
@@ -46,7 +51,9 @@ final class ForkCheck {
     private record Working() implements Phase {}
 
     /** @param writes how many, from the start of the span */
-    private record Asked(TickSpan span, int writes, boolean isProbe, long atMillis) implements Phase {}
+    private record Asked(TickSpan span, int writes, boolean isProbe) implements Phase {}
+
+    private record AskedPages(PageDigests question) implements Phase {}
 
     private record Closed() implements Phase {}
 
@@ -59,6 +66,14 @@ final class ForkCheck {
     /** On this link. */
     private ClockMap compared = ClockMap.EMPTY;
 
+    /** How many pages the next question may cover. */
+    private int mostPages = 1;
+
+    /** Whether the peer has confirmed no page of a question, as one of an earlier release never does. */
+    private boolean isPagingFruitless;
+
+    private long askedMillis;
+
     ForkCheck(Environment env, Peer peer, Confirmations confirmations) {
         this.env = env;
         this.peer = peer;
@@ -67,7 +82,8 @@ final class ForkCheck {
     }
 
     void pump() {
-        if (phase instanceof Asked asked && env.nowMillis() - asked.atMillis() >= PATIENCE_MILLIS) {
+        if ((phase instanceof Asked || phase instanceof AskedPages)
+                && env.nowMillis() - askedMillis >= PATIENCE_MILLIS) {
             peer.drop("it does not say which writes it holds");
         } else if (phase instanceof Ready && confirmations.isChecking(peer) && forks.open() == null) {
             confirmations.uncheckedAt(peer).stream()
@@ -79,6 +95,11 @@ final class ForkCheck {
     }
 
     void on(WritesCompared answer) {
+        if (phase instanceof AskedPages(var question)
+                && answer.same() <= question.pages().size()) {
+            take(question, answer.same());
+            return;
+        }
         if (!(phase instanceof Asked asked) || answer.same() + answer.different() > asked.writes()) {
             throw new MalformedException("a comparison that nobody asked for");
         }
@@ -110,8 +131,26 @@ final class ForkCheck {
         work(() -> ForkWitness.hashesOfFirst(span, env), hashes -> {
             if (hashes.isEmpty()) {
                 judgeUnseen(span);
+            } else if (mostPages > 1 && span.afterTick() + hashes.size() < span.lastTick()) {
+                addPages(span, List.of(Page.of(hashes)));
             } else {
                 ask(span, hashes.size(), new CompareWrites(span.clock(), span.afterTick(), hashes));
+            }
+        });
+    }
+
+    private void addPages(TickSpan span, List<Page> pages) {
+        var question = new PageDigests(span.clock(), span.afterTick(), pages);
+        TickSpan rest = span.after(question.lastTickOf(pages.size()));
+        boolean isFull = rest.isEmpty() || pages.size() == mostPages;
+        work(() -> isFull ? List.<Long>of() : ForkWitness.hashesOfFirst(rest, env), hashes -> {
+            if (hashes.isEmpty()) {
+                ask(new AskedPages(question), question.toMessage());
+            } else {
+                addPages(
+                        span,
+                        Stream.concat(pages.stream(), Stream.of(Page.of(hashes)))
+                                .toList());
             }
         });
     }
@@ -125,17 +164,37 @@ final class ForkCheck {
     }
 
     private void ask(TickSpan span, int writes, Message question) {
-        phase = new Asked(span, writes, question instanceof ProbeWrites, env.nowMillis());
+        ask(new Asked(span, writes, question instanceof ProbeWrites), question);
+    }
+
+    private void ask(Phase asked, Message question) {
+        phase = asked;
+        askedMillis = env.nowMillis();
         peer.send(question);
+    }
+
+    private void take(PageDigests question, int samePages) {
+        if (samePages > 0) {
+            noteSame(new Tag(question.clock(), question.lastTickOf(samePages)));
+        }
+        if (samePages < question.pages().size()) {
+            mostPages = 1;
+            isPagingFruitless = samePages == 0;
+        }
+        carryOn();
+    }
+
+    private void noteSame(Tag last) {
+        compared = compared.union(ClockMap.of(List.of(last)));
+        confirmations.noteSame(peer, last);
+        mostPages = isPagingFruitless ? 1 : Math.min(2 * mostPages, PageDigests.MOST_PAGES);
     }
 
     private void take(Asked asked, WritesCompared answer, List<Block> copies) {
         TickSpan span = asked.span();
         long agreedTick = span.afterTick() + answer.same();
         if (answer.same() > 0) {
-            var last = new Tag(span.clock(), agreedTick);
-            compared = compared.union(ClockMap.of(List.of(last)));
-            confirmations.noteSame(peer, last);
+            noteSame(new Tag(span.clock(), agreedTick));
         }
         if (answer.different() == 0) {
             carryOn();

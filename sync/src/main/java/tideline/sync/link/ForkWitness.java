@@ -52,7 +52,12 @@ final class ForkWitness {
 
     void on(CompareWrites question) {
         MalformedException.unless(!question.hashes().isEmpty(), "a comparison of nothing");
-        begin(() -> compare(question));
+        takeTurn();
+        if (peer.name().equals(env.lineage().writerOf(~question.clock()))) {
+            compareFrom(0, PageDigests.in(question));
+        } else {
+            answer(() -> compare(question));
+        }
     }
 
     void on(ProbeWrites question) {
@@ -61,25 +66,46 @@ final class ForkWitness {
                 block.writeCount() <= CompareWrites.MOST_HASHES
                         && block.ranges().size() == 1,
                 "too large a comparison");
-        begin(() -> probe(block));
+        takeTurn();
+        answer(() -> probe(block));
     }
 
     void close() {
         isClosed = true;
     }
 
-    private void begin(Supplier<Optional<WritesCompared>> work) {
+    private void takeTurn() {
         MalformedException.unless(!isBusy, "a comparison out of turn");
         isBusy = true;
-        answer(work);
+    }
+
+    private void reply(WritesCompared answer) {
+        isBusy = false;
+        peer.send(answer);
+    }
+
+    /** A page at a time, so that other work on the lane waits no longer than for a plain question. */
+    private void compareFrom(int page, PageDigests question) {
+        if (page == question.pages().size() || isClosed) {
+            reply(new WritesCompared(page, 0, List.of()));
+            return;
+        }
+        var span = new TickSpan(question.clock(), question.lastTickOf(page), question.lastTickOf(page + 1));
+        env.offloadOptional(
+                Lane.BULK, "comparing a peer's writes", () -> PageDigests.Page.of(hashesOfFirst(span, env)), held -> {
+                    if (held.equals(Optional.of(question.pages().get(page)))) {
+                        compareFrom(page + 1, question);
+                    } else {
+                        reply(new WritesCompared(page, 0, List.of()));
+                    }
+                });
     }
 
     /** @param work gives nothing while the store has yet to show the writes */
     private void answer(Supplier<Optional<WritesCompared>> work) {
         env.offloadOptional(Lane.BULK, "comparing a peer's writes", work, outcome -> {
             if (outcome.orElse(Optional.of(CANNOT_TELL)).orElse(null) instanceof WritesCompared answer) {
-                isBusy = false;
-                peer.send(answer);
+                reply(answer);
             } else if (!isClosed) {
                 env.loop().schedule(RETRY_MILLIS, () -> answer(work));
             }
