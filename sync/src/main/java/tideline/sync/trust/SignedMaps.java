@@ -8,8 +8,8 @@ import tideline.clock.Tag;
 
 /** Verified signed maps, and the writes that they cover between them. On the loop. */
 final class SignedMaps {
-    /** Beyond this the oldest go, and those that trains signed go first, since a thief can sign any number. */
-    private static final int MOST_MAPS = 128;
+    /** Of depots' maps, and of trains' apart from those, since a thief can sign any number. Beyond this the oldest go. */
+    private static final int MOST_OF_A_KIND = 128;
 
     /** @param number rises with each that is added */
     record Kept(long number, SignedMap signed) {}
@@ -23,9 +23,10 @@ final class SignedMaps {
     private ClockMap byAnybody = ClockMap.EMPTY;
     private ClockMap byDepots = ClockMap.EMPTY;
 
-    /** False if it says nothing new, and is not kept. */
+    /** False if it is not kept, because it says nothing new and takes the place of no more than one. */
     boolean add(SignedMap signed) {
-        if (isWithin(signed.writes(), signed.isByDepot() ? byDepots : byAnybody)) {
+        if (isWithin(signed.writes(), signed.isByDepot() ? byDepots : byAnybody)
+                && kept.stream().filter(old -> replaces(signed, old)).count() <= 1) {
             return false;
         }
         replaceWith(signed);
@@ -34,15 +35,14 @@ final class SignedMaps {
 
     /** Keeps it even if it says nothing new, since it may say in one map what took many. */
     void replaceWith(SignedMap signed) {
-        kept.removeIf(old -> (signed.isByDepot() || !old.signed().isByDepot())
-                && isWithin(old.signed().writes(), signed.writes()));
+        kept.removeIf(old -> replaces(signed, old));
         kept.add(new Kept(++lastNumber, signed));
         cover(signed);
-        if (kept.size() > MOST_MAPS) {
-            kept.remove(kept.stream()
-                    .filter(old -> !old.signed().isByDepot())
-                    .findFirst()
-                    .orElse(kept.getFirst()));
+        List<Kept> alike = kept.stream()
+                .filter(each -> each.signed().isByDepot() == signed.isByDepot())
+                .toList();
+        if (alike.size() > MOST_OF_A_KIND) {
+            kept.remove(alike.getFirst());
             retainFor(_ -> true);
         }
     }
@@ -83,6 +83,11 @@ final class SignedMaps {
     private void cover(SignedMap signed) {
         byAnybody = byAnybody.union(signed.writes());
         byDepots = signed.isByDepot() ? byDepots.union(signed.writes()) : byDepots;
+    }
+
+    private static boolean replaces(SignedMap signed, Kept old) {
+        return (signed.isByDepot() || !old.signed().isByDepot())
+                && isWithin(old.signed().writes(), signed.writes());
     }
 
     private static boolean isWithin(ClockMap writes, ClockMap others) {
