@@ -183,7 +183,7 @@ public final class Link implements Connection.Listener, Peer {
         return Objects.requireNonNull(hello()).instance();
     }
 
-    /** See {@link Connection#certificate}. */
+    @Override
     public String certificate() {
         return connection.certificate();
     }

@@ -144,14 +144,16 @@ public final class SnapshotInstallation {
 
     /** Frees the space of a transfer that will never be finished, or that clients' writes need. */
     public void tick(boolean isFetching) {
-        staged.saveIdleTime();
+        staged.saveNotes();
         if (!isUnderWay()) {
             Openings.settleDoubts(env);
         }
         if (isUnderWay() || staged.isEmpty()) {
             return;
         }
-        if (committer.isDiskFull()) {
+        if (staged.hasPartFromRevokedTrain()) {
+            staged.discard();
+        } else if (committer.isDiskFull()) {
             staged.giveWay();
         } else if (!isFetching && (staged.isStale() || staged.isOvertaken())) {
             staged.discard();

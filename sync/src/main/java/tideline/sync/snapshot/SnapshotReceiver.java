@@ -27,6 +27,7 @@ public final class SnapshotReceiver implements StreamReceiver {
     private final Environment env;
     private final SnapshotInstallation installation;
     private final StagedTransfer staged;
+    private final Peer peer;
     private final VerdictReply reply;
     private final boolean continues;
     private final ReceiveWindow window;
@@ -41,6 +42,7 @@ public final class SnapshotReceiver implements StreamReceiver {
         this.env = env;
         this.installation = installation;
         this.staged = installation.staged();
+        this.peer = peer;
         this.reply = reply;
         this.continues = continues;
         generation = staged.generation();
@@ -69,6 +71,7 @@ public final class SnapshotReceiver implements StreamReceiver {
                     staged.snapshotId() == offer.snapshotId() && staged.snapshotChunks() == offer.firstChunk(),
                     "it resumes a snapshot in the wrong place");
         }
+        staged.noteSource(peer);
         phase = Phase.RECEIVING;
         eta = new EtaEstimator(env.nowMillis(), -offer.firstChunk());
     }

@@ -21,6 +21,7 @@ public final class TailReceiver implements StreamReceiver {
         this.staged = staged;
         this.generation = staged.generation();
         this.reply = reply;
+        staged.noteSource(peer);
         window = new ReceiveWindow(peer, reply.stream());
     }
 

@@ -14,6 +14,9 @@ public interface Peer {
     /** Names the peer's process. Its name will not do, since a clone has the same. */
     String process();
 
+    /** See {@link tideline.sync.host.Connection#certificate}. */
+    String certificate();
+
     /** Whether both ends are trains. Such a link carries only deltas. */
     boolean isNeighbour();
 

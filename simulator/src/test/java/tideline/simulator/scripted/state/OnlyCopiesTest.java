@@ -26,8 +26,16 @@ class OnlyCopiesTest extends StateScript {
     private Machine depot;
 
     @RepeatedTest(SEEDS)
-    @ExpectedToFail(bug = "N71", saying = "expected: <false> but was: <true>")
     void revokedHalfSnapshot() {
+        revokeInMidSnapshotAfter(() -> {});
+    }
+
+    @RepeatedTest(SEEDS)
+    void revokedHalfSnapshotOfAnEarlierRun() {
+        revokeInMidSnapshotAfter(() -> depot.restartWith(depot.settings()));
+    }
+
+    private void revokeInMidSnapshotAfter(Runnable event) {
         depot = fleet.addDepot("depot-2");
         Machine train = fleet.addTrain("train-1", "depot-2");
         keepWriting(depot);
@@ -37,6 +45,7 @@ class OnlyCopiesTest extends StateScript {
         fleet.network().setRoute(depot, train, NetworkRoute.slow(1));
         runUntilReceived(depot, 3, Message.Chunk.class::isInstance);
         fleet.network().isolate(train);
+        event.run();
         fleet.runFor(ofSeconds(15));
         assertTrue(depot.disk().list().contains("incoming-snapshot"));
 

@@ -8,6 +8,7 @@ import tideline.clock.ClockMap;
 import tideline.sync.host.Environment;
 import tideline.sync.model.DiscardReason;
 import tideline.sync.model.ReplicaEvent;
+import tideline.sync.wire.Peer;
 import tideline.sync.wire.TransferProgress;
 
 /**
@@ -24,6 +25,7 @@ public final class StagedTransfer {
     private final SpoolPipeline pipeline;
     private final DiskShortfall shortfall;
     private final IdleTime idleTime;
+    private final ContributingTrains trains;
     private TransferPosition position;
     private boolean rewinding;
     private int timesStale;
@@ -41,6 +43,7 @@ public final class StagedTransfer {
         shortfall = new DiskShortfall(env);
         position = new TransferPosition(env.lineage());
         idleTime = new IdleTime(env);
+        trains = new ContributingTrains(env);
         List<String> files = env.storage().disk().list();
         files.stream().filter(TransferSpool::isLeftover).forEach(env.storage().disk()::delete);
         if (files.contains(TransferSpool.FILE)) {
@@ -168,7 +171,18 @@ public final class StagedTransfer {
                 && env.causalContext(env.newest()).covers(position.ceiling().union(map()));
     }
 
-    public void saveIdleTime() {
+    /** This peer is adding to it. */
+    public void noteSource(Peer source) {
+        trains.note(source);
+    }
+
+    /** If so, part of it may be a thief's, and an honest source must not complete it. */
+    public boolean hasPartFromRevokedTrain() {
+        return trains.isAnyRevoked();
+    }
+
+    public void saveNotes() {
+        trains.saveIfDue();
         if (!rewinding) {
             idleTime.saveIfDue(!isEmpty());
         }
@@ -223,6 +237,7 @@ public final class StagedTransfer {
     }
 
     private void discard(Runnable onDeleted) {
+        trains.clear();
         position = new TransferPosition(env.lineage());
         rewinding = false;
         pipeline.rewind(0, _ -> onDeleted.run());
