@@ -1,6 +1,6 @@
 # N34. Retiring a depot whose clock was ahead leaves its train waiting
 
-Status: open
+Status: mended
 
 Found by: a model that tested d8a37b6d, on real processes.
 
@@ -12,8 +12,16 @@ What it takes: a depot's clock was ahead.
 
 ## Cause
 
-This comes from reading the code. `Roster.retire` dates the retirement below an edition that only the train saw.
+`Roster.retire` dates the retirement below an edition that only the train saw.
 
-## What is left to try
+## Mend
 
-No fix has been tried.
+A train tells its depot how long ago it got each target. The fleet's reports say how long ago a name was retired. Both come from steady clocks, and `DepotRuns` ends a target that is older than the retirement.
+
+## Test
+
+`LastingTargetsTest.retiringADepotEndsABacklogThatItDatedInTheFuture`.
+
+## Cost
+
+A train does not save the age of a target. If it restarts between the retirement and its next link, the operator must retire the depot again, which now works.

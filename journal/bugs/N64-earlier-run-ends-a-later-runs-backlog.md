@@ -1,6 +1,6 @@
 # N64. An earlier run of a depot can end a later run's backlog
 
-Status: open
+Status: mended
 
 Found by: the model that mended [N12](N12-train-of-a-new-depot-forgets-its-backlog.md). The case comes from the unreleased work that ends at f4bca686.
 
@@ -13,11 +13,23 @@ By reading, a plain second restart does the same if the train's link breaks with
 
 Runs are ordered by the dates of their roster entries. The train hears of the run in between only afterwards, and that run has a later date than the target.
 
-## What was tried
+## Mend
 
-A target is dated no earlier than the editions known as its link came up, and does not lapse while a linked depot hears its run. That covers the cases in which somebody can order the two runs.
-The unreleased work orders runs by their ages on steady clocks, with a new kind of message, which d8a37b6d would reject. It was not carried over.
+Dates no longer order runs. A depot's runs do not overlap, so another run that was alive after a target was given is a later one. `DepotRuns` decides that on each depot, with steady clocks.
+A heartbeat that left the other run after that moment is proof. Otherwise the fleet's reports must show the other run in reach for 15 s, because a dead run seems alive until its silence is reported.
+A train names the runs that it waits for in its `Standing`, and its depot answers with those that have ended, after its own map and targets.
+Each run also has a target of its own now, since a relayed target of the run in between used to take the later one's place.
+
+An earlier attempt dated a target no earlier than the editions known as its link came up. That covers only the cases in which somebody can order the two runs.
+The unreleased work passes ages on in a new kind of message, which d8a37b6d would reject. A challenge through the roster was considered too, but its edition would end live targets on earlier releases.
+The first build forgot to turn a received age into a local time, which three existing tests caught.
 
 ## Test
 
-`LastingTargetsTest.anEarlierRunThatTheTrainNeverHeardOf…` is expected to fail.
+`LastingTargetsTest.anEarlierRunThatTheTrainNeverHeardOf…` and the two cases after it.
+
+## Cost
+
+A wait for writes that a depot has really lost now ends only while its new run is in reach. That takes 15 s longer at a depot that has no link to it.
+`Standing` has three more numbered fields, and `Unmet` has one. A train whose depot runs an earlier release still goes by dates, and so does a target that such a release has relayed without its run.
+Retirements and `accept-loss` still end the targets that are dated before them.

@@ -1,6 +1,6 @@
 # N65. A train waits for a lost backlog if its holder's clock has gone back
 
-Status: open
+Status: mended
 
 Found by: a random simulation, `--revocations 256150343` shortly before fb591eae. The unreleased work that ends at f4bca686 had a case like it.
 
@@ -12,10 +12,14 @@ A depot loses its disk, and returns with its clock behind. A train that lacked s
 
 Only the train knows the date of its target. Depots do not believe a train's news of depots, so the holder never makes a later edition. In the seed, the new run ended 12 s below the date of the lost one.
 
-## What was tried
+## Mend
 
-Nothing yet. The train could name such dates in its `Standing`, and its depot could then call `Roster.supersede` for a holder that is in reach under another run.
+The mend of [N64](N64-earlier-run-ends-a-later-runs-backlog.md) covers it. The train's depot says that the run has ended, whatever its date. No train has to be believed about a depot's entry.
 
 ## Test
 
-`LastingTargetsTest.aTrainStillWaitsForALostBacklog…` is expected to fail.
+`LastingTargetsTest.aLostBacklogEndsThoughOnlyTheTrainKnowsItsDate…`.
+
+## Cost
+
+That of N64.

@@ -127,10 +127,23 @@ public final class FleetTracker {
 
     /** This depot, and those that a chain of reported links leads to. */
     public List<String> depotsInReach() {
-        return table.all().stream()
-                .filter(table::isLive)
-                .map(DepotReport::depot)
-                .toList();
+        return List.copyOf(runsInReach().values());
+    }
+
+    /** The same depots, by their runs. */
+    public Map<Long, String> runsInReach() {
+        Map<Long, String> runs = new LinkedHashMap<>();
+        table.all().stream().filter(table::isLive).forEach(report -> runs.put(report.instance(), report.depot()));
+        return runs;
+    }
+
+    /** By this depot's steady clock. It is the least long unless the latest news of the name is its retirement. */
+    public long retiredMillis(String name) {
+        return sightings
+                .bestOf(name)
+                .filter(sighting -> sighting.presence() == RETIRED)
+                .map(Sighting::heardMillis)
+                .orElse(Long.MIN_VALUE);
     }
 
     /** Whether some report has had another run of this depot, which had met somebody. */

@@ -1,6 +1,7 @@
 package tideline.sync.link;
 
 import static java.util.stream.Collectors.partitioningBy;
+import static java.util.stream.Collectors.toSet;
 
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,8 +22,10 @@ import tideline.sync.state.ReplicaStateTracker;
 import tideline.sync.state.ReplicaStateTracker.Report;
 import tideline.sync.state.StateMemory;
 import tideline.sync.wire.Answer;
+import tideline.sync.wire.AwaitedRun;
 import tideline.sync.wire.Listing;
 import tideline.sync.wire.Member;
+import tideline.sync.wire.Membership;
 import tideline.sync.wire.Message;
 import tideline.sync.wire.Message.PeerStatus;
 import tideline.sync.wire.StateMessage;
@@ -35,7 +38,7 @@ import tideline.sync.wire.Target;
 import tideline.sync.wire.UpstreamLag;
 
 /**
- * Passes targets, the roster and the answers to roll calls over one link, always in that order. The entry of a depot's new
+ * Passes targets, the roster and the answers to roll calls over one link, always in that order. News of a depot's new
  * run ends its old target, so the new target must be there first. An answer means nothing without its call.
  */
 public final class StateExchange implements StateFeature {
@@ -44,6 +47,12 @@ public final class StateExchange implements StateFeature {
 
     /** Between two targets that are not urgent, and between two batches of the roster's changes to a train. */
     private static final long PACE_MILLIS = 500;
+
+    private record Giver(String holder, long run) {
+        static Giver of(Target target) {
+            return new Giver(target.holder(), target.run());
+        }
+    }
 
     private record ToldTarget(Target target, long round) {}
 
@@ -61,11 +70,12 @@ public final class StateExchange implements StateFeature {
     // What the peer has said.
     private @Nullable Standing theirs;
     private @Nullable RosterDigest theirDigest;
+    private List<AwaitedRun> theirAwaitedRuns = List.of();
     private boolean hasTheirRoster;
 
     // What the peer has been told. The roster's revision is negative until the digests have crossed.
     private @Nullable Standing told;
-    private final Map<String, ToldTarget> toldTargets = new HashMap<>();
+    private final Map<Giver, ToldTarget> toldTargets = new HashMap<>();
     private long toldRoster = -1;
     private long toldAnswers;
     private long toldCalls;
@@ -116,9 +126,9 @@ public final class StateExchange implements StateFeature {
                 pump();
             }
             case Listings(var listings) -> on(listings);
-            case Unmet(var target) -> {
+            case Unmet(var target, var ageMillis) -> {
                 MalformedException.unless(session.isDepot(), "a train has no targets to pass on");
-                if (memory.backlogs().add(target, hears(target.run()))) {
+                if (memory.backlogs().add(target, env.nowMillis() - ageMillis, hears(target.run()))) {
                     // What the holder still has of the earlier target, and the new one leaves out, is in this depot's
                     // map.
                     session.heard().makeLatestMapDue();
@@ -259,6 +269,11 @@ public final class StateExchange implements StateFeature {
     }
 
     @Override
+    public @Nullable List<Long> endedRuns() {
+        return theirs == null ? null : theirs.endedRuns();
+    }
+
+    @Override
     public boolean isUploadAwaitedSince(long millis) {
         return false;
     }
@@ -268,6 +283,9 @@ public final class StateExchange implements StateFeature {
             memory.own().noteCertificate(standing.yourCertificate());
         }
         theirs = standing;
+        theirAwaitedRuns = standing.awaitedRuns().stream()
+                .map(each -> each.shifted(env.nowMillis()))
+                .toList();
     }
 
     private void on(List<Listing> listings) {
@@ -279,10 +297,6 @@ public final class StateExchange implements StateFeature {
             } else {
                 trainsNews.credible(listing).ifPresent(part -> roster.merge(part, this));
             }
-        }
-        if (session.isDepot() && memory.backlogs().hasAnyLapsed()) {
-            // Whatever the holder still has of those writes is in this depot's map, or in one of its targets.
-            session.heard().makeLatestMapDue();
         }
         if (!env.isDepot()
                 && session.isDepot()
@@ -309,8 +323,15 @@ public final class StateExchange implements StateFeature {
 
     private void tellStanding() {
         boolean isBetweenDepots = env.isDepot() && session.isDepot();
-        if (told != null && env.isDepot() && !isBetweenDepots && toldRoster == roster.revision()) {
-            return;
+        boolean isToOwnTrain = env.isDepot() && !session.isDepot();
+        List<Long> ended = isToOwnTrain ? findEndedRuns() : List.of();
+        if (told != null && ended.equals(told.endedRuns())) {
+            if (toldRoster == roster.revision()) {
+                return;
+            }
+        } else if (!ended.isEmpty()) {
+            tellTargets(true);
+            tellMap();
         }
         var standing = new Standing(
                 roster.listingOf(env.name()).sequence(),
@@ -320,21 +341,30 @@ public final class StateExchange implements StateFeature {
                 !env.isDepot()
                         && memory.backlogs().all().stream()
                                 .anyMatch(each -> !each.holder().equals(session.name())),
-                env.isDepot() && told == null ? session.certificate() : "");
+                "",
+                !env.isDepot() && session.isDepot() ? runsAwaitedElsewhere() : List.of(),
+                isToOwnTrain ? ended : null);
         if (told == null) {
-            session.link().send(standing);
+            session.link().send(standing.sentAt(env.nowMillis(), env.isDepot() ? session.certificate() : ""));
             session.link().send(roster.digest());
-            told = new Standing(
-                    standing.sequence(),
-                    standing.relaysWrites(),
-                    standing.linkedDepots(),
-                    standing.linkedRuns(),
-                    standing.awaitsOthers(),
-                    "");
         } else if (!standing.equals(told)) {
-            session.link().send(standing);
-            told = standing;
+            session.link().send(standing.sentAt(env.nowMillis(), ""));
         }
+        told = standing;
+    }
+
+    private List<AwaitedRun> runsAwaitedElsewhere() {
+        return memory.awaitedRuns()
+                .filter(each -> each.run() != session.run())
+                .limit(Membership.MOST_DEPOTS)
+                .toList();
+    }
+
+    private List<Long> findEndedRuns() {
+        return theirAwaitedRuns.stream()
+                .filter(memory.runs()::hasEnded)
+                .map(AwaitedRun::run)
+                .toList();
     }
 
     /**
@@ -347,13 +377,13 @@ public final class StateExchange implements StateFeature {
         if (!env.isDepot() || (memory.backlogs().isEmpty() && toldTargets.isEmpty())) {
             return;
         }
-        toldTargets.keySet().removeIf(holder -> !memory.backlogs().isAnyHeldBy(holder));
         List<Target> targets = memory.backlogs().all();
+        toldTargets.keySet().retainAll(targets.stream().map(Giver::of).collect(toSet()));
         for (int i = 0; i < targets.size(); i++) {
             int index = (turn + i) % targets.size();
             Target target = targets.get(index);
             long round = memory.backlogs().roundOf(target);
-            ToldTarget before = toldTargets.get(target.holder());
+            ToldTarget before = toldTargets.get(Giver.of(target));
             if (isFirstHand(target) || (before != null && target.equals(before.target()))) {
                 continue;
             }
@@ -371,8 +401,9 @@ public final class StateExchange implements StateFeature {
                 if (isOfNewRun) {
                     tellMap();
                 }
-                session.link().send(new Unmet(target));
-                toldTargets.put(target.holder(), new ToldTarget(target, round));
+                long ageMillis = env.nowMillis() - memory.backlogs().knownMillis(target);
+                session.link().send(new Unmet(target, Math.min(ageMillis, Integer.MAX_VALUE)));
+                toldTargets.put(Giver.of(target), new ToldTarget(target, round));
                 nextTargetMillis = env.nowMillis() + PACE_MILLIS;
             }
         }

@@ -275,6 +275,10 @@ public final class PeerAnnouncements {
                 && (!status.lags().isEmpty() || (!env.isDepot() && status.state() == ReplicaState.CATCHING_UP));
     }
 
+    boolean wasAliveAfter(long millis) {
+        return heartbeat != null && sentMillis > millis;
+    }
+
     /** Whether the last heartbeat left before then, and said that the peer was catching up. */
     boolean wasLastBehindBefore(long millis) {
         return sentMillis < millis

@@ -1,5 +1,8 @@
 package tideline.sync.state;
 
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** What a linked peer has said about its own standing, in whichever version of the protocol. */
 public interface PeerState {
     /** Whether its first heartbeat, its targets and its roster have come. Until then nothing is known to be complete. */
@@ -23,6 +26,11 @@ public interface PeerState {
     /** Whether the peer is a depot which says that it hears this run of another depot. */
     default boolean hears(long run) {
         return false;
+    }
+
+    /** The runs that this train's depot has found to have ended, or null if it does not say. See {@link DepotRuns}. */
+    default @Nullable List<Long> endedRuns() {
+        return null;
     }
 
     /** Whether this is a train that cannot answer a roll call, was linked at about that time, and has yet to upload. */

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
 import tideline.sync.commit.LostWrites;
@@ -18,6 +19,7 @@ import tideline.sync.roster.PeerDepots;
 import tideline.sync.roster.RollCalls;
 import tideline.sync.roster.Roster;
 import tideline.sync.state.Surroundings.LinkedPeer;
+import tideline.sync.wire.AwaitedRun;
 import tideline.sync.wire.Membership;
 import tideline.sync.wire.Message.Heartbeat;
 import tideline.sync.wire.Target;
@@ -35,6 +37,7 @@ public final class StateMemory {
     private final OwnEntry own;
     private final RollCalls rollCalls;
     private final PeerDepots depots;
+    private final DepotRuns runs;
     private final Targets backlogs;
     private final Targets ownWrites;
     private final Damage damage;
@@ -43,6 +46,9 @@ public final class StateMemory {
 
     /** Whether the name's earlier writes may turn up without that being a sign of an old disk. */
     private boolean expectsLateWrites;
+
+    /** On a train: see {@link PeerState#endedRuns}. */
+    private List<Long> endedRuns = List.of();
 
     /** When a depot was last heard, or else the start. */
     private long lastHeardMillis;
@@ -70,8 +76,9 @@ public final class StateMemory {
         rollCalls = new RollCalls(roster, readable, saved.answers());
         boolean mayHaveCallers = env.isDepot() && env.settings().peers().isEmpty();
         depots = new PeerDepots(roster, env.name(), saved.hasUnnamedDepot() && mayHaveCallers);
-        backlogs = new Targets(env, roster, readable, saved.backlogs());
-        ownWrites = new Targets(env, roster, readable, saved.ownWrites());
+        runs = new DepotRuns(roster);
+        backlogs = new Targets(env, roster, readable, this::hasEnded, saved.backlogs());
+        ownWrites = new Targets(env, roster, readable, this::hasEnded, saved.ownWrites());
         damage = new Damage(env, lost, owesRemovals, saved);
         boolean isTold = env.settings().newFleet() && !belongsToAFleet(metadata);
         if (env.settings().newFleet() && !isTold) {
@@ -110,6 +117,15 @@ public final class StateMemory {
 
     public PeerDepots depots() {
         return depots;
+    }
+
+    public DepotRuns runs() {
+        return runs;
+    }
+
+    /** The runs that gave this replica its targets. */
+    public Stream<AwaitedRun> awaitedRuns() {
+        return Stream.concat(backlogs.awaitedRuns().stream(), ownWrites.awaitedRuns().stream());
     }
 
     public Targets backlogs() {
@@ -243,6 +259,16 @@ public final class StateMemory {
                 linked.stream().map(LinkedPeer::name).toList(),
                 heard.stream().map(LinkedPeer::name).toList(),
                 heard.stream().map(LinkedPeer::run).toList());
+        reviewRuns(linked, heard);
+        Predicate<Target> isLinked = target -> target.run() == 0
+                ? around.isLinked(target.holder())
+                : linked.stream().anyMatch(depot -> depot.run() == target.run());
+        Predicate<Target> isHeard = isLinked.and(target -> depots.isLinked(target.holder()))
+                .or(target -> linked.stream().anyMatch(depot -> depot.state().hears(target.run())));
+        if (backlogs.all().stream().anyMatch(isHeard.negate().and(backlogs::hasLapsed))) {
+            // Whatever the holder still has of those writes is in some depot's map, or in one of its targets.
+            linked.forEach(depot -> depot.heard().makeLatestMapDue());
+        }
         for (LinkedPeer depot : linked) {
             lastHeardMillis = Math.max(lastHeardMillis, depot.heardMillis());
             takeTargetFrom(depot);
@@ -253,11 +279,7 @@ public final class StateMemory {
                 }
             }
         }
-        Predicate<Target> isLinked = target -> target.run() == 0
-                ? around.isLinked(target.holder())
-                : linked.stream().anyMatch(depot -> depot.run() == target.run());
-        backlogs.review(isLinked.and(target -> depots.isLinked(target.holder()))
-                .or(target -> linked.stream().anyMatch(depot -> depot.state().hears(target.run()))));
+        backlogs.review(isHeard);
         ownWrites.review(isLinked);
         joining.review(around);
 
@@ -273,6 +295,28 @@ public final class StateMemory {
 
         // A depot that forgot a train in a crash would take it for new, if the train then lost its disk.
         rosterAtTick = env.isDepot() ? roster.revision() + rollCalls.revision() : 0;
+    }
+
+    private void reviewRuns(List<? extends LinkedPeer> linked, List<? extends LinkedPeer> heard) {
+        if (env.isDepot()) {
+            runs.noteLinks(heard);
+        } else {
+            List<PeerState> briefed = linked.stream()
+                    .map(LinkedPeer::state)
+                    .filter(PeerState::isBriefed)
+                    .toList();
+            endedRuns = briefed.stream()
+                    .flatMap(depot -> Stream.ofNullable(depot.endedRuns()))
+                    .flatMap(List::stream)
+                    .toList();
+            boolean goesByDates = briefed.stream().anyMatch(depot -> depot.endedRuns() == null);
+            backlogs.goByDates(goesByDates);
+            ownWrites.goByDates(goesByDates);
+        }
+    }
+
+    private boolean hasEnded(AwaitedRun awaited) {
+        return env.isDepot() ? runs.hasEnded(awaited) : endedRuns.contains(awaited.run());
     }
 
     private void takeTargetFrom(LinkedPeer depot) {

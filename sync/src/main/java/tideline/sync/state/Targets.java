@@ -1,8 +1,8 @@
 package tideline.sync.state;
 
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
@@ -10,22 +10,29 @@ import tideline.clock.Tag;
 import tideline.sync.commit.TrackedMap;
 import tideline.sync.host.Environment;
 import tideline.sync.roster.Roster;
+import tideline.sync.wire.AwaitedRun;
 import tideline.sync.wire.Listing;
 import tideline.sync.wire.Membership;
 import tideline.sync.wire.Target;
 
 /**
- * The {@linkplain Target targets} that this replica has yet to meet, one for each holder. They outlive links and restarts.
- * A target ends when its writes are readable, and never by a timer. It <em>lapses</em> if its holder is retired or revoked, or
- * if the holder's entry has a later edition from another run, which may have lost the writes. An operator who gives them up
- * makes such an edition. The editions of the run that announced the writes end nothing.
+ * The {@linkplain Target targets} that this replica has yet to meet, one for each run of each holder. They outlive links and
+ * restarts. A target ends when its writes are readable, and never by a timer. It <em>lapses</em> if its holder is retired or
+ * revoked, if an operator gives its writes up, or if {@linkplain DepotRuns a later run} of its holder may have lost them.
  */
 public final class Targets {
+    /** Beyond this, a holder's oldest target is joined to its newest. */
+    private static final int MOST_FOR_A_HOLDER = 4;
+
     private static final class Unmet {
         /** Only the heads that were not readable when it came. */
         Target target;
 
         final long sinceMillis;
+
+        /** See {@link AwaitedRun#knownMillis}. A new date renews it. */
+        long knownMillis;
+
         int firstUnreadable;
         long round;
 
@@ -33,23 +40,33 @@ public final class Targets {
             this.target = target;
             this.sinceMillis = sinceMillis;
         }
+
+        AwaitedRun awaited() {
+            return new AwaitedRun(target.holder(), target.run(), knownMillis);
+        }
     }
 
     private final Environment env;
     private final Roster roster;
     private final TrackedMap readable;
-    private final SortedMap<String, Unmet> byHolder = new TreeMap<>();
+    private final Predicate<AwaitedRun> hasEnded;
+
+    /** The oldest first. */
+    private final List<Unmet> unmet = new ArrayList<>();
+
     private @Nullable List<Target> all;
+    private boolean goesByDates;
     private long revision;
     private long rounds;
 
-    Targets(Environment env, Roster roster, TrackedMap readable, List<Target> saved) {
+    Targets(Environment env, Roster roster, TrackedMap readable, Predicate<AwaitedRun> hasEnded, List<Target> saved) {
         this.env = env;
         this.roster = roster;
         this.readable = readable;
+        this.hasEnded = hasEnded;
         for (Target each : saved) {
             long sequence = each.sequence() == Target.UNDATED ? env.loop().wallMillis() : each.sequence();
-            replace(new Target(each.holder(), sequence, each.run(), each.certificate(), each.writes()));
+            extend(new Target(each.holder(), sequence, each.run(), each.certificate(), each.writes()));
         }
     }
 
@@ -61,119 +78,161 @@ public final class Targets {
     /** The same list until the next change. */
     public List<Target> all() {
         if (all == null) {
-            all = byHolder.values().stream().map(unmet -> unmet.target).toList();
+            all = unmet.stream()
+                    .map(each -> each.target)
+                    .sorted(Comparator.comparing(Target::holder))
+                    .toList();
         }
         return all;
     }
 
     public boolean isEmpty() {
-        return byHolder.isEmpty();
+        return unmet.isEmpty();
     }
 
     public boolean isAnyHeldBy(String holder) {
-        return byHolder.containsKey(holder);
+        return unmet.stream().anyMatch(each -> each.target.holder().equals(holder));
     }
 
-    /** For how long its holder has had some target here. */
+    /** The runs that gave the targets, as far as they are known. */
+    public List<AwaitedRun> awaitedRuns() {
+        return unmet.stream()
+                .filter(each -> each.target.run() != 0)
+                .map(Unmet::awaited)
+                .toList();
+    }
+
+    /** For how long its run has had some target here. */
     public long ageMillis(Target target) {
-        return byHolder.get(target.holder()) instanceof Unmet unmet ? env.nowMillis() - unmet.sinceMillis : 0;
+        return find(target) instanceof Unmet known ? env.nowMillis() - known.sinceMillis : 0;
+    }
+
+    /** See {@link AwaitedRun#knownMillis}. */
+    public long knownMillis(Target target) {
+        return find(target) instanceof Unmet known ? known.knownMillis : env.nowMillis();
     }
 
     /** Changes with all that other depots must be told at once, which is all but the steady growth on a link to the holder. */
     public long roundOf(Target target) {
-        return byHolder.get(target.holder()) instanceof Unmet unmet ? unmet.round : 0;
+        return find(target) instanceof Unmet known ? known.round : 0;
     }
 
-    private void startRound(String holder) {
-        if (byHolder.get(holder) instanceof Unmet unmet) {
-            unmet.round = ++rounds;
+    private void startRound(Target target) {
+        if (find(target) instanceof Unmet known) {
+            known.round = ++rounds;
         }
     }
 
     /** One write that was not readable at the last review. */
     Tag witnessOf(Target target) {
-        int at = byHolder.get(target.holder()) instanceof Unmet unmet ? unmet.firstUnreadable : 0;
+        int at = find(target) instanceof Unmet known ? known.firstUnreadable : 0;
         return new Tag(target.writes().clock(at), target.writes().tick(at));
     }
 
     /** What a holder says as its link comes up takes the place of all that was known of it. */
     void replace(Target target) {
-        put(target);
-        startRound(target.holder());
+        Unmet ofSameRun = find(target);
+        remove(each -> each != ofSameRun && each.target.holder().equals(target.holder()));
+        put(target, env.nowMillis());
+        startRound(target);
     }
 
     /** For a later map on that link. Other depots may have passed on more of that run's writes than the map has. */
     void extend(Target target) {
-        put(withKnownWrites(target));
+        put(withKnownWrites(target), env.nowMillis());
     }
 
     /**
      * For a target that a depot has passed on, which names only the writes that this depot lacks.
      *
      * @param isHeard whether that depot hears the run now. The run is then alive, though its date may be unknown or too early.
-     * @return whether it took the place of an earlier run's target
+     * @return whether it took the place of an earlier target, which it does only if one of the two names no run
      */
-    public boolean add(Target relayed, boolean isHeard) {
-        Target ousted = byHolder.get(relayed.holder()) instanceof Unmet known && !known.target.isOfSameRunAs(relayed)
-                ? known.target
-                : null;
+    public boolean add(Target relayed, long knownMillis, boolean isHeard) {
+        List<Target> ousted = all().stream()
+                .filter(known -> known.holder().equals(relayed.holder())
+                        && (known.run() == 0 || relayed.run() == 0)
+                        && !known.isOfSameRunAs(relayed))
+                .toList();
         if (isRevoked(relayed)
-                || (hasLapsed(relayed) && !isHeard)
-                || (ousted != null && ousted.sequence() > relayed.sequence())) {
+                || (hasLapsed(relayed, knownMillis) && !isHeard)
+                || ousted.stream().anyMatch(known -> known.sequence() > relayed.sequence())) {
             return false;
         }
-        if (put(withKnownWrites(relayed))) {
-            startRound(relayed.holder());
+        removeIf(ousted::contains);
+        if (put(withKnownWrites(relayed), knownMillis)) {
+            startRound(relayed);
         }
-        return ousted != null;
+        return !ousted.isEmpty();
+    }
+
+    /** A depot of an earlier release does not tell its train which runs have ended, so the roster's dates must do. */
+    void goByDates(boolean mustGoByDates) {
+        goesByDates = mustGoByDates;
     }
 
     /** @param isLinked whether the run that gave a target is linked here or at a peer. It then speaks for itself, whatever the roster says. */
     void review(Predicate<Target> isLinked) {
-        for (Unmet unmet : byHolder.values()) {
-            unmet.firstUnreadable = readable.firstMissing(unmet.target.writes(), unmet.firstUnreadable);
+        for (Unmet each : unmet) {
+            each.firstUnreadable = readable.firstMissing(each.target.writes(), each.firstUnreadable);
         }
-        removeIf(target -> byHolder.get(target.holder()) instanceof Unmet unmet
-                && (unmet.firstUnreadable == target.writes().size()
-                        || isRevoked(target)
-                        || (hasLapsed(target) && !isLinked.test(target))));
+        remove(each -> each.firstUnreadable == each.target.writes().size()
+                || isRevoked(each.target)
+                || (hasLapsed(each.target, each.knownMillis) && !isLinked.test(each.target)));
     }
 
     /** Whether the next review will end some target for its holder's sake. */
     public boolean hasAnyLapsed() {
-        return all().stream().anyMatch(this::hasLapsed);
+        return unmet.stream().anyMatch(each -> hasLapsed(each.target, each.knownMillis));
     }
 
     public void removeIf(Predicate<Target> isOver) {
-        if (byHolder.values().removeIf(unmet -> isOver.test(unmet.target))) {
+        remove(each -> isOver.test(each.target));
+    }
+
+    private void remove(Predicate<Unmet> isOver) {
+        if (unmet.removeIf(isOver)) {
             revision++;
             all = null;
         }
     }
 
+    /** The entry for the same run. A target that names no run may match several, and then an exact match comes first. */
+    private @Nullable Unmet find(Target target) {
+        return unmet.stream()
+                .filter(each -> each.target.holder().equals(target.holder()) && each.target.isOfSameRunAs(target))
+                .max(Comparator.comparing(each -> each.target.run() == target.run()))
+                .orElse(null);
+    }
+
     private Target withKnownWrites(Target target) {
-        return byHolder.get(target.holder()) instanceof Unmet known && known.target.isOfSameRunAs(target)
-                ? target.union(known.target)
-                : target;
+        return find(target) instanceof Unmet known ? target.union(known.target) : target;
     }
 
     /** Returns whether the target has a new date or run, or names a write that is lacking and was not yet awaited. */
-    private boolean put(Target target) {
+    private boolean put(Target target, long knownMillis) {
         ClockMap lacked = target.writes().where(head -> !readable.covers(head));
-        Unmet before = byHolder.get(target.holder());
+        Unmet before = find(target);
         if (lacked.isEmpty() || target.holder().equals(env.name())) {
-            removeIf(each -> each.holder().equals(target.holder()));
+            remove(each -> each == before);
             return false;
         }
-        if (before == null && byHolder.size() >= Membership.MOST_DEPOTS) {
-            return false;
+        Unmet entry = before == null ? new Unmet(target, env.nowMillis()) : before;
+        if (before == null) {
+            lacked = lacked.union(makeRoomFor(target.holder()));
+            if (unmet.size() >= Membership.MOST_DEPOTS) {
+                return false;
+            }
+            unmet.add(entry);
         }
         boolean isNews = before == null
                 || !before.target.equals(target.with(before.target.writes()))
                 || !lacked.notPlainlyIn(before.target.writes()).isEmpty();
-        Unmet unmet = byHolder.computeIfAbsent(target.holder(), _ -> new Unmet(target, env.nowMillis()));
-        unmet.target = target.with(lacked);
-        unmet.firstUnreadable = 0;
+        if (before == null || target.sequence() > before.target.sequence()) {
+            entry.knownMillis = knownMillis;
+        }
+        entry.target = target.with(lacked);
+        entry.firstUnreadable = 0;
         all = null;
         if (isNews) {
             revision++;
@@ -182,9 +241,32 @@ public final class Targets {
         return isNews;
     }
 
+    /** Returns the writes of the target that had to go, if any. */
+    private ClockMap makeRoomFor(String holder) {
+        List<Target> held =
+                all().stream().filter(each -> each.holder().equals(holder)).toList();
+        if (held.size() < MOST_FOR_A_HOLDER) {
+            return ClockMap.EMPTY;
+        }
+        removeIf(held.getFirst()::equals);
+        return held.getFirst().writes();
+    }
+
     boolean hasLapsed(Target target) {
+        return hasLapsed(target, knownMillis(target));
+    }
+
+    private boolean hasLapsed(Target target, long knownMillis) {
+        return isRevoked(target)
+                || isOutdated(target)
+                || (target.run() != 0 && hasEnded.test(new AwaitedRun(target.holder(), target.run(), knownMillis)));
+    }
+
+    /** An operator's retirement or edition counts by its date. Another run's edition may be earlier than it seems. */
+    private boolean isOutdated(Target target) {
         Listing listing = roster.listingOf(target.holder());
-        return (listing.sequence() > target.sequence() && !listing.wasLastEditedBy(target.run())) || isRevoked(target);
+        long endedAt = goesByDates || target.run() == 0 ? listing.sequence() : listing.givenUpAt();
+        return endedAt > target.sequence() && !listing.wasLastEditedBy(target.run());
     }
 
     private boolean isRevoked(Target target) {

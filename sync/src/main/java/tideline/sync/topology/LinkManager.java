@@ -171,6 +171,7 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
         prefixes.trim(env.nowMillis());
         if (fleetTracker != null) {
             fleetTracker.tick(table.sessions(), stateTracker.state(), local.unsentWrites());
+            memory.runs().noteReports(fleetTracker.runsInReach(), fleetTracker::retiredMillis, env.nowMillis());
             dialler.linkedContacts().forEach(fleet::remember);
         }
         stateTracker.tick(around);

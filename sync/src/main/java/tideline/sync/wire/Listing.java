@@ -81,6 +81,14 @@ public record Listing(String name, List<Member> disks, long retiredAt) {
         return disks.stream().mapToLong(Member::sequence).reduce(retiredAt, Math::max);
     }
 
+    /** The sequence of the retirement, or of an edition that belongs to no run if that is later. */
+    public long givenUpAt() {
+        return disks.stream()
+                .filter(disk -> disk.run() == 0)
+                .mapToLong(Member::sequence)
+                .reduce(retiredAt, Math::max);
+    }
+
     /** Whether the latest edition is that of a depot's {@link Member#run}, and no retirement has followed. */
     public boolean wasLastEditedBy(long run) {
         long latest = sequence();

@@ -1,6 +1,7 @@
 package tideline.sync.wire;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.FieldReader;
 import tideline.base.bytes.FieldWriter;
@@ -25,6 +26,8 @@ public sealed interface StateMessage extends Message.Tagged {
      * @param linkedRuns the {@link Member#run} of each of those depots; empty from a release that does not say
      * @param awaitsOthers whether a train has a target that is not the receiver's own
      * @param yourCertificate from a depot: the receiver's, for its entry in the roster
+     * @param awaitedRuns from a train: those that gave its targets, other than the receiver's
+     * @param endedRuns to a train: those of them that have ended; null from a release that does not say
      */
     record Standing(
             long sequence,
@@ -32,8 +35,29 @@ public sealed interface StateMessage extends Message.Tagged {
             List<String> linkedDepots,
             List<Long> linkedRuns,
             boolean awaitsOthers,
-            String yourCertificate)
+            String yourCertificate,
+            List<AwaitedRun> awaitedRuns,
+            @Nullable List<Long> endedRuns)
             implements StateMessage {
+        /** As an earlier release sends it. */
+        public Standing(
+                long sequence,
+                boolean relaysWrites,
+                List<String> linkedDepots,
+                List<Long> linkedRuns,
+                boolean awaitsOthers,
+                String yourCertificate) {
+            this(sequence, relaysWrites, linkedDepots, linkedRuns, awaitsOthers, yourCertificate, List.of(), null);
+        }
+
+        /** As it is sent at this time. */
+        public Standing sentAt(long nowMillis, String certificate) {
+            List<AwaitedRun> relative =
+                    awaitedRuns.stream().map(each -> each.shifted(-nowMillis)).toList();
+            return new Standing(
+                    sequence, relaysWrites, linkedDepots, linkedRuns, awaitsOthers, certificate, relative, endedRuns);
+        }
+
         @Override
         public int kind() {
             return 1;
@@ -46,7 +70,11 @@ public sealed interface StateMessage extends Message.Tagged {
                     .values(3, linkedDepots, (name, to) -> to.string(name))
                     .string(4, yourCertificate)
                     .values(5, linkedRuns, (run, to) -> to.fixedLong(run))
-                    .flag(6, awaitsOthers);
+                    .flag(6, awaitsOthers)
+                    .groups(8, awaitedRuns, AwaitedRun::writeTo);
+            if (endedRuns != null) {
+                out.flag(9, true).values(10, endedRuns, (run, to) -> to.fixedLong(run));
+            }
         }
     }
 
@@ -80,8 +108,17 @@ public sealed interface StateMessage extends Message.Tagged {
         }
     }
 
-    /** From a depot: a target that it has yet to meet. */
-    record Unmet(Target target) implements StateMessage {
+    /**
+     * From a depot: a target that it has yet to meet.
+     *
+     * @param ageMillis it was given at least so long ago
+     */
+    record Unmet(Target target, long ageMillis) implements StateMessage {
+        /** As an earlier release sends it. */
+        public Unmet(Target target) {
+            this(target, 0);
+        }
+
         @Override
         public int kind() {
             return 4;
@@ -90,6 +127,7 @@ public sealed interface StateMessage extends Message.Tagged {
         @Override
         public void writeTo(FieldWriter out, ClockMap base) {
             target.writeTo(out, base);
+            out.number(15, ageMillis);
         }
     }
 
@@ -117,10 +155,12 @@ public sealed interface StateMessage extends Message.Tagged {
                         in.values(3, Membership.MOST_DEPOTS, Clock::readWriter),
                         in.values(5, Membership.MOST_DEPOTS, ByteReader::fixedLong),
                         in.flag(6),
-                        Member.readCertificate(in, 4));
+                        Member.readCertificate(in, 4),
+                        in.groups(8, Membership.MOST_DEPOTS, AwaitedRun::readFrom),
+                        in.flag(9) ? in.values(10, Membership.MOST_DEPOTS, ByteReader::fixedLong) : null);
             case 2 -> new RosterDigest(in.values(1, RosterDigest.BUCKETS, StateMessage::readBucket));
             case 3 -> new Listings(in.groups(1, MOST_NAMES, Listing::readFrom));
-            case 4 -> new Unmet(Target.readFrom(in, base));
+            case 4 -> new Unmet(Target.readFrom(in, base), in.numberUpTo(15, Integer.MAX_VALUE));
             case 5 ->
                 new Answers(
                         in.values(1, Answers.MOST_ANSWERS, Answer::readFrom),

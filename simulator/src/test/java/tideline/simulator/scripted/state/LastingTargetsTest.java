@@ -5,8 +5,6 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertThrows;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 import static tideline.sync.model.ReplicaState.CATCHING_UP;
 import static tideline.sync.model.ReplicaState.CURRENT;
 
@@ -182,9 +180,8 @@ class LastingTargetsTest extends StateScript {
         finish();
     }
 
-    /** Expected to fail, as N64 is open. The train cannot tell which of the two runs is the later. */
-    @RepeatedTest(1)
-    void anEarlierRunThatTheTrainNeverHeardOfStillEndsTheBacklogOfADepotWhoseClockIsBehind() {
+    @RepeatedTest(SEEDS)
+    void anEarlierRunThatTheTrainNeverHeardOfDoesNotEndTheBacklogOfADepotWhoseClockIsBehind() {
         depots = addDepots(3);
         addTrain();
         DiskImage image = depots.getFirst().backUp();
@@ -201,14 +198,78 @@ class LastingTargetsTest extends StateScript {
         meet.run();
         runUntilHandshakeEnds();
 
-        AssertionError failure = assertThrows(AssertionError.class, this::moveOnAndStayCatchingUp);
-
-        assertTrue(failure.toString().contains("expected: <catching-up> but was: <current>"), failure::toString);
+        moveOnAndStayCatchingUp();
     }
 
-    /** Expected to fail, as N65 is open. The holder never hears of the date that it would have to outbid. */
-    @RepeatedTest(1)
-    void aTrainStillWaitsForALostBacklogIfOnlyItKnowsTheDateAndTheHoldersClockIsBehind() {
+    @RepeatedTest(SEEDS)
+    void norDoesOneThatStillSeemsAliveEndABacklogThatItsHolderHadNoTimeToDate() {
+        depots = addDepots(3);
+        addTrain();
+        Runnable meet = fleet.network().separate(train, depots.getFirst());
+        fleet.runFor(ofSeconds(5));
+        restart(depots.getFirst());
+        fleet.runFor(ofSeconds(10));
+        partHolderFromOtherDepots();
+        restart(holder);
+        saveBacklog(holder);
+        meet.run();
+        runUntilHandshakeEnds();
+        List.copyOf(train.sockets()).forEach(Socket::reset);
+
+        moveOnAndStayCatchingUp();
+    }
+
+    @RepeatedTest(SEEDS)
+    void norDoesTheBacklogOfAnEarlierRunTakeItsPlace() {
+        depots = addDepots(3);
+        addTrain();
+        holder = depots.getFirst();
+        DiskImage image = holder.backUp();
+        Runnable meet = fleet.network().separate(train, holder);
+        fleet.runFor(ofSeconds(5));
+        restart(holder);
+        fleet.runFor(ofSeconds(5));
+        depots.get(1).leaveRoomFor(0);
+        save(holder, 20);
+        fleet.runFor(ofSeconds(10));
+        partHolderFromOtherDepots();
+        fleet.runFor(ofSeconds(12));
+        holder.restore(image);
+        holder.jumpWallClock(-ofHours(1).toMillis());
+        holder.start();
+        saveBacklog(holder);
+        meet.run();
+        runUntilHandshakeEnds();
+        fleet.network().separate(train, holder);
+        arrive.run();
+        runUntilReceived(train, 1, StateMessage.Unmet.class::isInstance);
+
+        depots.get(1).freeDisk();
+
+        become(CURRENT, depots.get(1));
+        stay(CATCHING_UP, ofSeconds(30), train);
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void retiringADepotEndsABacklogThatItDatedInTheFuture() {
+        addFleet(3);
+        holder.jumpWallClock(ofHours(1).toMillis());
+        restart(holder);
+        cutShort(holder, train);
+        arrive.run();
+        fleet.runUntil(() -> sourceOf(train).equals("depot-2"));
+        fleet.runFor(ofSeconds(3));
+        stay(CATCHING_UP, ofSeconds(20), train);
+
+        fleet.retire("depot-1", depots.getLast());
+
+        become(CURRENT, train);
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void aLostBacklogEndsThoughOnlyTheTrainKnowsItsDateAndTheHoldersClockIsBehind() {
         addFleet(3);
         DiskImage image = holder.backUp();
         fleet.runFor(ofSeconds(20));
@@ -221,9 +282,7 @@ class LastingTargetsTest extends StateScript {
         fleet.network().separate(train, holder);
         become(CURRENT, depots.get(1));
 
-        AssertionError failure = assertThrows(AssertionError.class, () -> become(CURRENT, train));
-
-        assertTrue(failure.toString().contains("[backlog:depot-1]"), failure::toString);
+        become(CURRENT, train);
     }
 
     private void growBacklogAndCrash(Machine receiver) {
