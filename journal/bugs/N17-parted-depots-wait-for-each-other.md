@@ -26,4 +26,4 @@ Two depots whose own clients have wholly filled both disks are a different case 
 
 ## Cost
 
-Another depot's parcels that cannot be admitted may take about a ninth of the free disk, where they could take a third.
+Another depot's parcels that cannot be admitted may take about a ninth of the free disk, even beside a large outbox.

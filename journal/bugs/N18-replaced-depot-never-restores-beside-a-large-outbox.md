@@ -24,4 +24,6 @@ Parking down to a fixed floor of free room was proposed instead. That would have
 
 ## Cost
 
-No message has changed. A source that still runs d8a37b6d waits for all its parcels to be kept, and their share is now smaller (N17), so such a source must be upgraded if its outbox exceeds that share.
+No message has changed. A source that still runs d8a37b6d waits for all its parcels to be kept.
+
+The mend of N17 at first made their share smaller, and a tester then saw an upgraded depot stay `restoring` beside such a source, where d8a37b6d took 11 s. Another depot's parcels may now take whichever of the two shares is larger. `OutboxRoomTest.aReplacedDepotParksAnOutboxThatTakesAFifthOfItsDisk` guards that.

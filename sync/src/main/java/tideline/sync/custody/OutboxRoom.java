@@ -24,7 +24,7 @@ public final class OutboxRoom {
     /** Less, since parcels whose needs never come must not keep out the writes that can be logged. */
     private static final int FOR_PARKING = 2;
 
-    /** Much less, since the other depot's snapshot can bring the same writes, and needs the room. */
+    /** Even beside a large outbox. It is small, since the other depot's snapshot can bring the same writes, and needs the room. */
     private static final int FOR_PEER_DEPOTS = 8;
 
     /** Several times as long as a stream waits between tries. */
@@ -52,13 +52,11 @@ public final class OutboxRoom {
 
     /** @param isFromPeerDepot whether both ends are depots, so that a parcel is settled as soon as it is admitted */
     public boolean mayPark(List<Parcel> parcels, boolean isFromPeerDepot) {
-        if (isFromPeerDepot) {
-            return fits(parked.sizeBytes(), FOR_PEER_DEPOTS);
-        }
         long bytes = parcels.stream()
                 .mapToLong(parcel -> Blocks.sizeBytes(parcel.blocks()))
                 .sum();
-        return fits(env.outbox().sizeBytes() + bytes, FOR_PARKING) || (parked.isEmpty() && isWaitOver());
+        return fits(env.outbox().sizeBytes() + bytes, FOR_PARKING)
+                || (isFromPeerDepot ? fits(parked.sizeBytes(), FOR_PEER_DEPOTS) : parked.isEmpty() && isWaitOver());
     }
 
     /** A stream has just been told to wait. */

@@ -18,6 +18,7 @@ import tideline.simulator.model.WriteSet;
 import tideline.simulator.scripted.Script;
 import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Machine;
+import tideline.sync.host.Lane;
 import tideline.sync.model.ReplicaEvent;
 import tideline.sync.model.Role;
 
@@ -77,6 +78,26 @@ class OutboxRoomTest extends Script {
 
         healAndRequireCatchUp();
 
+        finish();
+    }
+
+    /** A depot of build d8a37b6d ends no snapshot until the other has parked all its parcels. */
+    @RepeatedTest(SEEDS)
+    void aReplacedDepotParksAnOutboxThatTakesAFifthOfItsDisk() {
+        build();
+        fleet.runFor(BEYOND_RETENTION);
+        fleet.network().isolate(second);
+        saveLarge(train, 40);
+        fleet.runFor(ofSeconds(20));
+        long outboxBytes = first.status().outbox().outboxBytes();
+        second.restore(DiskImage.blank());
+        second.start();
+        fleet.runFor(ofSeconds(2));
+        second.leaveRoomFor(10 * outboxBytes);
+        first.slowDown(Lane.BULK, 3_000, 4_000);
+        fleet.network().heal();
+        fleet.runUntil(() -> second.status().outbox().outboxBytes() >= outboxBytes * 0.9);
+        first.repair();
         finish();
     }
 
