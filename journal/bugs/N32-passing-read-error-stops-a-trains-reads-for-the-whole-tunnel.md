@@ -1,8 +1,8 @@
 # N32. A passing read error stops a train's reads for the whole tunnel
 
-Status: open
+Status: mended
 
-Scripts: `passing-read-error-stops-a-trains-reads-for-the-whole-tunnel`
+Scripts: none
 
 Found by: a model that tested d8a37b6d, on real processes.
 
@@ -14,8 +14,18 @@ What it takes: EIO for under a second.
 
 ## Cause
 
-This comes from reading the code. `Disk.readIfAble` takes unreadable for missing, and the sound memo is overwritten.
+`Disk.readIfAble` takes unreadable for missing, and the sound memo is overwritten.
 
-## What is left to try
+## Mend
 
-No fix has been tried.
+`Disk.readIfAble` tried twice, with no pause. On a real disk it now tries for up to 10 s, which all the small files of a folder share. That covers the memo, the signed maps and the folder's identity alike.
+
+Keeping an unreadable memo for a later start was proposed. It would be stale by then, since the run in between may have learnt of a backlog. So after 10 s the memo counts as destroyed, as before.
+
+## Test
+
+`RecoveryFromDamageTest.anErrorThatPassesDuringAStartCostsATrainNothing`. The finder's script passes on real processes.
+
+## Cost
+
+A start on a lasting bad sector in such a file takes 10 s longer.

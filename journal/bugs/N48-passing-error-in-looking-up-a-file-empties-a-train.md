@@ -1,8 +1,8 @@
 # N48. A passing error in looking up a file empties a train
 
-Status: open
+Status: mended
 
-Scripts: `passing-error-in-looking-up-a-file-empties-a-train`
+Scripts: none
 
 Found by: a model that tested d8a37b6d, on real processes.
 
@@ -14,8 +14,16 @@ What it takes: a passing EIO.
 
 ## Cause
 
-This comes from reading the code. `ManifestCheck.manifestIn` trusts `Files.exists`, which is false on any error.
+`ManifestCheck.manifestIn` trusts `Files.exists`, which is false on any error.
 
-## What is left to try
+## Mend
 
-No fix has been tried.
+A file counts as absent only if the system says so (`Files.notExists`). Any other error is a refusal, which a start retries. The same mistake was in `RocksFailures`, `RocksDatabase`, `DataFolder` and `Quarantine`.
+
+## Test
+
+`RecoveryFromDamageTest.anErrorThatPassesDuringAStartCostsATrainNothing` covers `store/CURRENT`. The other four places have no test. The finder's script passes on real processes.
+
+## Cost
+
+None.

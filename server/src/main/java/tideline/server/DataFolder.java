@@ -215,7 +215,7 @@ public final class DataFolder implements Closeable {
             throw inUse();
         }
         requireNoUnfinishedRestore(path);
-        if (!Files.exists(path.resolve(FolderIdentity.FILE)) && !Files.exists(log()) && !Files.exists(store())) {
+        if (Files.notExists(path.resolve(FolderIdentity.FILE)) && Files.notExists(log()) && Files.notExists(store())) {
             writeIdentity(name);
         }
         identity = FolderIdentity.of(path, name);

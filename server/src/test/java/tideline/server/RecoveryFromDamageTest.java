@@ -1,5 +1,6 @@
 package tideline.server;
 
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.stream.Collectors.joining;
@@ -19,9 +20,13 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tideline.base.disk.FileDisk;
 import tideline.base.disk.FileTrees;
 import tideline.clock.CausalContext;
@@ -64,6 +69,27 @@ class RecoveryFromDamageTest {
         try (var depot = TestServer.depot(home, "depot-1")) {
             Thread.sleep(1_000);
             depot.put("/v1/records/c/1", "{}").expect(200);
+        }
+    }
+
+    /** A link to itself gives an error to every call that names the file, as a sector that does not answer would. */
+    @ParameterizedTest
+    @ValueSource(strings = {"log/memo", "store/CURRENT"})
+    void anErrorThatPassesDuringAStartCostsATrainNothing(String name) throws Exception {
+        String before;
+        try (var depot = TestServer.depot(dir, "depot")) {
+            before = sendSomeAndKeepSome(depot, 2, 1L << 30);
+        }
+        Path refused = file(name);
+        Path sound = Files.move(refused, dir.resolve("sound"));
+        Files.createSymbolicLink(refused, refused);
+        try (var later = Executors.newSingleThreadScheduledExecutor()) {
+            var passing = later.schedule(() -> Files.move(sound, refused, ATOMIC_MOVE), 3, TimeUnit.SECONDS);
+            try (var train = train(NOBODY)) {
+                passing.get();
+                assertEquals(before, export(train));
+                assertFalse(Files.exists(file("salvage")));
+            }
         }
     }
 

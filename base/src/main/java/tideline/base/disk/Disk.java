@@ -44,9 +44,9 @@ public interface Disk {
         }
     }
 
-    /** As {@link #readAll}, for a file that a replica can do without: one that is refused twice counts as missing. */
+    /** As {@link #readAll}, for a file that a replica can do without: one whose refusal does not pass counts as missing. */
     default byte @Nullable [] readIfAble(String name) {
-        for (int tries = 0; tries < 2; tries++) {
+        for (int tries = 0; tries < 2 || waitsForRefusalToPass(); tries++) {
             try {
                 return readAll(name);
             } catch (ReadRefusedException _) {
@@ -54,6 +54,11 @@ public interface Disk {
             }
         }
         return null;
+    }
+
+    /** Pauses before another try at a read. False, at once, if this folder has been waited for long enough. */
+    default boolean waitsForRefusalToPass() {
+        return false;
     }
 
     /** Replaces a small file, durably. A crash leaves the old contents or the new. */

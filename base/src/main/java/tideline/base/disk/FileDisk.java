@@ -14,12 +14,15 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +37,13 @@ public final class FileDisk implements Disk {
     private static final Executor SECOND_SYNCS = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("second-sync").daemon().factory());
 
+    private static final Duration PAUSE = Duration.ofMillis(100);
+
+    /** For all files together, so that bad sectors cannot hold up a start for long. */
+    private static final Duration PATIENCE = Duration.ofSeconds(10);
+
     private final Path folder;
+    private final AtomicLong pausesLeft = new AtomicLong(PATIENCE.dividedBy(PAUSE));
 
     private interface Io<T> {
         T run() throws IOException;
@@ -65,6 +74,15 @@ public final class FileDisk implements Disk {
         } catch (IOException failure) {
             throw failedRead(failure);
         }
+    }
+
+    @Override
+    public boolean waitsForRefusalToPass() {
+        boolean waits = pausesLeft.getAndDecrement() > 0;
+        if (waits) {
+            LockSupport.parkNanos(PAUSE.toNanos());
+        }
+        return waits;
     }
 
     @Override

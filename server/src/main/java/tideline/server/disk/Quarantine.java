@@ -113,13 +113,13 @@ public final class Quarantine {
     /** The logs that were given up once this store was here, and so with it. Any earlier ones name writes that only it has. */
     public List<SalvagedLog> givenUpWith(Path store) {
         return givenUpLogs()
-                .filter(log -> !Files.exists(store.resolve(AFTER + log.getFileName())))
+                .filter(log -> Files.notExists(store.resolve(AFTER + log.getFileName())))
                 .map(log -> new SalvagedLog(new FileDisk(log)))
                 .toList();
     }
 
     public boolean isEmpty() {
-        return !Files.exists(folder);
+        return Files.notExists(folder);
     }
 
     /** Oldest first. */

@@ -96,7 +96,7 @@ final class ManifestCheck {
 
     private static @Nullable Path manifestIn(Path folder) {
         Path current = folder.resolve("CURRENT");
-        if (!Files.exists(current)) {
+        if (Files.notExists(current)) {
             // RocksDB would begin a new store here, and delete them.
             if (FileTrees.children(folder).stream()
                     .anyMatch(file -> file.toString().endsWith(".sst"))) {
@@ -105,7 +105,7 @@ final class ManifestCheck {
             return null;
         }
         String name = new String(read(current), ISO_8859_1).strip();
-        return name.matches("MANIFEST-[0-9]+") && Files.exists(folder.resolve(name)) ? folder.resolve(name) : null;
+        return name.matches("MANIFEST-[0-9]+") && !Files.notExists(folder.resolve(name)) ? folder.resolve(name) : null;
     }
 
     private static byte[] read(Path file) {

@@ -261,7 +261,7 @@ public final class RocksDatabase implements AutoCloseable {
             }
             openWritable();
         } catch (DiskFullException full) {
-            if (!Files.exists(folder.resolve("CURRENT"))) {
+            if (Files.notExists(folder.resolve("CURRENT"))) {
                 throw full;
             }
             try {

@@ -1,10 +1,10 @@
 package tideline.store.rocks;
 
-import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.regex.Matcher;
@@ -80,7 +80,7 @@ final class RocksFailures {
     private static boolean namesLostFile(RocksDBException failure) {
         Matcher missing = Pattern.compile(": (/.*?): " + Pattern.quote(SystemError.NO_SUCH_FILE.text()))
                 .matcher(String.valueOf(failure.getMessage()));
-        return missing.find() && !new File(missing.group(1)).exists();
+        return missing.find() && Files.notExists(Path.of(missing.group(1)));
     }
 
     private static StoreDamagedException corruption(RocksDBException failure) {
