@@ -1,10 +1,13 @@
 package tideline.store;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static tideline.store.TestReplica.put;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -24,8 +27,8 @@ import tideline.store.api.SnapshotInstaller;
 import tideline.store.api.Store;
 
 /**
- * Reopens the folder as a crash would leave it. An ingest writes files, links them in, and appends to RocksDB's
- * manifest, so its steps are: files that are cut short, files that are whole, and the manifest at any length.
+ * Reopens the folder as a crash would leave it. An ingest writes files, links them in, writes a new manifest and
+ * makes that current. So its steps are: files that are cut short, files that are whole, and the manifest at any length.
  */
 class StoreCrashTest {
     private static final int MANIFEST_CUTS = 24;
@@ -100,9 +103,18 @@ class StoreCrashTest {
         }
         assertEquals(before, reopen(staged));
 
-        Path manifest = train.folder.resolve(
-                Files.readString(train.folder.resolve("CURRENT")).strip());
-        long from = Files.size(old.resolve(manifest.getFileName()));
+        Path manifest = manifestOf(train.folder);
+        // A power cut may destroy a whole sector that is being written, so no file that is in use may be.
+        assertFalse(Files.exists(old.resolve(manifest.getFileName())), "the manifest was appended to");
+        for (int step = 0; step <= MANIFEST_CUTS; step++) {
+            Path crashed = copy(old, copy(train.folder, root.resolve("crashed")));
+            cut(manifest, Files.size(manifest) * step / MANIFEST_CUTS, crashed);
+            assertEquals(before, reopen(crashed));
+        }
+        assertEquals(after, reopen(copy(train.folder, copy(old, root.resolve("crashed")))));
+
+        // Earlier releases appended, so a crash can have left their last record at any length.
+        long from = lastRecordIn(manifest);
         Set<State> seen = new HashSet<>();
         for (int step = 0; step <= MANIFEST_CUTS; step++) {
             Path crashed = copy(train.folder, root.resolve("crashed"));
@@ -110,6 +122,20 @@ class StoreCrashTest {
             seen.add(reopen(crashed));
         }
         assertTrue(seen.equals(Set.of(before, after)), "a crash left a state that is neither the old nor the new");
+    }
+
+    private static Path manifestOf(Path folder) throws IOException {
+        return folder.resolve(Files.readString(folder.resolve("CURRENT")).strip());
+    }
+
+    /** A record is {@code checksum:4 length:2 type:1}, and then its bytes. */
+    private static int lastRecordIn(Path manifest) throws IOException {
+        ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(manifest)).order(ByteOrder.LITTLE_ENDIAN);
+        int last = 0;
+        for (int at = 0; at < bytes.limit(); at += 7 + bytes.getShort(at + 4)) {
+            last = at;
+        }
+        return last;
     }
 
     private State reopen(Path folder) throws IOException {

@@ -47,6 +47,9 @@ final class RocksOptions implements AutoCloseable {
                 .setMaxSubcompactions(Math.ceilDiv(cores, 3))
                 .setMaxFileOpeningThreads(Math.min(cores, 8))
                 .setAllowFAllocate(false)
+                // Each change then begins a new MANIFEST. An append could cost the old one its last sector in a power
+                // cut.
+                .setMaxManifestFileSize(1)
                 // A sync of the log waits behind whatever the disk has been given, so it is given a little at a time.
                 .setBytesPerSync(MIB)
                 // Or a reader that happens to let go of a file last would delete it.
@@ -66,7 +69,10 @@ final class RocksOptions implements AutoCloseable {
     private static Options withOptionsThatJavaLacks() {
         Properties settings = new Properties();
         settings.setProperty("bottommost_file_compaction_delay", Integer.toString(Integer.MAX_VALUE));
-        try (DBOptions database = new DBOptions();
+        Properties ofDatabase = new Properties();
+        // Or it would let the MANIFEST outgrow the size that it is given.
+        ofDatabase.setProperty("max_manifest_space_amp_pct", "0");
+        try (DBOptions database = DBOptions.getDBOptionsFromProps(ofDatabase);
                 ColumnFamilyOptions family = ColumnFamilyOptions.getColumnFamilyOptionsFromProps(settings)) {
             return new Options(database, family);
         }
