@@ -141,6 +141,18 @@ public final class Log implements AutoCloseable {
         appender.seal(installed);
     }
 
+    /**
+     * Likewise, for writes that the store holds durably. On a full disk the maps rise in memory, and nothing is appended
+     * until that has been saved. So after a crash the store still shows what to raise.
+     */
+    public void raiseEvenIfFull(ClockMap installed) {
+        try {
+            raise(installed);
+        } catch (DiskFullException _) {
+            appender.raiseUnsaved(installed);
+        }
+    }
+
     /** Deletes the files that {@link #truncate} dropped, and seals the open segment if it is old. About once a second. */
     public void maintain(long wallMillis) {
         sealedFiles.deleteDropped();

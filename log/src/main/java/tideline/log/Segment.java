@@ -79,6 +79,10 @@ record Segment(
         return new Segment(SegmentName.repacked(number()), head, end, after, arrivalTimes, newSizeBytes, fresh);
     }
 
+    Segment endingWith(ClockMap newest) {
+        return new Segment(name, head, end, newest, arrivalTimes, sizeBytes, offsets);
+    }
+
     Segment sized(long newSizeBytes) {
         return new Segment(name, head, end, after, arrivalTimes, newSizeBytes, offsets);
     }

@@ -23,6 +23,10 @@ final class SegmentAppender implements AutoCloseable {
     private volatile LineageFile lineageFile;
     private CommitFile openFile;
     private CausalContext logged;
+
+    /** What the maps have been raised by, and the next segment's head must hold. */
+    private ClockMap unsavedRaise = ClockMap.EMPTY;
+
     private @Nullable RuntimeException poison;
 
     record Copies(SectorCopy ofSegments, SectorCopy ofLineage) {}
@@ -71,7 +75,10 @@ final class SegmentAppender implements AutoCloseable {
     }
 
     void syncSpans() {
-        spans.sync(open());
+        // The spans must name no write that the disk's log lacks.
+        if (unsavedRaise.isEmpty()) {
+            spans.sync(open());
+        }
     }
 
     /** From any thread. */
@@ -93,6 +100,12 @@ final class SegmentAppender implements AutoCloseable {
         logged.add(installed);
     }
 
+    void raiseUnsaved(ClockMap installed) {
+        unsavedRaise = unsavedRaise.join(installed, lineage);
+        catalog.change(index -> index.raisedAtEnd(installed, lineage));
+        logged.add(installed);
+    }
+
     @Override
     public void close() {
         try (LineageFile _ = lineageFile;
@@ -102,7 +115,7 @@ final class SegmentAppender implements AutoCloseable {
                 CommitFile last = openFile) {
             if (poison == null) {
                 last.trim();
-                spans.sync(open());
+                syncSpans();
             }
         }
     }
@@ -118,7 +131,7 @@ final class SegmentAppender implements AutoCloseable {
     private void commit(List<Block> blocks, long wallMillis, Log.Companion companion) {
         List<byte[]> data = blocks.stream().map(Block::bytes).toList();
         long moreBytes = data.stream().mapToLong(bytes -> bytes.length).sum();
-        if (!open().isEmpty() && openFile.end() + moreBytes > limits.segmentBytes()) {
+        if (!unsavedRaise.isEmpty() || (!open().isEmpty() && openFile.end() + moreBytes > limits.segmentBytes())) {
             startSegment(ClockMap.EMPTY);
         }
         // The store may flush these writes, and is of no use without their clocks, so one bad block must not lose
@@ -141,7 +154,8 @@ final class SegmentAppender implements AutoCloseable {
         catalog.change(index -> index.withOpen(grown));
     }
 
-    private void startSegment(ClockMap installed) {
+    private void startSegment(ClockMap raise) {
+        ClockMap installed = unsavedRaise.isEmpty() ? raise : unsavedRaise.join(raise, lineage);
         // Recovery reads no blocks of sealed segments, so the clocks that they open must be safe elsewhere first.
         lineageFile.save();
         openFile.finish();
@@ -158,6 +172,7 @@ final class SegmentAppender implements AutoCloseable {
         openFile =
                 new CommitFile(disk.open(name.file()), name.file(), name.number(), headed.length, copies.ofSegments());
         catalog.change(index -> index.followedBy(Segment.empty(name, head, headed.length), lineage));
+        unsavedRaise = ClockMap.EMPTY;
         spans.begin(open());
     }
 

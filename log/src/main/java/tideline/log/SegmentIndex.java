@@ -75,6 +75,12 @@ record SegmentIndex(List<Segment> sealed, long sealedBytes, Segment open, ClockM
                 .raisedBy(next.head(), lineage);
     }
 
+    /** With the maps that it would have if a segment followed whose head holds these writes. */
+    SegmentIndex raisedAtEnd(ClockMap installed, Lineage lineage) {
+        Segment raised = open.endingWith(open.after().join(installed, lineage));
+        return new SegmentIndex(sealed, sealedBytes, raised, oldest.join(installed, lineage), open.end());
+    }
+
     SegmentIndex withoutFirst(int count, Lineage lineage) {
         if (count == 0) {
             return this;

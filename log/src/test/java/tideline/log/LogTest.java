@@ -11,6 +11,7 @@ import static tideline.log.LoggedWrites.readAll;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import tideline.base.disk.DiskFullException;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
@@ -154,6 +155,41 @@ class LogTest {
         assertEquals(50, log.extent().raisedAt());
         assertEquals(history.tags(0, 50), readAll(log).subList(0, 50));
         assertEquals(history.tags(550, 555), readAll(log).subList(50, 55));
+    }
+
+    @Test
+    void aRaiseThatFindsNoRoomShowsAtOnceAndIsSavedBeforeTheNextWrite() {
+        raiseOnAFullDisk();
+        assertEquals(history.mapAt(550), log.extent().oldest());
+        assertEquals(history.mapAt(550), log.extent().newest());
+        List<Block> next = history.next(5);
+        assertThrows(DiskFullException.class, () -> log.append(next, 0));
+
+        disk.lackRoomFor(_ -> false);
+        log.append(next, 0);
+        reopen();
+        assertEquals(history.mapAt(550), log.extent().oldest());
+        assertEquals(history.mapAt(555), log.extent().newest());
+        assertEquals(50, log.extent().raisedAt());
+    }
+
+    @Test
+    void aRaiseThatWasNeverSavedLeavesASoundLog() {
+        raiseOnAFullDisk();
+        disk.lackRoomFor(_ -> false);
+        reopen();
+        assertEquals(history.mapAt(50), log.extent().newest());
+        assertEquals(history.tags(0, 50), readAll(log));
+    }
+
+    private void raiseOnAFullDisk() {
+        append(10);
+        history.next(500);
+        for (int ordinal = 0; ordinal < history.lineage.size(); ordinal++) {
+            lineage.add(history.lineage.get(ordinal));
+        }
+        disk.lackRoomFor(_ -> true);
+        log.raiseEvenIfFull(history.mapAt(550));
     }
 
     @Test

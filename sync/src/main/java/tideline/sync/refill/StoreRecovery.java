@@ -95,7 +95,7 @@ public final class StoreRecovery {
 
     private static void raise(Storage storage, ClockMap map) {
         if (!map.isEmpty()) {
-            storage.log().raise(map);
+            storage.log().raiseEvenIfFull(map);
         }
     }
 
