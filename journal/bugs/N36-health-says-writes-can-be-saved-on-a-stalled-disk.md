@@ -1,8 +1,8 @@
 # N36. The health check says that writes can be saved on a stalled disk
 
-Status: open
+Status: mended
 
-Scripts: `health-says-writes-can-be-saved-on-a-stalled-disk`
+Scripts: none
 
 Found by: a model that tested d8a37b6d, on real processes.
 
@@ -14,8 +14,16 @@ What it takes: a stalled disk.
 
 ## Cause
 
-This comes from reading the code. `StatusCalls.health` asks only whether the disk is full.
+`StatusCalls.health` asks only whether the disk is full.
 
-## What is left to try
+## Mend
 
-No fix has been tried.
+`/health` answers 503 once writes have been waiting for 40 s and none has ended. Under overload some still end, so the replica stays healthy. A stalled disk that no client has tried to write to is not noticed, since the check itself writes nothing.
+
+## Test
+
+`StalledDiskTest`. The finder's script passes on real processes.
+
+## Cost
+
+Each write request takes an uncontended lock twice.

@@ -1,8 +1,8 @@
 # N37. Slow queries hold up a read by id
 
-Status: open
+Status: mended
 
-Scripts: `slow-queries-hold-up-a-read-by-id`
+Scripts: none
 
 Found by: a model that tested d8a37b6d, on real processes.
 
@@ -14,8 +14,16 @@ What it takes: plain use.
 
 ## Cause
 
-This comes from reading the code. `RecordReads.getLarge` joins the queries' queue.
+`RecordReads.getLarge` joins the queries' queue.
 
-## What is left to try
+## Mend
 
-No fix has been tried.
+Large reads by id have readers of their own. One that takes over a second, or finds no room for its answer, still takes turns with the long reads.
+
+## Test
+
+`ReadSchedulerTest.aReadByIdDoesNotQueueBehindQueries`. In the finder's script the read took 18 ms, where it had taken 29 s.
+
+## Cost
+
+Half as many readers again may merge large records at once.

@@ -32,6 +32,9 @@ public record StatusCalls(BlockingReplica replica, Metrics metrics) {
     /** Healthy means able to save a write. A train in a tunnel is healthy, and restarting it would mend nothing. */
     public Response health() throws IOException {
         ReplicaState state = replica.state();
+        if (replica.haveWritesStalled()) {
+            throw Problem.unavailable("Writes are waiting, and none is being saved. Check the disk.");
+        }
         if (replica.isDiskFull()) {
             throw Problem.unavailable("The disk is full. Free some space; reads go on meanwhile.");
         }

@@ -34,6 +34,7 @@ import tideline.sync.model.ReplicaState;
 import tideline.sync.model.ReplicaStatus;
 import tideline.sync.model.Wait;
 import tideline.sync.model.WriteOutcome;
+import tideline.sync.receipts.ReturnedReceipts;
 
 /** The replica as a request's thread sees it: each call crosses to the loop, and blocks until there is an answer. */
 public final class BlockingReplica {
@@ -44,6 +45,7 @@ public final class BlockingReplica {
     private final Storage storage;
     private final DiskBudget disk;
     private final Set<Runnable> cancellers = ConcurrentHashMap.newKeySet();
+    private final WriteProgress writes = new WriteProgress();
     private volatile boolean stopping;
 
     public BlockingReplica(Replica replica, ThreadedLoop loop, Storage storage, DiskBudget disk) {
@@ -92,6 +94,10 @@ public final class BlockingReplica {
         return replica.receipts();
     }
 
+    public ReturnedReceipts returnedReceipts() {
+        return replica.returnedReceipts();
+    }
+
     public ReplicaState state() {
         return replica.state();
     }
@@ -102,6 +108,10 @@ public final class BlockingReplica {
 
     public ReplicaStatus status() throws IOException {
         return ask(replica::status);
+    }
+
+    public boolean haveWritesStalled() {
+        return writes.hasStalled();
     }
 
     public boolean isDiskFull() throws IOException {
@@ -142,7 +152,11 @@ public final class BlockingReplica {
         return disk.makingRoom(
                 () -> {
                     var outcome = new CompletableFuture<WriteOutcome>();
-                    loop.execute(() -> replica.write(edits, key, outcome::complete));
+                    writes.noteBegun();
+                    loop.execute(() -> replica.write(edits, key, result -> {
+                        writes.noteEnded();
+                        outcome.complete(result);
+                    }));
                     return await(outcome);
                 },
                 WriteOutcome.DiskFull.class::isInstance);

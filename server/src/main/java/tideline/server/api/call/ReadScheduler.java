@@ -79,6 +79,10 @@ public final class ReadScheduler {
     private final SpoolSpace spools;
     private final Semaphore buffering;
     private final Semaphore slices;
+
+    /** Buffered reads by id have readers of their own, so that they never queue behind queries. */
+    private final Semaphore singleRecords;
+
     private final Semaphore streams = new Semaphore(MAX_STREAMED, true);
     private final Semaphore largeKept = new Semaphore(LARGE_KEPT_BYTES, true);
 
@@ -101,6 +105,7 @@ public final class ReadScheduler {
         this.lastingViews = lastingViews;
         this.spools = spools;
         this.buffering = new Semaphore(readers, true);
+        this.singleRecords = new Semaphore(Math.ceilDiv(readers, 2), true);
         this.slices = new Semaphore(Math.ceilDiv(readers, 2), true);
     }
 
@@ -111,8 +116,15 @@ public final class ReadScheduler {
 
     /** @param keptBytes the most that the read keeps on the heap between one record and the next */
     public void run(Reading reading, long keptBytes, Request request, OutputStream client) throws IOException {
-        if (!tryBuffered(reading, request, client)) {
+        if (!tryBuffered(reading, buffering, request, client)) {
             stream(reading, keptBytes, slices, request, client);
+        }
+    }
+
+    /** For a read of one record. */
+    public void runById(Reading reading, Request request, OutputStream client) throws IOException {
+        if (!tryBuffered(reading, singleRecords, request, client)) {
+            stream(reading, 0, slices, request, client);
         }
     }
 
@@ -121,7 +133,7 @@ public final class ReadScheduler {
      * its like for a reader of their own, and meanwhile holds nothing that other reads need.
      */
     public void runSlow(Reading reading, long keptBytes, Request request, OutputStream client) throws IOException {
-        if (tryBuffered(reading, request, client)) {
+        if (tryBuffered(reading, buffering, request, client)) {
             return;
         }
         try {
@@ -178,13 +190,14 @@ public final class ReadScheduler {
         }
     }
 
-    private boolean tryBuffered(Reading reading, Request request, OutputStream client) throws IOException {
+    private boolean tryBuffered(Reading reading, Semaphore readers, Request request, OutputStream client)
+            throws IOException {
         try (var out = SpooledOutput.withheld(spools, request, client)) {
             try {
-                request.acquire(buffering);
+                request.acquire(readers);
                 read(reading, new PacedViews(views, new Buffering(out)), out);
             } finally {
-                request.release(buffering);
+                request.release(readers);
             }
             out.drain();
             return true;

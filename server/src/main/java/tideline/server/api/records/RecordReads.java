@@ -219,9 +219,9 @@ public final class RecordReads {
             }
         });
         if (headOnly) {
-            scheduler.run(reading, request, OutputStream.nullOutputStream());
+            scheduler.runById(reading, request, OutputStream.nullOutputStream());
         }
-        return new Response(200, headers, out -> scheduler.run(reading, request, out));
+        return new Response(200, headers, out -> scheduler.runById(reading, request, out));
     }
 
     /** The call's conditions are held against the very version that it would be sent. */

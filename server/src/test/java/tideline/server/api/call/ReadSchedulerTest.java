@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
@@ -57,6 +58,8 @@ class ReadSchedulerTest implements Handler {
     private final AtomicInteger mostViews = new AtomicInteger();
     private final AtomicInteger mostLastingViews = new AtomicInteger();
     private final AtomicInteger recordsMet = new AtomicInteger();
+    private final AtomicInteger requests = new AtomicInteger();
+    private final CompletableFuture<Boolean> letGo = new CompletableFuture<>();
     private ReadScheduler scheduler;
     private Channel port;
 
@@ -153,6 +156,21 @@ class ReadSchedulerTest implements Handler {
     }
 
     @Test
+    void aReadByIdDoesNotQueueBehindQueries() throws Exception {
+        start(1 << 30);
+        int queries = Runtime.getRuntime().availableProcessors() + 1;
+        for (int i = 0; i < queries; i++) {
+            ask("/held/0/0");
+        }
+        try {
+            eventually("all have come", () -> requests.get() == queries && !ordinaryViews.isEmpty());
+            assertEquals(10, answerBytes(ask("/id/1/10")));
+        } finally {
+            letGo.complete(true);
+        }
+    }
+
+    @Test
     void slowReadsThatNeverEndKeepNothingThatAWideRecordNeeds() throws Exception {
         start(1 << 30);
         ask("/slow/0/0");
@@ -179,6 +197,9 @@ class ReadSchedulerTest implements Handler {
         byte[] each = "~".repeat(Integer.parseInt(path.get(2))).getBytes(ISO_8859_1);
         Reading reading = Reading.ofView((view, out) -> {
             assertFalse(Thread.currentThread().isVirtual());
+            if (path.getFirst().equals("held")) {
+                letGo.join();
+            }
             if (List.of("wide", "slow").contains(path.getFirst())) {
                 view.find(WIDE);
                 recordsMet.incrementAndGet();
@@ -197,7 +218,9 @@ class ReadSchedulerTest implements Handler {
             }
         });
         return Response.of(200, "text/plain", (OutputStream out) -> {
+            requests.incrementAndGet();
             switch (path.getFirst()) {
+                case "id" -> scheduler.runById(reading, request, out);
                 case "slow" -> scheduler.runSlow(reading, 0, request, out);
                 case "stream", "wide" -> scheduler.stream(reading, request, out);
                 case "keep" -> scheduler.run(reading, HeapShare.PAUSED_QUERIES.bytes() / 4, request, out);
@@ -214,7 +237,7 @@ class ReadSchedulerTest implements Handler {
     private void start(long diskBytes) throws IOException {
         var spools = Spaces.of(folder, 1 << 20, diskBytes);
         scheduler = new ReadScheduler(() -> new Endless(ordinaryViews), () -> new Endless(lastingViews), spools);
-        port = sockets.bind(TestServer.ANY_PORT, new HttpService(this, 100, new BodyBudget(spools, 1))::serve);
+        port = sockets.bind(TestServer.ANY_PORT, new HttpService(this, 1_000, new BodyBudget(spools, 1))::serve);
         port.config().setAutoRead(true);
     }
 
