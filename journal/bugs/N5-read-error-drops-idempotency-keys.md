@@ -17,7 +17,7 @@ A model testing d8a37b6d found it. One sector of `log/receipts` gave EIO during 
 A file that cannot be wholly read is renamed, and is read with the others until a full file of later receipts exists. A damaged log's receipts are moved, and no longer copied.
 While any sector is unread, each keyed request tries it again first. For the first five seconds of a run, the request waits for it.
 
-A retry that comes while the sector is still unreadable after that is taken for a new request. The replica cannot tell the two apart, and refusing both would refuse every keyed write for as long as a sector is bad.
+The replica also asks its peers for their copies (N6). If none has answered, a retry that comes while the sector is still unreadable after that is taken for a new request. The replica cannot tell the two apart, and refusing both would refuse every keyed write for as long as a sector is bad.
 
 ## Test
 

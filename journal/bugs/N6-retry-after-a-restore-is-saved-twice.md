@@ -1,8 +1,8 @@
 # N6. A retry after a restore is saved twice
 
-Status: open
+Status: partly mended
 
-Scripts: `retry-after-a-restore-is-saved-twice`, `retry-after-a-restore-is-saved-twice --empty`
+Scripts: `retry-after-a-restore-is-saved-twice --empty --early`
 
 Found by: a model that tested d8a37b6d, on real processes.
 
@@ -14,8 +14,24 @@ What it takes: a restore or a new disk.
 
 ## Cause
 
-This comes from reading the code. Receipts are neither backed up nor replicated.
+Receipts are neither backed up nor replicated.
 
-## What is left to try
+## Mend
 
-A fix was written but not merged, since it had no simulator sweep and no test against d8a37b6d. In [the patch](../receipts-that-travel.patch), backups carry receipts and a peer keeps copies of them. Its three unit tests pass. It costs a new family of messages, about 1.5 MB for each peer, and a wait of up to 5 s for keyed writes while a replica is restoring.
+A backup carries the receipts of the writes that it holds. A replica also gives each new receipt to one linked peer, which is a depot if any is linked. A replica that is restoring, or that cannot read its own receipts (N5), asks its peers for them. A depot asks its linked depots on a train's behalf.
+
+Putting the receipt into the write itself was proposed. It would not survive a snapshot, which is how an empty disk is usually filled.
+
+The first draft made each keyed write wait for up to 5 s whenever a question was open. A depot in its first run would then have held up its clients for every new train on a bad link. The wait now happens once in a run.
+
+## What is left
+
+A retry is still saved again if the keys have not come back. That is so before the replica has linked, if their keeper is out of reach or runs an earlier build, or if the disk was lost after the write had left and before its receipt had. Before it links, a replica cannot tell a retry from a new request, and promise 5 forbids refusing both. The other cases could be narrowed by a second keeper.
+
+## Test
+
+`KeyedRetriesTest.afterARestoreWithNoPeerInReach` and `onAnEmptyDisk`, and `SharedReceiptsTest`. The finder's script passes, and its `--early` shows what is left.
+
+## Cost
+
+A new family of messages, which is sent only to peers that offer to take it. About 70 bytes cross a link for each keyed request. A depot keeps up to 1.5 MB on disk for each member that has given it keys. On a new or restored disk, keyed writes wait for up to 2 s after the start for a link, and once for up to 3 s for the answer.

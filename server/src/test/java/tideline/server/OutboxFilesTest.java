@@ -70,7 +70,7 @@ class OutboxFilesTest {
             try (var source = BackupSource.open(busy, storage.outbox())) {
                 BackupWriter.write(
                         new BackupHeader(
-                                "train-1", 0, new byte[0], source.snapshot().map(), true, List.of()),
+                                "train-1", 0, new byte[0], source.snapshot().map(), true, List.of(), List.of()),
                         source,
                         backup);
             }
@@ -97,7 +97,7 @@ class OutboxFilesTest {
             try (var source =
                     BackupSource.open(train.storage().store(), train.storage().outbox())) {
                 var header = new BackupHeader(
-                        "train-1", 0, new byte[0], source.snapshot().map(), true, List.of());
+                        "train-1", 0, new byte[0], source.snapshot().map(), true, List.of(), List.of());
                 assertThrows(
                         OutboxUnreadableException.class,
                         () -> BackupWriter.write(header, source, new ByteArrayOutputStream()));

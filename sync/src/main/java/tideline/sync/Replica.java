@@ -28,6 +28,7 @@ import tideline.sync.commit.InvariantChecker;
 import tideline.sync.commit.LostWrites;
 import tideline.sync.commit.OutboxUpkeep;
 import tideline.sync.commit.OutboxWriter;
+import tideline.sync.commit.Receipt;
 import tideline.sync.commit.ReceiptFile;
 import tideline.sync.commit.TrackedMap;
 import tideline.sync.commit.VisibleMap;
@@ -63,6 +64,8 @@ import tideline.sync.parcel.Admission;
 import tideline.sync.parcel.ParcelExchange;
 import tideline.sync.previous.PreviousMembers;
 import tideline.sync.previous.PreviousVersion;
+import tideline.sync.receipts.ReturnedReceipts;
+import tideline.sync.receipts.SharedReceipts;
 import tideline.sync.refill.CopyFinder;
 import tideline.sync.refill.LateRemovals;
 import tideline.sync.refill.LossAcceptance;
@@ -143,6 +146,7 @@ public final class Replica {
     private final PreviousMembers previousMembers;
     private final MetadataSaver metadataSaver;
     private final ReplicaStateTracker stateTracker;
+    private final SharedReceipts sharedReceipts;
     private final LinkManager links;
     private final Handover handover;
 
@@ -197,6 +201,11 @@ public final class Replica {
                 env, readable, fleet, lost, () -> !oldOutlines.isOver() || lateRemovals.areDue(), saved);
         snapshots = new SnapshotPool(env, memory.depots(), confirmations);
         stateTracker = new ReplicaStateTracker(env, memory, fleet);
+        sharedReceipts = new SharedReceipts(
+                env,
+                committer.receipts(),
+                confirmations.confirmed(),
+                () -> stateTracker.state() == ReplicaState.RESTORING);
         previousMembers = new PreviousMembers(env, memory, () -> links().surroundings(), () -> links().fleetTracker());
         metadataSaver = new MetadataSaver(env, saved, this::metadata, memory::revision);
         reclaimer = new Reclaimer(env, confirmations::heldByDepots);
@@ -285,12 +294,22 @@ public final class Replica {
     /** @param key what the tags are to be kept under in the {@link ReceiptFile}, if anything */
     public void write(List<Edit> edits, @Nullable String key, Consumer<WriteOutcome> done) {
         env.loop().requireCurrent();
-        committer.write(edits, key, done);
+        committer.write(edits, key, outcome -> {
+            if (key != null && outcome instanceof WriteOutcome.Saved(var tags) && !tags.isEmpty()) {
+                sharedReceipts.add(Receipt.of(key, tags));
+            }
+            done.accept(outcome);
+        });
     }
 
     /** From any thread. */
     public ReceiptFile receipts() {
         return committer.receipts();
+    }
+
+    /** From any thread. */
+    public ReturnedReceipts returnedReceipts() {
+        return sharedReceipts.returned();
     }
 
     /** From any thread, before any salvaged edit is written. */
@@ -510,6 +529,8 @@ public final class Replica {
 
     private List<LinkFeatureFactory> linkFeatures(UnloggedBytes unlogged) {
         return List.of(
+                // First, since it looks at a message that the next one takes.
+                PreviousVersion.unlessPrevious(sharedReceipts::exchangeOn),
                 PreviousVersion.states(env, stateTracker, previousMembers),
                 PreviousVersion.unlessPrevious(session -> new HealthExchange(env, health, session.link())),
                 PreviousVersion.unlessPrevious(session -> new CreditExchange(env, session, unlogged)),

@@ -8,6 +8,7 @@ import tideline.base.bytes.FieldWriter;
 import tideline.clock.Clock;
 import tideline.clock.ClockMap;
 import tideline.log.UnknownFormatException;
+import tideline.sync.commit.Receipt;
 
 /**
  * What a backup is of.
@@ -16,9 +17,16 @@ import tideline.log.UnknownFormatException;
  * @param map exactly the writes that its snapshot holds
  * @param hasParcels whether the outbox follows the snapshot, as it does in every new backup
  * @param revocations the lists of revoked certificates that the replica had accepted
+ * @param receipts of the latest keyed requests whose writes it holds
  */
 public record BackupHeader(
-        String replica, long takenMillis, byte[] metadata, ClockMap map, boolean hasParcels, List<byte[]> revocations) {
+        String replica,
+        long takenMillis,
+        byte[] metadata,
+        ClockMap map,
+        boolean hasParcels,
+        List<byte[]> revocations,
+        List<Receipt> receipts) {
     private static final int VERSION = 3;
 
     /** Of the releases that had no outbox. */
@@ -31,7 +39,9 @@ public record BackupHeader(
                 .signedLong(takenMillis)
                 .sized(metadata);
         map.writeTo(out);
-        new FieldWriter(out).values(1, revocations, (list, to) -> to.sized(list));
+        new FieldWriter(out)
+                .values(1, revocations, (list, to) -> to.sized(list))
+                .values(2, receipts, (receipt, to) -> to.sized(receipt.toBytes()));
         return out.toBytes();
     }
 
@@ -40,12 +50,18 @@ public record BackupHeader(
         if (version != VERSION && version != WITHOUT_PARCELS) {
             throw new UnknownFormatException("the backup", version, VERSION);
         }
+        String replica = Clock.readWriter(in);
+        long takenMillis = in.signedLong();
+        byte[] metadata = in.sized();
+        ClockMap map = ClockMap.readFrom(in);
+        var fields = new FieldReader(in);
         return new BackupHeader(
-                Clock.readWriter(in),
-                in.signedLong(),
-                in.sized(),
-                ClockMap.readFrom(in),
+                replica,
+                takenMillis,
+                metadata,
+                map,
                 version == VERSION,
-                new FieldReader(in).values(1, Integer.MAX_VALUE, ByteReader::sized));
+                fields.values(1, Integer.MAX_VALUE, ByteReader::sized),
+                fields.values(2, Integer.MAX_VALUE, receipt -> Receipt.parse(receipt.sized())));
     }
 }

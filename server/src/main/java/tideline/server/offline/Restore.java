@@ -18,6 +18,7 @@ import tideline.server.StartupException;
 import tideline.server.backup.BackupReader;
 import tideline.store.RocksStore;
 import tideline.store.api.SnapshotInstaller;
+import tideline.sync.commit.ReceiptFile;
 import tideline.sync.metadata.MetadataFormats;
 import tideline.sync.metadata.ReplicaMetadata;
 
@@ -40,6 +41,10 @@ public final class Restore {
         try (DataFolder folder = DataFolder.open(path, name)) {
             try {
                 folder.beginRestore(backup.header().revocations());
+                if (name.equals(backup.header().replica())) {
+                    ReceiptFile.restore(
+                            new FileDisk(folder.log()), backup.header().receipts());
+                }
                 install(backup, folder);
             } catch (IOException | RuntimeException failure) {
                 folder.erase();

@@ -28,6 +28,7 @@ import tideline.sync.wire.Member;
 import tideline.sync.wire.Membership;
 import tideline.sync.wire.Message;
 import tideline.sync.wire.ParcelMessage;
+import tideline.sync.wire.ReceiptMessage;
 import tideline.sync.wire.ReportChanges;
 import tideline.sync.wire.Sighting;
 import tideline.sync.wire.StateMessage;
@@ -138,6 +139,10 @@ final class MessageSpecimens {
                     2))),
             new StateMessage.Unmet(new Target("a", 3, 0, "1f ca", ClockMap.of(List.of(new Tag(2, 301))))),
             new StateMessage.Answers(List.of(new Answer(-1, 2, true)), ClockMap.of(List.of(new Tag(2, 301)))),
+            new ReceiptMessage.KeepReceipts(List.of(new byte[] {1})),
+            new ReceiptMessage.ReceiptsKept(1),
+            new ReceiptMessage.ReceiptsWanted("train-17"),
+            new ReceiptMessage.ReceiptsReturned("train-17", List.of(new byte[] {1})),
             new TrustMessage.LevelReached(1),
             new TrustMessage.Signed(new byte[] {1, 2}),
             new TrustMessage.SignatureWanted(LATE));

@@ -5,11 +5,15 @@ import java.util.List;
 import java.util.stream.LongStream;
 import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
+import tideline.base.bytes.MalformedException;
 import tideline.clock.Tag;
 import tideline.sync.model.WriteOutcome;
 
 /** The tags that one request was given. Nearly always they are one run of ticks, however many they are. */
 public record Receipt(String key, long clock, List<Run> runs) {
+    /** Far more than a batch has lines. */
+    private static final int MOST_TAGS = 100_000;
+
     /** @param last inclusive */
     public record Run(long first, long last) {}
 
@@ -43,6 +47,24 @@ public record Receipt(String key, long clock, List<Run> runs) {
 
     public Tag lastTag() {
         return new Tag(clock, runs.getLast().last());
+    }
+
+    public byte[] toBytes() {
+        var out = new ByteWriter();
+        writeTo(out);
+        return out.toBytes();
+    }
+
+    /** For bytes from a peer or a backup. */
+    public static Receipt parse(byte[] bytes) {
+        Receipt receipt = readFrom(new ByteReader(bytes));
+        long tags = 0;
+        for (Run run : receipt.runs) {
+            tags += run.last() - run.first() + 1;
+            MalformedException.unless(run.first() <= run.last() && tags <= MOST_TAGS, "a receipt has impossible ticks");
+        }
+        MalformedException.unless(tags > 0, "a receipt names no write");
+        return receipt;
     }
 
     void writeTo(ByteWriter out) {

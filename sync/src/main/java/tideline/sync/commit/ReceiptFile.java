@@ -39,6 +39,9 @@ import tideline.sync.host.Storage;
  * <pre>frame, for each commit: list of (key | clock (8) | list of runs of ticks)</pre>
  */
 public final class ReceiptFile {
+    /** Those that peers have given back. They last as long as a file that was set aside. */
+    public static final String RETURNED = "receipts-returned";
+
     private static final String NEWER = "receipts";
     private static final String OLDER = "receipts-older";
     private static final List<String> TAILS = List.of("receipts-tail-0", "receipts-tail-1");
@@ -174,6 +177,7 @@ public final class ReceiptFile {
             disk.rename(NEWER, OLDER);
             kept = new End(0, List.of(), kept.tailFile());
             asides(disk).forEach(aside -> disk.delete(aside.name()));
+            disk.delete(RETURNED);
             disk.syncFolder();
         }
         hasUnkept = true;

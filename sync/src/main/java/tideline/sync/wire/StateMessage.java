@@ -28,6 +28,7 @@ public sealed interface StateMessage extends Message.Tagged {
      * @param yourCertificate from a depot: the receiver's, for its entry in the roster
      * @param awaitedRuns from a train: those that gave its targets, other than the receiver's
      * @param endedRuns to a train: those of them that have ended; null from a release that does not say
+     * @param keepsReceipts whether the sender takes a {@link ReceiptMessage}
      */
     record Standing(
             long sequence,
@@ -37,8 +38,31 @@ public sealed interface StateMessage extends Message.Tagged {
             boolean awaitsOthers,
             String yourCertificate,
             List<AwaitedRun> awaitedRuns,
-            @Nullable List<Long> endedRuns)
+            @Nullable List<Long> endedRuns,
+            boolean keepsReceipts)
             implements StateMessage {
+        /** As this release sends it. */
+        public Standing(
+                long sequence,
+                boolean relaysWrites,
+                List<String> linkedDepots,
+                List<Long> linkedRuns,
+                boolean awaitsOthers,
+                String yourCertificate,
+                List<AwaitedRun> awaitedRuns,
+                @Nullable List<Long> endedRuns) {
+            this(
+                    sequence,
+                    relaysWrites,
+                    linkedDepots,
+                    linkedRuns,
+                    awaitsOthers,
+                    yourCertificate,
+                    awaitedRuns,
+                    endedRuns,
+                    true);
+        }
+
         /** As an earlier release sends it. */
         public Standing(
                 long sequence,
@@ -47,7 +71,16 @@ public sealed interface StateMessage extends Message.Tagged {
                 List<Long> linkedRuns,
                 boolean awaitsOthers,
                 String yourCertificate) {
-            this(sequence, relaysWrites, linkedDepots, linkedRuns, awaitsOthers, yourCertificate, List.of(), null);
+            this(
+                    sequence,
+                    relaysWrites,
+                    linkedDepots,
+                    linkedRuns,
+                    awaitsOthers,
+                    yourCertificate,
+                    List.of(),
+                    null,
+                    false);
         }
 
         /** As it is sent at this time. */
@@ -55,7 +88,15 @@ public sealed interface StateMessage extends Message.Tagged {
             List<AwaitedRun> relative =
                     awaitedRuns.stream().map(each -> each.shifted(-nowMillis)).toList();
             return new Standing(
-                    sequence, relaysWrites, linkedDepots, linkedRuns, awaitsOthers, certificate, relative, endedRuns);
+                    sequence,
+                    relaysWrites,
+                    linkedDepots,
+                    linkedRuns,
+                    awaitsOthers,
+                    certificate,
+                    relative,
+                    endedRuns,
+                    keepsReceipts);
         }
 
         @Override
@@ -71,6 +112,7 @@ public sealed interface StateMessage extends Message.Tagged {
                     .string(4, yourCertificate)
                     .values(5, linkedRuns, (run, to) -> to.fixedLong(run))
                     .flag(6, awaitsOthers)
+                    .flag(7, keepsReceipts)
                     .groups(8, awaitedRuns, AwaitedRun::writeTo);
             if (endedRuns != null) {
                 out.flag(9, true).values(10, endedRuns, (run, to) -> to.fixedLong(run));
@@ -157,7 +199,8 @@ public sealed interface StateMessage extends Message.Tagged {
                         in.flag(6),
                         Member.readCertificate(in, 4),
                         in.groups(8, Membership.MOST_DEPOTS, AwaitedRun::readFrom),
-                        in.flag(9) ? in.values(10, Membership.MOST_DEPOTS, ByteReader::fixedLong) : null);
+                        in.flag(9) ? in.values(10, Membership.MOST_DEPOTS, ByteReader::fixedLong) : null,
+                        in.flag(7));
             case 2 -> new RosterDigest(in.values(1, RosterDigest.BUCKETS, StateMessage::readBucket));
             case 3 -> new Listings(in.groups(1, MOST_NAMES, Listing::readFrom));
             case 4 -> new Unmet(Target.readFrom(in, base), in.numberUpTo(15, Integer.MAX_VALUE));

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
+import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.server.api.call.BlockingReplica;
 import tideline.server.api.call.Call;
@@ -38,8 +39,10 @@ public final class BackupCall {
             try (var source = BackupSource.open(storage.store(), storage.outbox())) {
                 replica.noteBackedUp(source.writes());
                 ClockMap map = source.snapshot().map();
+                var receipts = replica.receipts().readThoseOf(new CausalContext(storage.lineage(), source.writes()));
                 BackupWriter.write(
-                        new BackupHeader(name, System.currentTimeMillis(), metadata, map, true, revocations.get()),
+                        new BackupHeader(
+                                name, System.currentTimeMillis(), metadata, map, true, revocations.get(), receipts),
                         source,
                         out);
             }

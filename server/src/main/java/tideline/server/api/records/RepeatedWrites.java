@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import tideline.base.budget.LimitExceededException;
 import tideline.clock.CausalContext;
@@ -19,6 +21,7 @@ import tideline.server.http.Response;
 import tideline.sync.commit.Receipt;
 import tideline.sync.commit.ReceiptFile;
 import tideline.sync.model.ReplicaState;
+import tideline.sync.receipts.ReturnedReceipts;
 
 /**
  * Gives a request that comes again, with the same {@code Idempotency-Key} and the same edits, the tags that it got the
@@ -30,6 +33,8 @@ import tideline.sync.model.ReplicaState;
  */
 public final class RepeatedWrites {
     private static final String KEY_HEADER = "Idempotency-Key";
+
+    private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
     interface Saving {
         /** @param identity of the request and its copies, or null if it has no key */
@@ -92,7 +97,8 @@ public final class RepeatedWrites {
             twin.join();
         }
         try {
-            List<Receipt> underKey = receipts.under(keyHash);
+            List<Receipt> underKey = new ArrayList<>(receipts.under(keyHash));
+            underKey.addAll(awaitReturned().startingWith(keyHash));
             List<Receipt> attempts = new ArrayList<>(earlier.matching(keyHash, edits, underKey));
             underKey.stream().filter(receipt -> receipt.key().equals(identity)).forEach(attempts::add);
             if (!attempts.isEmpty() && savedAmong(attempts) instanceof Receipt saved) {
@@ -107,6 +113,14 @@ public final class RepeatedWrites {
             underWay.remove(identity);
             over.complete(true);
         }
+    }
+
+    private ReturnedReceipts awaitReturned() {
+        ReturnedReceipts returned = replica.returnedReceipts();
+        while (returned.areWorthWaitingFor()) {
+            LockSupport.parkNanos(POLL_NANOS);
+        }
+        return returned;
     }
 
     /** A crash may have come between a receipt and its writes. A replica that is restoring may also have lost them. */

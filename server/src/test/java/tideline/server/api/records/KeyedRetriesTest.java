@@ -17,6 +17,8 @@ import tideline.record.Merge;
 import tideline.record.Op;
 import tideline.server.TestServer;
 import tideline.server.TestServer.Answer;
+import tideline.server.backup.BackupReader;
+import tideline.server.offline.Restore;
 import tideline.sync.commit.Receipt;
 import tideline.sync.commit.ReceiptFrames;
 
@@ -76,6 +78,43 @@ class KeyedRetriesTest {
 
         try (var train = TestServer.train(other, "train-1", NO_DEPOT)) {
             put(train, "{}").expect(503);
+        }
+    }
+
+    @Test
+    void afterARestoreWithNoPeerInReach(@TempDir Path other) throws Exception {
+        String first;
+        try (var depot = TestServer.depot(dir, "depot-1")) {
+            first = put(depot, BODY).tag();
+            try (var backup = depot.uri("/v1/backup").toURL().openStream()) {
+                Restore.run(new BackupReader(backup, _ -> {}), other.resolve("depot-1"), "depot-1");
+            }
+        }
+        try (var restored = TestServer.depot(other, "depot-1")) {
+            assertEquals(first, put(restored, BODY).tag());
+        }
+    }
+
+    @Test
+    void onAnEmptyDisk(@TempDir Path other) throws Exception {
+        try (var depot = TestServer.depot(dir, "depot-1")) {
+            String first;
+            try (var train = TestServer.train(dir, "train-1", depot.listenAddress())) {
+                first = put(train, BODY).tag();
+                depot.get(PATH + "?timeout=60s&wait_for=" + first).expect(200);
+                TestServer.eventually(
+                        "the depot keeps the receipt",
+                        () -> dir.resolve("depot-1/log/receipts-of-train-1.copies")
+                                        .toFile()
+                                        .length()
+                                > 0);
+            }
+            String deleted = depot.call("DELETE", PATH, "").tag();
+            try (var train = TestServer.train(other, "train-1", depot.listenAddress())) {
+                train.get(PATH + "?timeout=60s&wait_for=current").expect(404);
+                assertEquals(first, put(train, BODY).tag());
+                train.get(PATH + "?wait_for=" + deleted).expect(404);
+            }
         }
     }
 

@@ -1,0 +1,100 @@
+package tideline.sync.receipts;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tideline.sync.commit.Receipt;
+import tideline.sync.commit.ReceiptFile;
+import tideline.sync.host.Environment;
+
+/** This replica's own receipts, as far as peers have given them back. The public methods are for any thread. */
+public final class ReturnedReceipts {
+    private static final long LINK_MILLIS = 2_000;
+    private static final long ANSWER_MILLIS = 3_000;
+
+    private final Environment env;
+    private final long startMillis;
+    private final BooleanSupplier mayLackAny;
+    private final CopySaver saver;
+    private final Set<String> answered = new HashSet<>();
+
+    private int openQuestions;
+    private volatile boolean isAsking;
+    private List<ReceiptCopy> copies;
+    private boolean areWanted;
+    private volatile @Nullable Long firstAskedMillis;
+    private volatile SortedMap<String, List<Receipt>> byKey;
+
+    ReturnedReceipts(Environment env, BooleanSupplier mayLackAny) {
+        this.env = env;
+        startMillis = env.nowMillis();
+        this.mayLackAny = mayLackAny;
+        var file = new CopyFile(env.storage().disk(), ReceiptFile.RETURNED);
+        saver = new CopySaver(env, file, _ -> {});
+        copies = file.read();
+        byKey = indexOf(copies);
+    }
+
+    public List<Receipt> startingWith(String keyPrefix) {
+        return byKey.subMap(keyPrefix, keyPrefix + Character.MAX_VALUE).values().stream()
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    /**
+     * Whether a keyed write should wait a little. Peers get a moment to link after the start, and one moment in each run
+     * to answer. Writes must go on if they do not.
+     */
+    public boolean areWorthWaitingFor() {
+        long now = env.nowMillis();
+        return firstAskedMillis instanceof Long asked
+                ? isAsking && now < asked + ANSWER_MILLIS
+                : now < startMillis + LINK_MILLIS && mayLackAny.getAsBoolean();
+    }
+
+    /** Once they have been wanted, each peer is asked until it has answered, even if restoring has ended by then. */
+    boolean areWantedFrom(String peer) {
+        areWanted = areWanted || mayLackAny.getAsBoolean();
+        return areWanted && !answered.contains(peer);
+    }
+
+    void noteAsked() {
+        countQuestions(1);
+        if (firstAskedMillis == null) {
+            firstAskedMillis = env.nowMillis();
+        }
+    }
+
+    void noteQuestionLost() {
+        countQuestions(-1);
+    }
+
+    void noteAnswered(String peer) {
+        answered.add(peer);
+        countQuestions(-1);
+    }
+
+    void add(List<ReceiptCopy> returned) {
+        copies = ReceiptCopy.latestOf(
+                Stream.concat(copies.stream(), returned.stream()).toList());
+        byKey = indexOf(copies);
+        saver.add(returned);
+    }
+
+    private void countQuestions(int more) {
+        openQuestions += more;
+        isAsking = openQuestions > 0;
+    }
+
+    private static SortedMap<String, List<Receipt>> indexOf(List<ReceiptCopy> copies) {
+        return copies.stream().map(ReceiptCopy::receipt).collect(groupingBy(Receipt::key, TreeMap::new, toList()));
+    }
+}

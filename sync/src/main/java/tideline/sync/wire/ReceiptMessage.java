@@ -1,0 +1,77 @@
+package tideline.sync.wire;
+
+import java.util.List;
+import tideline.base.bytes.ByteReader;
+import tideline.base.bytes.FieldReader;
+import tideline.base.bytes.FieldWriter;
+import tideline.base.bytes.MalformedException;
+import tideline.clock.Clock;
+import tideline.clock.ClockMap;
+
+/** About copies of the receipts of keyed requests. Only for a peer whose {@link StateMessage.Standing} says that it keeps them. */
+public sealed interface ReceiptMessage extends Message.Tagged {
+    int MOST_RECEIPTS = 250;
+
+    /** The sender's own receipts, for the receiver to keep. */
+    record KeepReceipts(List<byte[]> receipts) implements ReceiptMessage {
+        @Override
+        public int kind() {
+            return 1;
+        }
+
+        @Override
+        public void writeTo(FieldWriter out, ClockMap base) {
+            out.values(1, receipts, (receipt, to) -> to.sized(receipt));
+        }
+    }
+
+    /** So many more of them have been written. */
+    record ReceiptsKept(int count) implements ReceiptMessage {
+        @Override
+        public int kind() {
+            return 2;
+        }
+
+        @Override
+        public void writeTo(FieldWriter out, ClockMap base) {
+            out.number(1, count);
+        }
+    }
+
+    /** @param writer the sender, or a train for which one depot asks another */
+    record ReceiptsWanted(String writer) implements ReceiptMessage {
+        @Override
+        public int kind() {
+            return 3;
+        }
+
+        @Override
+        public void writeTo(FieldWriter out, ClockMap base) {
+            out.value(1, to -> to.string(writer));
+        }
+    }
+
+    /** @param copies none in the last message of an answer */
+    record ReceiptsReturned(String writer, List<byte[]> copies) implements ReceiptMessage {
+        @Override
+        public int kind() {
+            return 4;
+        }
+
+        @Override
+        public void writeTo(FieldWriter out, ClockMap base) {
+            out.value(1, to -> to.string(writer)).values(2, copies, (copy, to) -> to.sized(copy));
+        }
+    }
+
+    static ReceiptMessage read(int kind, FieldReader in, ClockMap base) {
+        return switch (kind) {
+            case 1 -> new KeepReceipts(in.values(1, MOST_RECEIPTS, ByteReader::sized));
+            case 2 -> new ReceiptsKept((int) in.numberUpTo(1, Integer.MAX_VALUE));
+            case 3 -> new ReceiptsWanted(in.value(1, Clock::readWriter));
+            case 4 ->
+                new ReceiptsReturned(in.value(1, Clock::readWriter), in.values(2, MOST_RECEIPTS, ByteReader::sized));
+            default -> throw new MalformedException("an unknown message about receipts");
+        };
+    }
+}
