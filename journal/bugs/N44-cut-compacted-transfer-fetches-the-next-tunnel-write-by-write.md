@@ -1,8 +1,6 @@
 # N44. A train fetches the rest of a cut compacted transfer write by write
 
-Status: open
-
-Scripts: `cut-compacted-transfer-fetches-the-next-tunnel-write-by-write`
+Status: mended
 
 Found by: a model that tested d8a37b6d, on real processes.
 
@@ -14,8 +12,17 @@ What it takes: a cut in a compacted transfer.
 
 ## Cause
 
-This comes from reading the code. `TransferNeed.planFor` chooses a tail whatever its size.
+`TransferNeed.planFor` chooses a tail whatever its size.
 
-## What is left to try
+## Mend
 
-No fix has been tried.
+A tail is now measured as a delta is. If it is too slow, the train asks for an estimate, and the depot's usual rule decides whether another pass takes its place. Depots of d8a37b6d answer that question too.
+Choosing by size at the source was not built, because a source does not know the speed of a new link, and a storm would have turned into scans.
+
+## Test
+
+`CompactionTest.whatWasWrittenWhileATransferWasCutComesCompactedToo` takes the place of the script. Without the mend the train needs 100 s, and the test allows 30 s.
+
+## Cost
+
+A depot may scan once more for such a train. No format changed.

@@ -3,10 +3,10 @@ package tideline.sync.catchup;
 import java.util.OptionalDouble;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
-import tideline.sync.delta.DeltaReceiver;
 import tideline.sync.host.Environment;
 import tideline.sync.model.ReplicaEvent;
 import tideline.sync.snapshot.SnapshotInstallation;
+import tideline.sync.stream.WriteReceiver;
 import tideline.sync.wire.DeltaCost;
 import tideline.sync.wire.Message.Estimate;
 import tideline.sync.wire.Message.Estimate.Decision;
@@ -42,7 +42,7 @@ public final class CatchUpMethodPolicy implements SnapshotInstallation.Listener 
     }
 
     /** Notes how a backlog is arriving. That outlives a cut, since a link that comes and goes shows little each time. */
-    void observe(OptionalLong linkRate, DeltaReceiver delta) {
+    void observe(OptionalLong linkRate, WriteReceiver delta) {
         bytesPerWrite = delta.bytesPerWrite().orElse(bytesPerWrite);
         loggedWrites = delta.loggedOfGap();
         OptionalDouble cores = delta.coresWritesPerSecond();

@@ -3,12 +3,12 @@ package tideline.sync.catchup;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.CausalContext;
-import tideline.sync.delta.DeltaReceiver;
 import tideline.sync.host.Environment;
 import tideline.sync.model.CatchUpMode;
 import tideline.sync.model.Role;
 import tideline.sync.snapshot.SnapshotInstallation;
 import tideline.sync.snapshot.staging.StagedTransfer;
+import tideline.sync.stream.WriteReceiver;
 import tideline.sync.wire.Message.Estimate;
 import tideline.sync.wire.Message.EstimateWanted;
 import tideline.sync.wire.Message.Resume;
@@ -54,7 +54,7 @@ final class CatchUpMethodSwitch {
     }
 
     /** Asks for an estimate if this backlog is too slow. */
-    void watch(long stream, DeltaReceiver delta) {
+    void watch(long stream, WriteReceiver delta) {
         if (isPossible()) {
             policy.observe(peer.linkBytesPerSecond(), delta);
             if (policy.shouldAsk(delta.missingWrites())) {
@@ -74,11 +74,17 @@ final class CatchUpMethodSwitch {
 
     /** A peer that is below this replica's cutoff may not take its upload, and the install would wait for that. */
     boolean shouldSwitch(Estimate answer) {
-        return isPossible() && !env.isBelowCutoff(heldByPeer.get()) && policy.shouldSwitch(peer.name(), answer);
+        boolean switches =
+                isPossible() && !env.isBelowCutoff(heldByPeer.get()) && policy.shouldSwitch(peer.name(), answer);
+        if (switches) {
+            staged.shunTail();
+        }
+        return switches;
     }
 
     private void ask(long stream, long missingWrites) {
-        peer.send(new EstimateWanted(stream, env.newest(), policy.costOf(missingWrites)));
+        peer.send(new EstimateWanted(
+                stream, env.newest().join(staged.map(), env.lineage()), policy.costOf(missingWrites)));
     }
 
     /** One that is complete already is waiting for this replica's upload, and a delta makes use of the time. */

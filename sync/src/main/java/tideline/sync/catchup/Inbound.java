@@ -29,6 +29,7 @@ import tideline.sync.snapshot.TailReceiver;
 import tideline.sync.snapshot.staging.StagedTransfer;
 import tideline.sync.stream.StreamReceiver;
 import tideline.sync.stream.UnloggedBytes;
+import tideline.sync.stream.WriteReceiver;
 import tideline.sync.wire.Message.Ancestry;
 import tideline.sync.wire.Message.AncestryWanted;
 import tideline.sync.wire.Message.Cancel;
@@ -257,6 +258,10 @@ public final class Inbound implements CatchUpPermit.Holder {
         wakeAt(nextAskMillis);
     }
 
+    public boolean hasNothingStaged() {
+        return staged.isEmpty();
+    }
+
     /** The link has ended. */
     public void onLinkDown() {
         close();
@@ -465,6 +470,8 @@ public final class Inbound implements CatchUpPermit.Holder {
             if (holdsPermit()) {
                 methodSwitch.watch(stream, delta);
             }
+        } else if (receiver instanceof TailReceiver tail) {
+            methodSwitch.watch(stream, tail);
         }
     }
 
@@ -516,7 +523,7 @@ public final class Inbound implements CatchUpPermit.Holder {
     }
 
     private void considerCompacting(Estimate estimate) {
-        boolean isInDelta = phase instanceof Estimating || phase instanceof Receiving(DeltaReceiver _);
+        boolean isInDelta = phase instanceof Estimating || phase instanceof Receiving(WriteReceiver _);
         MalformedException.unless(isInDelta, "an estimate that nobody asked for");
         if (methodSwitch.shouldSwitch(estimate)) {
             close();

@@ -445,6 +445,11 @@ public final class Confirmations {
         if (env.isDepot()) {
             noteLoggedByPeerDepot(held);
         }
+        countAsHeldByDepots(held);
+    }
+
+    /** This settles nothing, so it may be given an old map. */
+    public void countAsHeldByDepots(CausalContext held) {
         heldByDepots = heldByDepots.join(env.newest().meet(held), env.lineage());
     }
 

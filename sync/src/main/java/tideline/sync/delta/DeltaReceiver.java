@@ -24,8 +24,8 @@ import tideline.sync.model.LinkCounters;
 import tideline.sync.model.ReplicaEvent;
 import tideline.sync.stream.EtaEstimator;
 import tideline.sync.stream.ReceiveWindow;
-import tideline.sync.stream.StreamReceiver;
 import tideline.sync.stream.UnloggedBytes;
+import tideline.sync.stream.WriteReceiver;
 import tideline.sync.wire.Message.VerdictReply;
 import tideline.sync.wire.Message.Writes;
 import tideline.sync.wire.ParcelMessage.Unsettled;
@@ -35,7 +35,7 @@ import tideline.sync.wire.Peer;
  * Takes in a stream of blocks: verifies several messages at once, logs them in order, and confirms each once it is
  * fsynced. Blocks are verified first because they are logged and passed on as they are, and a bad one would be for ever.
  */
-public final class DeltaReceiver implements StreamReceiver, RemoteBatch.Origin {
+public final class DeltaReceiver implements WriteReceiver, RemoteBatch.Origin {
     private static final long STAMPS_AHEAD_MILLIS = 60_000;
 
     /** A message that waits this long for the log waits behind others, and not just for an fsync. */
@@ -219,7 +219,7 @@ public final class DeltaReceiver implements StreamReceiver, RemoteBatch.Origin {
         return loggedThrough < reply.logEnd();
     }
 
-    /** On the link, so far. */
+    @Override
     public OptionalDouble bytesPerWrite() {
         return sampledWrites == 0 ? OptionalDouble.empty() : OptionalDouble.of((double) sampledBytes / sampledWrites);
     }
@@ -239,11 +239,13 @@ public final class DeltaReceiver implements StreamReceiver, RemoteBatch.Origin {
                 && env.nowMillis() - since >= BUSY_MILLIS;
     }
 
+    @Override
     public OptionalDouble coresWritesPerSecond() {
         return applyRate.writesPerSecond();
     }
 
     /** How many writes of the present gap have been logged. A live stream that falls behind begins a new gap. */
+    @Override
     public long loggedOfGap() {
         return loggedWrites - loggedWritesWhenLevel;
     }

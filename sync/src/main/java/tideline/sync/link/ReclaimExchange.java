@@ -84,7 +84,7 @@ final class ReclaimExchange {
             generationAtLastHold = staged.generation();
             holdMillis = env.nowMillis() + reclaimer.renewalMillis();
             link.send(new HoldReclaiming(
-                    staged.oldestMap().join(env.newest(), env.lineage()),
+                    staged.oldestMap().join(staged.appliedAtStart(), env.lineage()),
                     HOLD_THOUSANDTHS.get(Math.min(staged.timesStale(), HOLD_THOUSANDTHS.size() - 1))));
         }
     }

@@ -408,6 +408,17 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
         reclaiming.tick(this::heldByPeer);
     }
 
+    /** A depot sends no map while nothing changes there, and this replica may have logged the writes of its last one since. */
+    public void recountHeldByDepot() {
+        if (!superseded
+                && !heard.announcement()
+                        .newest()
+                        .notPlainlyIn(confirmations.heldByDepots())
+                        .isEmpty()) {
+            confirmations.countAsHeldByDepots(heldByPeer());
+        }
+    }
+
     public void pump() {
         link.tellMembership();
         if (reopeningsSeen != confirmations.reopenings()) {

@@ -1,27 +1,33 @@
 package tideline.sync.snapshot;
 
+import java.util.OptionalDouble;
 import org.jspecify.annotations.Nullable;
 import tideline.sync.snapshot.staging.SpoolEntry;
 import tideline.sync.snapshot.staging.StagedTransfer;
 import tideline.sync.stream.ReceiveWindow;
-import tideline.sync.stream.StreamReceiver;
+import tideline.sync.stream.WriteReceiver;
 import tideline.sync.wire.Message.VerdictReply;
 import tideline.sync.wire.Message.Writes;
 import tideline.sync.wire.Peer;
 
 /** Stages the writes that bring the snapshots of an interrupted transfer to one map. They never reach the log. */
-public final class TailReceiver implements StreamReceiver {
+public final class TailReceiver implements WriteReceiver {
     private final StagedTransfer staged;
     private final long generation;
-    private final VerdictReply reply;
+    private final long gapWrites;
     private final ReceiveWindow window;
+    private long receivedBytes;
+
+    /** As of the last time that all which had come was loaded, and so counted. */
+    private OptionalDouble bytesPerWrite = OptionalDouble.empty();
+
     private boolean closed;
 
     public TailReceiver(StagedTransfer staged, Peer peer, VerdictReply reply) {
         this.staged = staged;
         this.generation = staged.generation();
-        this.reply = reply;
         staged.noteSource(peer);
+        gapWrites = staged.writesBelowCeiling();
         window = new ReceiveWindow(peer, reply.stream());
     }
 
@@ -31,6 +37,10 @@ public final class TailReceiver implements StreamReceiver {
         }
         long sizeBytes =
                 writes.blocks().stream().mapToLong(block -> block.length).sum();
+        if (staged.isSettled() && loggedOfGap() > 0) {
+            bytesPerWrite = OptionalDouble.of((double) receivedBytes / loggedOfGap());
+        }
+        receivedBytes += sizeBytes;
         window.received(sizeBytes);
         staged.add(new SpoolEntry.Writes(writes.blocks()), () -> {
             if (!closed) {
@@ -46,7 +56,22 @@ public final class TailReceiver implements StreamReceiver {
 
     @Override
     public long missingWrites() {
-        return reply.verdict().missingWrites();
+        return staged.writesBelowCeiling();
+    }
+
+    @Override
+    public OptionalDouble bytesPerWrite() {
+        return bytesPerWrite;
+    }
+
+    @Override
+    public OptionalDouble coresWritesPerSecond() {
+        return OptionalDouble.empty();
+    }
+
+    @Override
+    public long loggedOfGap() {
+        return Math.max(0, gapWrites - missingWrites());
     }
 
     @Override

@@ -15,15 +15,18 @@ import tideline.sync.wire.Message.WaitQuoted;
 import tideline.sync.wire.Message.WaitWanted;
 
 /**
- * Takes a train that is waiting in its depot's queue to another depot, if that would serve it clearly sooner. It also takes a train away from a depot that is restoring. The train
- * keeps its link and its place while it asks, so a depot that is out of reach costs it nothing. It asks only when its
- * depot invites it to, which is one train at a time, and it moves at most once a minute.
+ * Takes a train to another depot, if that would serve it clearly sooner, or with a delta in place of a snapshot, or if its own
+ * depot is restoring. The train keeps its link and its place while it asks, so a depot that is out of reach costs it little.
+ * A train in a queue asks only when its depot invites it to, which is one train at a time, and it moves at most once a minute.
  */
 final class DepotSwitch {
     private static final long ENQUIRY_MILLIS = 5_000;
     private static final long HANDOVER_MILLIS = 1_000;
     private static final long STAY_MILLIS = 60_000;
     private static final double MOST_SHARE_OF_WAIT = 0.9;
+
+    /** A snapshot waits no longer for a depot that has not answered at all. */
+    private static final long ANSWER_MILLIS = 1_500;
 
     private final Environment env;
     private final Dialler dialler;
@@ -32,6 +35,8 @@ final class DepotSwitch {
     private @Nullable Session waitingAt;
     private long stayUntilMillis = Long.MIN_VALUE;
     private long nextSearchMillis = Long.MIN_VALUE;
+    private long deltaSearchMillis = Long.MIN_VALUE;
+    private boolean hasFoundDelta;
 
     DepotSwitch(Environment env, Dialler dialler, Function<String, Link> dial) {
         this.env = env;
@@ -49,11 +54,27 @@ final class DepotSwitch {
                         || isStuck(depot)
                         || !depot.state().isLevel())
                 && enquiries.isEmpty()) {
-            waitingAt = depot;
-            env.settings().peers().stream()
-                    .filter(address -> !address.equals(depot.link().address()))
-                    .forEach(address -> enquiries.add(dial.apply(address)));
+            enquire(depot);
         }
+    }
+
+    /**
+     * Whether to put off this depot's snapshot, because another depot's log may still cover the gap. A train searches at most
+     * once a minute, so that a link which comes and goes gets its snapshot.
+     */
+    boolean seeksDeltaBeyond(Session depot) {
+        if (deltaSearchMillis <= env.nowMillis() - STAY_MILLIS && enquiries.isEmpty()) {
+            deltaSearchMillis = env.nowMillis();
+            hasFoundDelta = false;
+            enquire(depot);
+        } else if (seeksDelta()) {
+            // A depot says nothing until it holds what this one has announced, which may take a moment under load.
+            enquiries.stream().filter(link -> link.hello() != null).toList().forEach(this::onGreeted);
+        }
+        return seeksDelta()
+                && depot == waitingAt
+                && (hasFoundDelta
+                        || enquiries.stream().anyMatch(link -> link.isAnswered() || link.ageMillis() < ANSWER_MILLIS));
     }
 
     void onGreeted(Link link) {
@@ -64,7 +85,11 @@ final class DepotSwitch {
     }
 
     void on(Link link, WaitQuoted quote) {
-        if (enquiries.contains(link) && waitingAt instanceof Session depot && isSooner(quote, depot)) {
+        boolean sparesSnapshot = seeksDelta() && !quote.needsSnapshot();
+        if (enquiries.contains(link)
+                && waitingAt instanceof Session depot
+                && (sparesSnapshot || isSooner(quote, depot))) {
+            hasFoundDelta = sparesSnapshot;
             stayUntilMillis = env.nowMillis() + STAY_MILLIS;
             env.report(new ReplicaEvent.SentOn(depot.link().name(), link.name()));
             enquiries.remove(link);
@@ -101,6 +126,17 @@ final class DepotSwitch {
         List.copyOf(enquiries).stream()
                 .filter(link -> link.ageMillis() >= ENQUIRY_MILLIS)
                 .forEach(link -> link.drop("it did not say how long the wait is"));
+    }
+
+    private boolean seeksDelta() {
+        return deltaSearchMillis > env.nowMillis() - ENQUIRY_MILLIS;
+    }
+
+    private void enquire(Session depot) {
+        waitingAt = depot;
+        env.settings().peers().stream()
+                .filter(address -> !address.equals(depot.link().address()))
+                .forEach(address -> enquiries.add(dial.apply(address)));
     }
 
     /** No wait is so long that a snapshot is better than a delta, while the delta has anything to bring. */

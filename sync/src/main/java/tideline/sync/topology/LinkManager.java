@@ -165,6 +165,7 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
 
         if (env.isDepot()) {
             env.fleetTime().countVotes();
+            table.depots().forEach(Session::recountHeldByDepot);
         }
         stuck.tick(table.sessions(), local.isDiskFull(), local.isInstalling());
         snapshotAcceptance.tick(table.sessions());
@@ -470,7 +471,13 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
 
     @Override
     public boolean settlesForSnapshotFrom(Session offering, long offeredMillis) {
-        return snapshotAcceptance.accepts(offering, offeredMillis, table.sessions());
+        boolean mayGetDeltaElsewhere = !env.isDepot()
+                && offering.isDepot()
+                && env.settings().peers().size() > 1
+                && !env.newest().isEmpty()
+                && offering.inbound().hasNothingStaged();
+        return !(mayGetDeltaElsewhere && depotSwitch.seeksDeltaBeyond(offering))
+                && snapshotAcceptance.accepts(offering, offeredMillis, table.sessions());
     }
 
     /** A train that lists no depot has its snapshots from its parent. */

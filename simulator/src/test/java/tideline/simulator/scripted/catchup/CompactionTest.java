@@ -275,6 +275,51 @@ class CompactionTest extends Script {
         finish();
     }
 
+    @RepeatedTest(SEEDS)
+    void aDepotThatCaughtUpAfterTheLastWriteOffersACompactedTransfer() {
+        Machine other = leaveTwoDepots();
+        fleet.converge();
+        Runnable exit = fleet.network().isolate(train);
+        Runnable join = fleet.network().separate(depot, other);
+        missRewrites();
+        join.run();
+        runUntilCaughtUp(other);
+        fleet.runFor(ofSeconds(5));
+
+        fleet.network().separate(train, depot);
+        fleet.network().setRoute(other, train, RADIO);
+        exit.run();
+
+        runUntilCaughtUp(train);
+        assertEquals(1, received().compacted());
+        assertTrue(received().writes() < GAP_WRITES / 4, received()::toString);
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void whatWasWrittenWhileATransferWasCutComesCompactedToo() {
+        Machine other = leaveTwoDepots();
+        fleet.converge();
+        Runnable exit = fleet.network().isolate(train);
+        Runnable arrive = fleet.network().separate(train, other);
+        missRewrites();
+        List.of(depot, other).forEach(each -> fleet.network().setRoute(each, train, RADIO));
+        exit.run();
+        runUntilReceived(train, 3, Message.KeyReached.class::isInstance);
+        fleet.network().separate(train, depot);
+        miss(write -> "r" + write % RECORDS, 3 * GAP_WRITES);
+        fleet.runFor(ofSeconds(5));
+
+        long arrivedMillis = fleet.nowMillis();
+        arrive.run();
+
+        runUntilCaughtUp(train);
+        long tookMillis = fleet.nowMillis() - arrivedMillis;
+        assertTrue(tookMillis < 30_000, tookMillis + " ms");
+        assertEquals(1, received().compacted());
+        finish();
+    }
+
     private void assertEveryWriteArrives() {
         runUntilCaughtUp(train);
         assertEquals(GAP_WRITES, received().writes());

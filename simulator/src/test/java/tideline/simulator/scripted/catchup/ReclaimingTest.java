@@ -23,6 +23,7 @@ import tideline.simulator.model.Milestone;
 import tideline.simulator.scripted.Script;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
+import tideline.simulator.world.Socket;
 import tideline.sync.model.CatchUpMode;
 import tideline.sync.model.ReplicaEvent;
 import tideline.sync.model.ReplicaState;
@@ -245,6 +246,36 @@ class ReclaimingTest extends Script {
         train.start();
         fleet.runFor(ofSeconds(1));
         assertEquals(1, fleet.milestones().of(Milestone.TRANSFER_STALE));
+    }
+
+    @RepeatedTest(SEEDS)
+    void aTrainsOwnWritesAreNotReclaimedWhileItsWholeSnapshotAdvances() {
+        List<Machine> depots = addDepots(2);
+        depot = depots.getFirst();
+        train = fleet.addTrain("train-1", "depot-1", "depot-2");
+        fleet.converge();
+        Runnable exit = fleet.network().isolate(train);
+        for (int record = 0; record < 3 * RECORDS; record++) {
+            save(depot, Op.PUT, KEEP, "r" + record, Field.of("v", "1"));
+        }
+        fleet.runFor(BEYOND_RETENTION);
+        depots.forEach(each -> fleet.network().setRoute(each, train, NetworkRoute.slow(2)));
+        exit.run();
+        writeEvery(ofSeconds(1));
+        keepWriting(train);
+
+        int stays = 0;
+        for (; stays < 11 && snapshotsInstalled() == 0; stays++) {
+            Runnable back = fleet.network().separate(train, depots.get(stays % 2));
+            List.copyOf(train.sockets()).forEach(Socket::reset);
+            fleet.runFor(ofSeconds(8));
+            back.run();
+        }
+
+        assertTrue(stays > 3, "the snapshot must outlast the time for which tombstones are kept");
+        assertEquals(0, fleet.milestones().of(Milestone.TRANSFER_STALE));
+        assertEquals(1, snapshotsInstalled());
+        finish();
     }
 
     private void beginSlowSnapshot() {

@@ -144,6 +144,27 @@ class ReplacementTest extends StateScript {
         assertEquals(RESTORING, depots.get(2).state());
     }
 
+    @RepeatedTest(SEEDS)
+    void aTrainThatWasInATunnelGetsADeltaFromTheDepotThatWasNotReplaced() {
+        startFleet();
+        Machine replaced = depots.get(1);
+        keepWriting(depots.getFirst(), depots.getLast(), train);
+        Runnable exit = fleet.network().isolate(train);
+        fleet.runFor(ofSeconds(11));
+        replaced.kill();
+        fleet.runFor(ofSeconds(7));
+        fleet.retire("depot-2", depots.getLast());
+        wipe(replaced);
+        become(CURRENT, replaced);
+        assertEquals(1, replaced.status().received().snapshots());
+
+        exit.run();
+
+        become(CURRENT, train);
+        finish();
+        assertEquals(0, train.status().received().snapshots());
+    }
+
     private void startFleet() {
         depots = addDepots(4);
         train = fleet.addTrain("train-1", "depot-2", "depot-1");

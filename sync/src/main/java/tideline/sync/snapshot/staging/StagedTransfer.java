@@ -31,7 +31,7 @@ public final class StagedTransfer {
     private int timesStale;
     private long begunMillis = Long.MIN_VALUE;
 
-    /** Whether a tail has not fitted on the disk, so that another pass, which has each record once, must take its place. */
+    /** Whether a tail is too slow or has not fitted on the disk, so that another pass, which has each record once, must take its place. */
     private boolean shunsTail;
 
     private @Nullable DiscardReason failure;
@@ -122,6 +122,11 @@ public final class StagedTransfer {
         return position.hasEndedAPass() && !pipeline.floor().isEmpty() ? pipeline.floor() : position.firstMap();
     }
 
+    /** What the store held as it began. A whole snapshot is refused if its source has reclaimed anything gained since. */
+    public ClockMap appliedAtStart() {
+        return position.appliedAtStart();
+    }
+
     /** Those heads of its snapshots whose lineage has arrived. */
     public ClockMap knownClocks() {
         if (env.isDepot() || env.lineage().hasMetOtherDefinitions()) {
@@ -156,9 +161,17 @@ public final class StagedTransfer {
         if (isEmpty() || position.isInPass()) {
             return false;
         }
-        CausalContext held = env.causalContext(env.newest());
-        held.add(pipeline.floor());
-        return held.covers(position.ceiling());
+        return heldOrStaged().covers(position.ceiling());
+    }
+
+    /** How many writes a tail has yet to bring. */
+    public long writesBelowCeiling() {
+        return heldOrStaged().countMissing(position.ceiling());
+    }
+
+    /** The next request asks for another pass in place of the rest of the tail. */
+    public void shunTail() {
+        shunsTail = true;
     }
 
     public boolean isComplete() {
@@ -234,6 +247,12 @@ public final class StagedTransfer {
     /** Another may be begun at once. */
     public void discard() {
         discard(() -> {});
+    }
+
+    private CausalContext heldOrStaged() {
+        CausalContext held = env.causalContext(env.newest());
+        held.add(pipeline.floor());
+        return held;
     }
 
     private void discard(Runnable onDeleted) {

@@ -15,6 +15,7 @@ final class TransferPosition {
     private ClockMap ceiling = ClockMap.EMPTY;
 
     private ClockMap firstMap = ClockMap.EMPTY;
+    private ClockMap appliedAtStart = ClockMap.EMPTY;
     private long entriesBeforeTail;
     private boolean isInPass;
     private boolean hasEndedAPass;
@@ -75,6 +76,10 @@ final class TransferPosition {
         return firstMap;
     }
 
+    ClockMap appliedAtStart() {
+        return appliedAtStart;
+    }
+
     /** 0 unless the last entries are blocks of writes. */
     long entriesBeforeTail() {
         return isInPass || entriesBeforeTail == entries ? 0 : entriesBeforeTail;
@@ -110,6 +115,7 @@ final class TransferPosition {
     }
 
     private void start(SpoolEntry.Start start) {
+        appliedAtStart = entries == 0 ? start.applied() : appliedAtStart;
         compacted = entries == 0 ? start.compacted() : compacted;
         entriesBeforeLastSnapshot = hasSnapshotAdvanced ? entries : entriesBeforeLastSnapshot;
         hasSnapshotAdvanced = false;
