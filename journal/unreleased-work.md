@@ -37,8 +37,8 @@ The worst come first. Classes and tests are those of f4bca686, and `git diff d8a
 | A parked write's author has lost its disk, or parcels need each other. | Plain `accept-loss` frees nothing. | `ParcelRescue` | `OrphanedParcelsTest`, `CircularNeedsTest` | Has yet to take it. |
 | W2, C57: a store is given up before its replacement comes, or a footer is unreadable. | Reads are refused, or a refill stalls. | `SpareStore`, `SpareFilling` | `SpareStoreTest`, `SnapshotRoomTest`, C57's script | Has yet to take it. |
 | A roll call meets a dead disk, an early answer or a cloned depot. | It never ends. | `RollCalls`, `FleetTracker` | `RollCallAmidFaultsTest`, `WaysOutTest` | Has fixes (N81, N86, N88). **Should not take** the guess that a clone is live (N81). |
-| An answer waits for the writes of its sender's clone. | The same. | `RollCalls.offer` | `RollCallsTest.anAnswerDoesNotWait…` | Has yet to take it. |
-| A train whose snapshot is refused keeps taking the permit. | A depot never catches up. | `CatchUpPermit`, `PermitClaim` | `FailedSourceTest.trainsWhose…` | Has yet to take it. |
+| An answer waits for the writes of its sender's clone. | The same. | `RollCalls.offer` | `RollCallsTest.anAnswerDoesNotWait…` | Has it (N255). |
+| A train whose snapshot is refused keeps taking the permit. | A depot never catches up. | `CatchUpPermit`, `PermitClaim` | `FailedSourceTest.trainsWhose…` | Has not taken it, since the bug did not show. Even with the trains' signed maps deleted, so that their snapshots were refused, the depot caught up within 10 s on all of 8 seeds. |
 | † A parent cannot prove a write of its follower's backlog. | The follower never catches up. | The watchdog runs while the stream is held. | `UnprovenBacklogTest` | Has yet to take it. |
 | † A snapshot waits for parcels that its receiver has reissued. | It is never installed. | See `damage-seeds.md`. | `SnapshotAfterReissueTest` | Has yet to take it. |
 | Parcels use up `--uplink`. | No snapshot finishes. | `UplinkScheduler` | `DepotLinkTest` | Has it (N87). |

@@ -136,7 +136,9 @@ public final class StateExchange implements StateFeature {
             }
             case Answers(var answers, var writes) ->
                 rollCalls.offer(
-                        session.name(), new Answers(believesAll() ? answers : trainsNews.credible(answers), writes));
+                        session.name(),
+                        session.run(),
+                        new Answers(believesAll() ? answers : trainsNews.credible(answers), writes));
         }
         session.reconsider();
         return true;

@@ -33,15 +33,18 @@ public final class RollCalls {
     /** Each waiting offer has a map of the whole fleet. This comes to some 30 MB. */
     private static final long MOST_OFFERED_HEADS = 2_000_000;
 
-    private static final int MOST_OFFERS_A_PEER = 4;
+    private static final int MOST_OFFERS_A_RUN = 4;
+    private static final int MOST_OFFERS_A_PEER = 2 * MOST_OFFERS_A_RUN;
 
     /** Answers that are taken once these writes are readable. An offer outlives its link, as the writes may. */
     private static final class Offer {
+        final long run;
         final Set<Answer> answers;
         final ClockMap writes;
         int firstUnreadable;
 
-        Offer(List<Answer> answers, ClockMap writes) {
+        Offer(long run, List<Answer> answers, ClockMap writes) {
+            this.run = run;
             this.answers = new LinkedHashSet<>(answers);
             this.writes = writes;
         }
@@ -82,17 +85,21 @@ public final class RollCalls {
         }
     }
 
-    public void offer(String peer, Answers offered) {
+    /** @param run the peer's process, since clones share a name */
+    public void offer(String peer, long run, Answers offered) {
         Set<Long> open = openCalls();
         List<Answer> fresh = offered.answers().stream()
                 .filter(answer -> open.contains(answer.call()) && !taken.contains(answer))
                 .toList();
-        var offer = new Offer(fresh, offered.writes());
+        var offer = new Offer(run, fresh, offered.writes());
         if (!fresh.isEmpty() && !takeIfHeld(offer)) {
             Deque<Offer> waiting = offers.computeIfAbsent(peer, _ -> new ArrayDeque<>());
-            if (waiting.size() == MOST_OFFERS_A_PEER) {
-                // A peer's later map covers its earlier ones.
-                waiting.removeLast().answers.stream()
+            List<Offer> ofRun = waiting.stream().filter(each -> each.run == run).toList();
+            if (ofRun.size() == MOST_OFFERS_A_RUN || waiting.size() == MOST_OFFERS_A_PEER) {
+                // A run's later map covers its earlier ones.
+                Offer covered = ofRun.isEmpty() ? waiting.getLast() : ofRun.getLast();
+                waiting.remove(covered);
+                covered.answers.stream()
                         .limit(Answers.MOST_ANSWERS - fresh.size())
                         .forEach(offer.answers::add);
             }

@@ -42,7 +42,7 @@ class RollCallsTest {
     @Test
     void anAnswerCountsOnlyOnceItsWritesAreReadableEvenIfItsSenderHasLeft() {
         ClockMap writes = ClockMap.of(List.of(new Tag(1, 5)));
-        calls.offer("near", new Answers(List.of(new Answer(CALL, 30, true)), writes));
+        offerFromNear(1, writes);
         calls.tick(_ -> false);
         awaits("depot-2", "near");
 
@@ -114,6 +114,26 @@ class RollCallsTest {
         calls.take(new Answer(CALL, Member.standInDisk("depot-2"), true));
 
         awaits("near");
+    }
+
+    @Test
+    void anAnswerDoesNotWaitForTheWritesOfItsSendersClone() {
+        ClockMap writes = ClockMap.of(List.of(new Tag(1, 5)));
+        for (int tick = 1; tick <= 10; tick++) {
+            offerFromNear(2, ClockMap.of(List.of(new Tag(2, tick))));
+            if (tick == 5) {
+                offerFromNear(1, writes);
+            }
+        }
+
+        readable = writes;
+        calls.tick(_ -> true);
+
+        awaits("depot-2");
+    }
+
+    private void offerFromNear(long run, ClockMap writes) {
+        calls.offer("near", run, new Answers(List.of(new Answer(CALL, 30, true)), writes));
     }
 
     private void awaits(String... names) {
