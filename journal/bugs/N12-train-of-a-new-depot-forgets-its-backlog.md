@@ -16,7 +16,7 @@ The depot that finished restoring sent its new edition without its new `Standing
 ## Mend
 
 A target names the run of its holder, and saves and relays that. It lapses only for a later edition from another run, a retirement or a revocation. `accept-loss` makes an edition that belongs to no run.
-So does a depot that proves to lack writes of its present run, since a machine that was reverted with its memory keeps that run. That has no test.
+So does a depot that proves to lack writes of its present run, since a machine that was reverted with its memory keeps that run.
 `Standing` now goes ahead of every batch of the roster. A target is never dated before the editions that were known as its link came up, which matters for a depot on an old disk whose clock is behind.
 
 The audit had a fault of its own. It demanded a third depot's backlog even after that depot had been wiped. It now leaves out just the writes that the holder has lost.
@@ -24,6 +24,7 @@ The audit had a fault of its own. It demanded a third depot's backlog even after
 ## Test
 
 These cases of `LastingTargetsTest` failed on every seed without the mend: `aTrainThatWasLinkedWhileItsDepotFinishedRestoring…`, `aBacklogOutlivesALinkThatBreaksBeforeItsHolderHasDatedIt` and `anEarlierRunDoesNotEnd…`.
+Three later cases each fail if their part of the mend is taken out: `aDepotThatStillHearsTheDeadRun…`, `aNewLinkBringsALag…` and `aDepotThatIsRevertedWithItsMemory…`.
 The first form of the first case passed on the old code, because its train was new, and its own roster entry made the depot send `Standing` after all.
 
 ## What failed

@@ -5,16 +5,20 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 import static tideline.sync.model.ReplicaState.CATCHING_UP;
 import static tideline.sync.model.ReplicaState.CURRENT;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
 import tideline.clock.ClockMap;
+import tideline.clock.Tag;
 import tideline.simulator.model.WriteSet;
 import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
+import tideline.simulator.world.Revert;
 import tideline.simulator.world.Socket;
 import tideline.sync.wire.Message;
 import tideline.sync.wire.StateMessage;
@@ -281,6 +285,70 @@ class LastingTargetsTest extends StateScript {
         fleet.network().heal();
         fleet.network().separate(train, holder);
         become(CURRENT, depots.get(1));
+
+        become(CURRENT, train);
+    }
+
+    @RepeatedTest(SEEDS)
+    void aDepotThatStillHearsTheDeadRunIsToldOfTheNewRunsBacklogAtOnce() {
+        depots = addDepots(3);
+        fleet.converge();
+        fleet.runFor(ofSeconds(5));
+        holder = depots.getFirst();
+        fleet.network().separate(holder, depots.getLast());
+        Runnable meet = fleet.network().separate(holder, depots.get(1));
+        depots.get(1).leaveRoomFor(0);
+        restart(holder);
+        save(holder, 20);
+
+        meet.run();
+        runUntilReceived(depots.get(1), 1, Message.CommonHeads.class::isInstance);
+        fleet.runFor(ofMillis(50));
+
+        stay(CATCHING_UP, ofSeconds(15), depots.getLast());
+        finish();
+    }
+
+    /** A depot of an earlier release may refuse such a target for its date, and then has only the lag to go by. */
+    @RepeatedTest(SEEDS)
+    void aNewLinkBringsALagThatItsHolderHasYetToDateBeforeTheFirstRoster() {
+        depots = addChain(3);
+        Machine between = depots.get(1);
+        Machine far = depots.getLast();
+        fleet.converge();
+        far.kill();
+        new FalseDepot(between)
+                .say(new Message.MapAnnouncement(ClockMap.of(List.of(new Tag(5, 1))), false, true, false));
+        List<Message> heard = new ArrayList<>();
+        fleet.network().eavesdrop((_, to, message) -> {
+            if (to == far) {
+                heard.add(message);
+            }
+        });
+
+        far.start();
+        runUntilReceived(far, 1, StateMessage.Listings.class::isInstance);
+
+        assertTrue(
+                heard.stream()
+                        .anyMatch(each -> each instanceof Message.Heartbeat beat
+                                && !beat.status().lags().isEmpty()),
+                heard::toString);
+    }
+
+    @RepeatedTest(SEEDS)
+    void aDepotThatIsRevertedWithItsMemoryEndsTheBacklogThatItsRunHasLost() {
+        addFleet(3);
+        var revert = new Revert(fleet, holder, 1);
+        cutShort(holder, train);
+        arrive.run();
+        fleet.runUntil(() -> sourceOf(train).equals("depot-2"));
+        fleet.runFor(ofSeconds(3));
+        stay(CATCHING_UP, ofSeconds(20), train);
+
+        revert.revert();
+        fleet.network().heal();
+        fleet.network().separate(train, holder);
 
         become(CURRENT, train);
     }
