@@ -69,19 +69,35 @@ public final class FieldReader {
         return values(field, most, in -> read.apply(new FieldReader(in)));
     }
 
+    /** Reads up to the first byte of a field's first value, which need not be whole. False if there is no such field. */
+    public static boolean skipToBytesOf(int field, ByteReader in) {
+        boolean isFound = skipTo(2L * field + 1, in);
+        if (isFound) {
+            in.varLong();
+        }
+        return isFound;
+    }
+
     private <T> List<T> find(long wantedKey, int most, Function<ByteReader, T> read) {
         List<T> found = new ArrayList<>();
-        for (ByteReader in = new ByteReader(bytes); in.remaining() > 0; ) {
+        for (ByteReader in = new ByteReader(bytes); skipTo(wantedKey, in); ) {
+            MalformedException.unless(found.size() < most, "a field is repeated too often");
+            found.add(read.apply(in));
+        }
+        return found;
+    }
+
+    private static boolean skipTo(long wantedKey, ByteReader in) {
+        while (in.remaining() > 0) {
             long key = in.varLong();
             if (key == wantedKey) {
-                MalformedException.unless(found.size() < most, "a field is repeated too often");
-                found.add(read.apply(in));
+                return true;
             } else if (key % 2 == 0) {
                 in.varLong();
             } else {
                 in.skip(in.count(1));
             }
         }
-        return found;
+        return false;
     }
 }

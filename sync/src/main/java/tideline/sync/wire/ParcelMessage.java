@@ -1,6 +1,7 @@
 package tideline.sync.wire;
 
 import java.util.List;
+import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.FieldReader;
 import tideline.base.bytes.FieldWriter;
 import tideline.base.bytes.MalformedException;
@@ -44,6 +45,11 @@ public sealed interface ParcelMessage extends Message.Tagged {
      */
     record Offer(TickSet writes, TickSet parked, List<byte[]> parcels) implements ParcelMessage {
         public static final int MOST_PARCELS = 4_096;
+
+        /** Reads a tagged message up to the first byte of its first parcel. False if it is no offer, or has no parcels. */
+        static boolean skipToParcels(ByteReader in) {
+            return in.oneByte() == 'P' && in.oneByte() == 2 && FieldReader.skipToBytesOf(3, in);
+        }
 
         @Override
         public int kind() {

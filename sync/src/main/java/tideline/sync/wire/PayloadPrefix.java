@@ -17,7 +17,7 @@ import tideline.sync.wire.Message.PrefixHeld;
 import tideline.sync.wire.Message.Writes;
 
 /**
- * The first bytes of a message's payload, its blocks or its chunk, which had arrived when a link was cut.
+ * The first bytes of a message's payload, its blocks, its chunk or its parcels, which had arrived when a link was cut.
  *
  * <p>A payload can take longer to cross than a radio link stays up. The next link's stream starts with the same blocks
  * or the same chunk, so the receiver says what it has, and the sender leaves that out. The prefix is known by its hash
@@ -26,6 +26,9 @@ import tideline.sync.wire.Message.Writes;
  *
  * <p>Small blocks are joined for the wire, and one more of them changes every byte of the join. So the receiver also
  * says where in the sender's log the message ended, and the sender ends it there again.
+ *
+ * <p>An offer's payload begins inside its first parcel, whose blocks come before all that depends on the link. Each link's
+ * first offer of parcels is packed in the same way, so an offer that is cut twice is resumed even beyond those blocks.
  */
 public final class PayloadPrefix {
     /** Anything shorter would save less than naming it costs. */
@@ -36,7 +39,7 @@ public final class PayloadPrefix {
 
     private PayloadPrefix(byte[] bytes, long through) {
         this.bytes = bytes;
-        name = new PrefixHeld(bytes.length, lastLong(bytes), sha256(List.of(bytes), bytes.length), through);
+        name = new PrefixHeld(bytes.length, lastLong(bytes), sha256(List.of(bytes)), through);
     }
 
     /** The blocks of a whole message as a prefix, if they are worth keeping. */
@@ -79,18 +82,20 @@ public final class PayloadPrefix {
     /**
      * The frame without the prefix that the peer holds, or null if its payload does not start with that.
      *
-     * @param frame a header, and then the parts of a payload
+     * @param frame as {@link Codec} gives it, with the whole header in its first part
      */
     public static @Nullable Continuation continuation(byte[][] frame, PrefixHeld held) {
-        List<byte[]> payload = List.of(frame).subList(1, frame.length);
+        List<byte[]> parts = List.of(frame);
+        int start = headerBytesOf(frame[0]);
+        int end = start + held.sizeBytes();
         // Every large message is tried, so nearly all must be ruled out without being hashed.
         if (held.sizeBytes() < MIN_BYTES
-                || sizeOf(payload) < held.sizeBytes()
-                || lastLong(join(slice(payload, held.sizeBytes() - Long.BYTES, held.sizeBytes()))) != held.lastBytes()
-                || !sha256(payload, held.sizeBytes()).equals(held.sha256())) {
+                || sizeOf(parts) < end
+                || lastLong(join(slice(parts, end - Long.BYTES, end))) != held.lastBytes()
+                || !sha256(slice(parts, start, end)).equals(held.sha256())) {
             return null;
         }
-        return new Continuation(held, frame[0], slice(payload, held.sizeBytes(), sizeOf(payload)));
+        return new Continuation(held, Arrays.copyOf(frame[0], start), slice(parts, end, sizeOf(parts)));
     }
 
     public PrefixHeld name() {
@@ -105,8 +110,16 @@ public final class PayloadPrefix {
         return join(parts);
     }
 
-    /** Reads a header as {@link Codec} writes it. Returns the log position that it names, or 0 for a chunk's. */
+    private static int headerBytesOf(byte[] firstPart) {
+        var in = new ByteReader(firstPart);
+        return in.oneByte() == '#' && ParcelMessage.Offer.skipToParcels(in) ? in.position() : firstPart.length;
+    }
+
+    /** Reads a header as {@link Codec} writes it. Returns the log position that it names, or 0 if it names none. */
     private static long skipToPayload(int kind, ByteReader in) {
+        if (kind == '#' && ParcelMessage.Offer.skipToParcels(in)) {
+            return 0;
+        }
         MalformedException.unless(kind == 'W' || kind == 'S', "a message without a payload");
         // The stream, and then a position or a total.
         in.varLong();
@@ -148,9 +161,9 @@ public final class PayloadPrefix {
         return ByteBuffer.wrap(bytes).getLong(bytes.length - Long.BYTES);
     }
 
-    private static String sha256(List<byte[]> parts, int sizeBytes) {
+    private static String sha256(List<byte[]> parts) {
         MessageDigest digest = Checksums.sha256();
-        slice(parts, 0, sizeBytes).forEach(digest::update);
+        parts.forEach(digest::update);
         return HexFormat.of().formatHex(digest.digest());
     }
 }
