@@ -1,8 +1,8 @@
 # N145. A short stay at a depot leaves a train unable to give its neighbours any write
 
-Status: open
+Status: mended
 
-Scripts: `short-stay-leaves-a-train-unable-to-serve-neighbours`
+Scripts: none
 
 Found by: a model that tested the code that followed d8a37b6d, on real processes.
 
@@ -12,8 +12,16 @@ Under TLS, train-2 carried two writes of train-1, from before and after a restar
 
 ## Cause
 
-This comes from reading. The depot's receipt settles the two writes, so train-2 stops offering their signed parcels, which were its only proof. The depot signs only heads, and the ancestors of clocks that the train lacked (`SignedMapSender.signAncestorsOf`), so train-1's older clock is in no signed map. `CarriedSignatures.review` would ask for one, but first runs 10 s into a link. `StreamGuard` at train-3 then waits until one of the two trains reaches a depot.
+The depot's receipt settles the two writes, so train-2 stops offering their signed parcels, which were its only proof. The depot signs only heads, and the ancestors of clocks that the train lacked (`SignedMapSender.signAncestorsOf`), so train-1's older clock is in no signed map. `CarriedSignatures.review` would ask for one, but first runs 10 s into a link. `StreamGuard` at train-3 then waits until one of the two trains reaches a depot.
 
-## What is left to try
+## Mend
 
-No fix has been tried, for lack of time. An earlier review would only narrow the window. A train should keep a proof until its replacement is saved.
+Before a depot's receipt tells a train that writes are settled, the depot signs those of them that its last signed map on that link did not name. The train thus has the new proof before it can drop the old one. Time at depots also adds up across links towards the next `CarriedSignatures.review`, which repairs a train that already lacks a proof.
+
+## Test
+
+`KeptProofsTest.aShortStayAtADepotLeavesATrainAbleToServeItsNeighbours` and `shortStaysAreEnoughToHaveLostMapsSignedAgain`.
+
+## Cost
+
+At most one more signature at the depot, and one more fsync at the train, for each receipt. A depot of an earlier release does not send the map.

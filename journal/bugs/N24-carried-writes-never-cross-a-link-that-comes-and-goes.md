@@ -1,8 +1,8 @@
 # N24. Carried writes never cross a link that comes and goes
 
-Status: open
+Status: mended
 
-Scripts: `snapshot-never-begins-on-a-link-that-comes-and-goes`
+Scripts: none
 
 Found by: a model that tested d8a37b6d, on real processes.
 
@@ -14,8 +14,22 @@ What it takes: a link that comes and goes.
 
 ## Cause
 
-This comes from reading the code. `PayloadPrefix` does not resume a parcel.
+`PayloadPrefix` does not resume a parcel.
 
-## What is left to try
+Under TLS there was a second cause. Each link began by streaming writes that the depot could not log without their parcels, and the parcels queued behind that stream.
 
-No fix has been tried.
+## Mend
+
+1. `PayloadPrefix` keeps what has arrived of an offer's parcels, as it does for blocks and chunks.
+2. Under TLS, the parcels of a train's first offer go ahead of its stream, until the peer refuses some or wants no more.
+3. A depot asks for parcels as soon as an offer names carried writes for which it has no signature. It used to wait until the stream had brought them.
+
+We first tried the first step alone. That let the snapshot begin, but a depot got only 28 of 100 carried writes in 90 s.
+
+## Test
+
+`CarriedWritesTest` has four cases: large parcels to a depot and to a neighbour, small parcels behind a stream, and a snapshot behind a parcel.
+
+## Cost
+
+Under TLS, a train's upload waits for its first receipt, which usually comes before the depot accepts the verdict. Settled writes that only this train can bring wait behind the parcels of that first offer. No message changed, but both ends must be upgraded before an offer is resumed. An offer that arrived whole is still sent again if the link ends while it is being verified.

@@ -1,8 +1,8 @@
 # N25. Short stays never deliver a cut-off depot's writes
 
-Status: open
+Status: mended
 
-Scripts: `short-stays-never-deliver-a-cut-off-depots-writes`
+Scripts: none
 
 Found by: a model that tested d8a37b6d, on real processes.
 
@@ -14,8 +14,16 @@ What it takes: TLS; stays of under 3 s.
 
 ## Cause
 
-This comes from reading the code. `ShownMaps` starts its wait again on each link.
+`ShownMaps` starts its wait again on each link.
 
-## What is left to try
+## Mend
 
-No fix has been tried.
+When a link ends, `AbsentTrainsMaps` keeps the train's signed maps whose writes have yet to arrive, with the time that each has waited. The next link judges them again against the sources that are then in reach, so a thief gains nothing by hanging up. Keeping the maps themselves, and not only their times, also lets the next link accept a parcel or a snapshot without first refusing it and asking for them.
+
+## Test
+
+`CarriedWritesTest.staysOfTwoSecondsDeliverADeadDepotsWrite`.
+
+## Cost
+
+Up to 4 MB of heap.

@@ -1,8 +1,8 @@
 # N26. A restoring depot does not save a train's own write
 
-Status: open
+Status: mended
 
-Scripts: `restoring-depot-does-not-save-a-trains-own-write`
+Scripts: none
 
 Found by: a model that tested d8a37b6d, on real processes.
 
@@ -14,8 +14,18 @@ What it takes: TLS; a depot far behind.
 
 ## Cause
 
-This comes from reading the code. `ParcelPacker` joins that write to a carried one, and the whole parcel is dropped.
+`ParcelPacker` joins that write to a carried one, and the whole parcel is dropped.
 
-## What is left to try
+## Mend
 
-No fix has been tried.
+`ParcelPacker` never joins the sender's own writes to carried ones. Once a depot has refused a carried parcel, `ParcelSender` also skips the later ticks of those clocks for the rest of that pass through the outbox. Otherwise refused parcels could fill every short stay.
+
+Parcels that the depot accepts still go in the outbox's order, so an own write waits for the link to carry those before it. Sending all own writes first would park them out of causal order, and the depot would then scan them again for each one that it admits.
+
+## Test
+
+`CarriedWritesTest.aDepotThatIsFarBehindSavesAnOwnWriteThatFollowsACarriedOne` and `anOwnWriteOvertakesRefusedParcelsThatWouldFillEveryStay`.
+
+## Cost
+
+One more parcel at each change between own and carried writes.

@@ -1,6 +1,6 @@
 # N27. Parcels crawl on a link with a long round trip
 
-Status: open
+Status: mended
 
 Found by: a model that tested d8a37b6d, on real processes.
 
@@ -12,8 +12,16 @@ What it takes: TLS; a round trip of 600 ms.
 
 ## Cause
 
-This comes from reading the code. `ParcelSender.on` takes the round trip for a slow receiver.
+`ParcelSender.on` takes the round trip for a slow receiver.
 
-## What is left to try
+## Mend
 
-No fix has been tried.
+`ParcelSender` subtracts the least time that any receipt has taken on the link. The first offer has no parcels, so that time also covers an offer's list of clocks, which the unreleased work allowed for separately.
+
+## Test
+
+`CarriedWritesTest.offersGrowOverALongRoundTrip`.
+
+## Cost
+
+None. There is still one offer of at most 1 MB for each round trip.

@@ -13,6 +13,7 @@ public final class PeerCustody {
     private final Peer peer;
     private final UnsettledWrites unsettled;
     private TickSet kept = new TickSet();
+    private boolean isStreamPaused;
     private boolean hasOutbox = true;
 
     public PeerCustody(Environment env, Peer peer, UnsettledWrites unsettled) {
@@ -46,6 +47,15 @@ public final class PeerCustody {
     /** Goes before the offer of a snapshot, if that may hold unsettled writes whose parcels this replica has lost. */
     public void warnOfUnproven() {
         warnOf(unsettled.unproven().isEmpty() ? Unsettled.NONE : Unsettled.ALL);
+    }
+
+    /** While parcels go ahead of the stream. */
+    public void pauseStream(boolean isPaused) {
+        isStreamPaused = isPaused;
+    }
+
+    public boolean isStreamPaused() {
+        return isStreamPaused;
     }
 
     /** Not a copy. */

@@ -160,7 +160,7 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
 
     @Override
     public void pump() {
-        if (phase != Phase.READY || !hasRoom()) {
+        if (phase != Phase.READY || !hasRoom() || custody.isStreamPaused()) {
             return;
         }
         if (awaitingParcels instanceof BlockPacker.Batch batch) {

@@ -26,6 +26,8 @@ import tideline.sync.wire.ParcelMessage;
  * <p>A lone write takes over ten times the bytes of a packed one, so consecutive parcels are joined. That is done only if
  * the later parcel needs nothing but the earlier one and its needs. Otherwise two neighbours, each of which had seen the
  * other's writes, would send parcels that wait for each other. A signed, blind or freed parcel always goes as it is.
+ *
+ * <p>The sender's own writes are never joined to carried ones, because a peer refuses a whole parcel if any part lacks a proof.
  */
 final class ParcelPacker {
     /** A few bytes of changes stand for a whole map, so an offer's needs could otherwise fill the receiver's heap. */
@@ -42,6 +44,7 @@ final class ParcelPacker {
     /** Blocks that will go as one parcel. */
     private static final class Run {
         final ClockMap needs;
+        final boolean isOwn;
         final List<Block> blocks = new ArrayList<>();
 
         /** The needs, and the blocks so far. */
@@ -50,7 +53,8 @@ final class ParcelPacker {
         /** Of the blocks alone. A parcel's needs can reach beyond its own writes, and so hide a hole after them. */
         final Map<Long, Long> lastTicks = new HashMap<>();
 
-        Run(ClockMap needs) {
+        Run(ClockMap needs, boolean isOwn) {
+            this.isOwn = isOwn;
             this.needs = needs;
             held = needs;
         }
@@ -70,6 +74,7 @@ final class ParcelPacker {
     }
 
     private final TickSet wanted;
+    private final Predicate<Block> isOwn;
     private final UnaryOperator<Parcel> sign;
     private final List<byte[]> encoded = new ArrayList<>();
     private final TickSet packed = new TickSet();
@@ -79,7 +84,8 @@ final class ParcelPacker {
     private long heads;
 
     /** @param sign is given each parcel as it will go */
-    ParcelPacker(TickSet wanted, ClockMap base, long mostBytes, UnaryOperator<Parcel> sign) {
+    ParcelPacker(TickSet wanted, ClockMap base, long mostBytes, Predicate<Block> isOwn, UnaryOperator<Parcel> sign) {
+        this.isOwn = isOwn;
         this.sign = sign;
         this.wanted = wanted;
         this.base = base;
@@ -149,9 +155,10 @@ final class ParcelPacker {
         if (!fits(block.bytes().length, needs)) {
             return false;
         }
-        if (run == null || !run.isContinuedBy(block.ranges(), needs)) {
+        boolean isOwnBlock = isOwn.test(block);
+        if (run == null || run.isOwn != isOwnBlock || !run.isContinuedBy(block.ranges(), needs)) {
             endRun();
-            run = new Run(needs);
+            run = new Run(needs, isOwnBlock);
         }
         run.add(block);
         count(block);

@@ -67,7 +67,7 @@ record ParcelRoute(Environment env, Session session, Confirmations confirmations
             return session.link().isNeighbour();
         }
         if (session.inbound().isHeldUp()
-                || session.feature(SignatureExchange.class).needsParcels()) {
+                || session.feature(SignatureExchange.class).needsParcels(offered)) {
             return true;
         }
         // A depot that is being refilled from a train's log would get that train's newest writes last.

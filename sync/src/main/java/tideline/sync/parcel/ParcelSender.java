@@ -1,6 +1,7 @@
 package tideline.sync.parcel;
 
 import java.util.List;
+import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.MalformedException;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
@@ -21,6 +22,9 @@ import tideline.sync.wire.Peer;
  * Offers one peer the unsettled writes that this replica keeps, and sends the parcels that it lacks and wants. The
  * receipts also say which are settled, so an offer is repeated for as long as any are not.
  *
+ * <p>Under TLS, the parcels of a train's first offer go ahead of its stream. The peer could not log the stream without them,
+ * and the stream would otherwise take the whole of each short stay.
+ *
  * <pre>
  * Ready   -> Offered   an offer is due, and there is no parcel to send
  * Ready   -> Packing   the peer lacks parcels that it wants
@@ -35,7 +39,7 @@ final class ParcelSender {
 
     private static final long LONGEST_INTERVAL_MILLIS = 10_000;
 
-    /** Offers grow while their receipts come sooner than this, so that no heartbeat waits long behind one. */
+    /** Offers grow while their receipts take less than this beyond the round trip, so that no heartbeat waits long behind one. */
     private static final long PROMPT_MILLIS = 500;
 
     private static final int LEAST_SHARE_OF_A_READ = 64;
@@ -68,15 +72,23 @@ final class ParcelSender {
     private boolean hasReceipt;
     private boolean wantsAll;
     private long offerBytes;
+
+    /** The least time that a receipt has taken. The first offer has no parcels, and so measures the link alone. */
+    private long roundTripMillis = Long.MAX_VALUE;
+
     private ClockMap base = ClockMap.EMPTY;
 
     /** Where to go on reading the outbox. It starts again from the front if it reaches the end with writes still wanted. */
     private long position;
 
-    /** The writes of the last parcels, and whether the peer has left out any, for want of a signature, in this pass. */
+    /** The writes of the last parcels. */
     private TickSet lastSent = new TickSet();
 
-    private boolean isAnyPassedOver;
+    /** What the peer has left out in this pass for want of a signature, and what is useless without that. */
+    private TickSet passedOver = new TickSet();
+
+    /** What is left of the first offer, until the peer refuses some of it or wants no more. */
+    private TickSet aheadOfStream = new TickSet();
 
     private long seenRevision = -1;
     private long offerMillis = Long.MIN_VALUE;
@@ -115,10 +127,7 @@ final class ParcelSender {
         }
         seenRevision = revision;
         TickSet writes = route.writesToOffer();
-        TickSet wanted = custody.lackingAmong(sendsAll() ? writes : writes.minus(env.logged()));
-        if (sendsAll()) {
-            wanted.add(resends.dueAmong(writes));
-        }
+        TickSet wanted = wantedAmong(writes);
         if (!wanted.isEmpty() && hasReceipt && env.nowMillis() >= restUntilMillis) {
             pack(wanted);
         } else if (isDue || !wanted.minus(offered).isEmpty()) {
@@ -147,16 +156,24 @@ final class ParcelSender {
         } else {
             base = last.base();
         }
+        long tookMillis = env.nowMillis() - last.atMillis();
+        roundTripMillis = Math.min(roundTripMillis, tookMillis);
         if (last.hasParcels()) {
-            offerBytes = env.nowMillis() - last.atMillis() < PROMPT_MILLIS ? 2 * offerBytes : offerBytes / 2;
+            offerBytes = tookMillis - roundTripMillis < PROMPT_MILLIS ? 2 * offerBytes : offerBytes / 2;
         }
         offerBytes = Math.clamp(offerBytes, leastBytes, Math.max(leastBytes, receipt.creditBytes()));
         TickSet kept = receipt.kept().within(last.writes());
         custody.noteKept(kept);
         custody.noteLacking(last.writes().minus(kept));
-        isAnyPassedOver |= last.hasParcels() && !lastSent.minus(kept).isEmpty();
-        if (isAnyPassedOver && position >= env.outbox().end()) {
-            isAnyPassedOver = false;
+        if (last.hasParcels() && !receipt.isDeclined()) {
+            passOver(lastSent.minus(kept));
+        }
+        boolean isGoingWell = wantsAll && !receipt.isDeclined() && passedOver.isEmpty();
+        sendAheadOfStream(isGoingWell ? custody.lackingAmong(aheadOfStream.within(last.writes())) : new TickSet());
+        if (!passedOver.isEmpty()
+                && (position >= env.outbox().end() || wantedAmong(last.writes()).isEmpty())) {
+            passedOver = new TickSet();
+            position = 0;
             restUntilMillis = env.nowMillis() + INTERVAL_MILLIS;
         }
         confirmations.noteKept(peer, custody.kept());
@@ -169,6 +186,28 @@ final class ParcelSender {
         confirmations.forgetKept(peer);
     }
 
+    private void sendAheadOfStream(TickSet writes) {
+        aheadOfStream = writes;
+        custody.pauseStream(!writes.isEmpty());
+    }
+
+    private TickSet wantedAmong(TickSet writes) {
+        TickSet wanted = custody.lackingAmong(sendsAll() ? writes : writes.minus(env.logged()));
+        if (sendsAll()) {
+            wanted.add(resends.dueAmong(writes));
+        }
+        return wanted.minus(passedOver);
+    }
+
+    /** A depot could apply no later tick of these clocks, and sending those would only hold up this replica's own writes. */
+    private void passOver(TickSet refused) {
+        ClockMap own = confirmations.ownPartOf(refused.lastTags());
+        for (TickSet.Span span : refused.spans()) {
+            boolean endsClock = session.isDepot() && own.headTick(span.clock()) == 0;
+            passedOver.add(span.clock(), span.firstTick(), endsClock ? ByteReader.MAX_TICK : span.lastTick());
+        }
+    }
+
     private boolean sendsAll() {
         return wantsAll || session.outbound().offersSnapshot();
     }
@@ -179,8 +218,12 @@ final class ParcelSender {
         long first = sendsAll() ? 0 : confirmations.parked().firstPosition();
         long from = position >= env.outbox().end() ? first : Math.max(position, first);
         boolean isSigned = peer.isNeighbour();
-        var packer =
-                new ParcelPacker(wanted, base, offerBytes, parcel -> isSigned ? ParcelSeal.sign(parcel, env) : parcel);
+        var packer = new ParcelPacker(
+                wanted,
+                base,
+                offerBytes,
+                block -> !confirmations.ownPartOf(List.of(block)).isEmpty(),
+                parcel -> isSigned ? ParcelSeal.sign(parcel, env) : parcel);
         env.loop()
                 .offload(
                         Lane.LIVE,
@@ -212,6 +255,7 @@ final class ParcelSender {
         }
         if (readFromFront && position >= env.outbox().end()) {
             // They were settled and released meanwhile, or both their copies are damaged.
+            sendAheadOfStream(new TickSet());
             restUntilMillis = env.nowMillis() + INTERVAL_MILLIS;
         }
         seenRevision = -1;
@@ -227,6 +271,9 @@ final class ParcelSender {
                 INTERVAL_MILLIS + MILLIS_FOR_A_SPAN * writes.spans().size();
         offerMillis = env.nowMillis() + Math.min(intervalMillis, LONGEST_INTERVAL_MILLIS);
         if (!writes.isEmpty() || !offered.isEmpty()) {
+            if (!hasReceipt && !env.isDepot() && env.signatures() != null) {
+                sendAheadOfStream(writes);
+            }
             offered = writes;
             phase = new Offered(writes, !parcels.isEmpty(), nextBase, env.nowMillis());
             peer.send(new Offer(writes, writes.minus(env.logged()), parcels));

@@ -23,6 +23,7 @@ final class CarriedSignatures {
     private final Environment env;
     private final SignedMaps maps = new SignedMaps();
     private final SignedMapFile file;
+    private long unreviewedMillis;
 
     CarriedSignatures(Environment env) {
         this.env = env;
@@ -55,6 +56,15 @@ final class CarriedSignatures {
         if (!own.isEmpty() && env.settings().hasNeighbours()) {
             keep(SignedMap.sign(own, signatures), false);
         }
+    }
+
+    /** The time spent at depots since the last review, as the last such link ended. Short stays thus add up to a review. */
+    long unreviewedMillis() {
+        return unreviewedMillis;
+    }
+
+    void noteUnreviewedFor(long millis) {
+        unreviewedMillis = millis;
     }
 
     /** Sheds what it can. Returns the writes that a depot should sign in one map, which are usually none. */

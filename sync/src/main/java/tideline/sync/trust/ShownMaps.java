@@ -3,11 +3,12 @@ package tideline.sync.trust;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.stream.Stream;
 import tideline.sync.host.Environment;
 import tideline.sync.link.Session;
 
 /**
- * The signed maps that one train has shown on its link, and when each begins to count.
+ * The signed maps that one train has shown, on this link or an earlier one, and when each begins to count.
  *
  * <p>A signed map says that writes exist, and not what they are, so a thief could send others under their tags. It
  * therefore counts only once this replica's usual sources have had their chance to bring those writes. That leaves a train's
@@ -20,7 +21,7 @@ final class ShownMaps {
     private static final int MOST_PENDING = 256;
     private static final int FEW_MAPS = 16;
 
-    private record Pending(long arrivedMillis, SignedMap signed) {}
+    record Pending(long arrivedMillis, SignedMap signed) {}
 
     private final Environment env;
     private final Session train;
@@ -28,11 +29,15 @@ final class ShownMaps {
     private final Deque<Pending> pending = new ArrayDeque<>();
     private final SignedMaps counted = new SignedMaps();
 
-    /** @param links kept up to date by the caller */
-    ShownMaps(Environment env, Session train, List<Session> links) {
+    /**
+     * @param links kept up to date by the caller
+     * @param earlier what {@link #unfinished} gave as the train's last link ended
+     */
+    ShownMaps(Environment env, Session train, List<Session> links, List<Pending> earlier) {
         this.env = env;
         this.train = train;
         this.links = links;
+        pending.addAll(earlier);
     }
 
     SignedMaps counted() {
@@ -40,7 +45,7 @@ final class ShownMaps {
     }
 
     void add(SignedMap signed) {
-        if (pending.size() == MOST_PENDING) {
+        if (pending.size() >= MOST_PENDING) {
             // The latest is most like the one before it, which then has nothing of its own to say.
             pending.removeLast();
         }
@@ -55,6 +60,22 @@ final class ShownMaps {
                 counted.retainFor(tag -> !env.logged().covers(tag));
             }
         }
+    }
+
+    /**
+     * The maps whose writes have yet to arrive. They keep the time that they have waited, but not their approval, since there
+     * may be a better source by the time of the next link.
+     */
+    List<Pending> unfinished() {
+        long leadBeganMillis = env.nowMillis() - SOURCES_LEAD_MILLIS;
+        var waited = new SignedMaps();
+        counted.all().forEach(waited::add);
+        pending.stream().filter(map -> map.arrivedMillis() <= leadBeganMillis).forEach(map -> waited.add(map.signed()));
+        return Stream.concat(
+                        waited.all().stream().map(signed -> new Pending(leadBeganMillis, signed)),
+                        pending.stream().filter(map -> map.arrivedMillis() > leadBeganMillis))
+                .filter(map -> !env.logged().covers(map.signed().writes()))
+                .toList();
     }
 
     private boolean isBetterSource(Session other) {

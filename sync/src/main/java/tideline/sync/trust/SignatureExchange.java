@@ -3,7 +3,9 @@ package tideline.sync.trust;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tideline.clock.Clock;
 import tideline.clock.ClockMap;
+import tideline.clock.TickSet;
 import tideline.log.outbox.Parcel;
 import tideline.record.block.Block;
 import tideline.sync.host.Environment;
@@ -60,7 +62,11 @@ public final class SignatureExchange implements LinkFeature, Trust.Exchange {
         this.send = send;
         sender = new SignedMapSender(env, trust, session, send);
         coder = new SignedMapCoder(session.heard().announcement().newest());
-        shown = new ShownMaps(env, session, trust.sources());
+        shown = new ShownMaps(
+                env,
+                session,
+                trust.sources(),
+                trust.absentTrainsMaps().take(session.link().name()));
         check = new WriteCheck(env, session.link().name(), shown.counted(), trust.concurrentClocks());
         stream = new StreamGuard(env, check, shown.counted(), directAuthor());
         trust.add(this);
@@ -135,13 +141,24 @@ public final class SignatureExchange implements LinkFeature, Trust.Exchange {
     }
 
     /** Whether the peer's unsettled writes must come as parcels, because its stream cannot prove them. */
-    public boolean needsParcels() {
-        return isChecked() && (!env.isDepot() || !stream.unsigned().isEmpty());
+    public boolean needsParcels(TickSet offered) {
+        return isChecked() && (!env.isDepot() || !stream.unsigned().isEmpty() || hasCarriedUnsigned(offered));
+    }
+
+    /** A train drops the signed parcels of writes that it hears are settled, so it is first sent a proof to replace them. */
+    public void willCallSettled(ClockMap writes) {
+        if (env.signatures() instanceof Signatures signatures) {
+            sender.beforeSettling(writes, signatures);
+        }
     }
 
     @Override
     public void close() {
         trust.remove(this);
+        if (session.isDepot() && nextAskMillis != Long.MIN_VALUE) {
+            trust.carried().noteUnreviewedFor(REVIEW_INTERVAL_MILLIS - (nextAskMillis - env.nowMillis()));
+        }
+        trust.absentTrainsMaps().keep(session.link().name(), shown.unfinished(), env.logged());
     }
 
     /** A thief must not talk a new disk into trusting it, so a train can only say that the level has risen. */
@@ -163,6 +180,16 @@ public final class SignatureExchange implements LinkFeature, Trust.Exchange {
         boolean wasWaiting = isChecked() && !unsigned().isEmpty();
         isWaived |= wasWaiting;
         return wasWaiting;
+    }
+
+    private boolean hasCarriedUnsigned(TickSet offered) {
+        return offered
+                .minus(env.logged())
+                .lastTags()
+                .notPlainlyIn(shown.counted().byAnybody())
+                .heads()
+                .stream()
+                .anyMatch(last -> !Clock.isBound(last.clock(), session.link().name()));
     }
 
     private boolean passes(ClockMap unsigned) {
@@ -192,7 +219,8 @@ public final class SignatureExchange implements LinkFeature, Trust.Exchange {
             session.link().drop("its certificate states no role");
         } else if (!env.isDepot() && env.nowMillis() >= nextAskMillis) {
             boolean isFirst = nextAskMillis == Long.MIN_VALUE;
-            nextAskMillis = env.nowMillis() + REVIEW_INTERVAL_MILLIS;
+            long spentMillis = isFirst ? trust.carried().unreviewedMillis() : 0;
+            nextAskMillis = env.nowMillis() + REVIEW_INTERVAL_MILLIS - spentMillis;
             // The first maps come unasked.
             ClockMap wanted = isFirst ? ClockMap.EMPTY : trust.carried().review();
             if (!wanted.isEmpty()) {

@@ -36,6 +36,11 @@ public record SignedMap(ClockMap writes, Signature signature, boolean isByDepot)
         return isByDepot || areOwn(writes, signer.name()) ? new SignedMap(writes, signature, isByDepot) : null;
     }
 
+    /** An estimate, in which the signature and its certificate take a kilobyte. */
+    long heapBytes() {
+        return 1_024 + 2L * Long.BYTES * writes.size();
+    }
+
     private static boolean areOwn(ClockMap writes, String writer) {
         return writes.size() <= MOST_OWN_CLOCKS
                 && writes.heads().stream().allMatch(tag -> Clock.isBound(tag.clock(), writer));

@@ -43,7 +43,7 @@ final class SignedMapSender {
     void beforeWrites(long logPosition, Signatures signatures) {
         if (session.link().isNeighbour()) {
             relay();
-        } else if (!session.isDepot() && signatures.self().role() == Role.DEPOT) {
+        } else if (signsForPeer(signatures)) {
             DepotsSignedMap.Edition latest = trust.depotsMap().through(logPosition, signatures);
             if (latest.number() == sentEdition) {
                 return;
@@ -56,6 +56,16 @@ final class SignedMapSender {
             sentEdition = latest.number();
             sentHeads = latest.heads().writes();
             send(latest.heads());
+        }
+    }
+
+    /** A depot's heads name no clock that has closed, and are sent only with writes. A neighbour passes on what it was sent. */
+    void beforeSettling(ClockMap writes, Signatures signatures) {
+        if (session.link().isNeighbour()) {
+            relay();
+        } else if (signsForPeer(signatures)) {
+            DepotsSignedMap.signIfAny(writes.notPlainlyIn(sentHeads), signatures)
+                    .ifPresent(this::send);
         }
     }
 
@@ -79,6 +89,10 @@ final class SignedMapSender {
             relayedNumber = kept.number();
             send(kept.signed());
         }
+    }
+
+    private boolean signsForPeer(Signatures signatures) {
+        return !session.isDepot() && signatures.self().role() == Role.DEPOT;
     }
 
     /** Those that the log or the outbox, which may reach further back, can bring the peer. It asks for any others. */

@@ -32,6 +32,7 @@ public final class Trust {
     private final DepotsSignedMap depotsMap;
     private final ConcurrentClocks concurrentClocks;
     private final SignedMapCoder.Changes changes = new SignedMapCoder.Changes();
+    private final AbsentTrainsMaps absentTrainsMaps = new AbsentTrainsMaps();
     private final Set<Exchange> withTrains = new LinkedHashSet<>();
 
     /** The links that may bring the fleet's writes: on a depot those to depots, and on a train all. */
@@ -158,6 +159,10 @@ public final class Trust {
 
     CarriedSignatures carried() {
         return carried;
+    }
+
+    AbsentTrainsMaps absentTrainsMaps() {
+        return absentTrainsMaps;
     }
 
     DepotsSignedMap depotsMap() {

@@ -33,7 +33,7 @@ class ParcelPackerTest {
         wanted.add(CLOCK, 5, 5);
         wanted.add(CLOCK, 11, 11);
 
-        var packed = new ParcelPacker(wanted, ClockMap.EMPTY, 1 << 20, UnaryOperator.identity())
+        var packed = new ParcelPacker(wanted, ClockMap.EMPTY, 1 << 20, _ -> true, UnaryOperator.identity())
                 .pack(outbox, 0, 1 << 20, _ -> false);
 
         assertEquals(wanted, packed.writes());
