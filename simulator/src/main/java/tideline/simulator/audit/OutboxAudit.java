@@ -1,6 +1,5 @@
 package tideline.simulator.audit;
 
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +36,7 @@ public final class OutboxAudit {
     private WriteSet blind = WriteSet.EMPTY;
     private @Nullable ClockMap shownAtStart;
     private WriteSet takenFromShown = WriteSet.EMPTY;
-    private boolean mayLoseWrites;
+    private WriteSet givenUp = WriteSet.EMPTY;
     private long readThrough;
     private long checkedBytes;
     private long checkedEnd;
@@ -54,15 +53,10 @@ public final class OutboxAudit {
         this.log = log;
     }
 
-    /** An operator accepts the loss, which lowers the shown map and may replace parcels. */
-    public void excuseLosses(WriteSet held) {
-        ledger.giveUp(ledger.claimedBy(outbox.shown()).minus(held));
-        outbox.forEach(entry -> ledger.giveUp(ledger.claimedBy(entry.parcel()
-                        .needs()
-                        .where(need -> need.clock() != 0)
-                        .union(entry.parcel().lastTags()))
-                .minus(held)));
-        mayLoseWrites = true;
+    /** An operator accepts the loss of these writes, so they may leave the shown map. No parcel may go without a copy. */
+    public void excuse(WriteSet lost) {
+        ledger.giveUp(lost);
+        givenUp = givenUp.plus(lost);
     }
 
     public boolean areBlind(WriteSet writes) {
@@ -102,7 +96,7 @@ public final class OutboxAudit {
         checkedShown = shown;
         // One step can both add parcels and drop others, so the size alone does not say what has happened.
         if (outbox.sizeBytes() != checkedBytes || outbox.end() != checkedEnd) {
-            checkReleased();
+            checkReleased(held);
             checkedEnd = outbox.end();
             checkedBytes = outbox.sizeBytes();
         }
@@ -111,9 +105,7 @@ public final class OutboxAudit {
 
     /** If such a write comes back, it is logged before it is readable, like any new one. */
     private void noteTakenFromShown(WriteSet taken) {
-        if (!mayLoseWrites) {
-            ledger.requireWithin(taken, WriteSet.EMPTY, "the shown map has fallen");
-        }
+        ledger.requireWithin(taken, givenUp, "the shown map has fallen");
         takenFromShown = takenFromShown.plus(taken);
     }
 
@@ -126,30 +118,23 @@ public final class OutboxAudit {
         }
         checkedHeld = held;
         milestones.countIf(!parked.within(held).isEmpty(), Milestone.PARCEL_ADMITTED);
-        ledger.requireWithin(parked.minus(ledger.givenUp()), inParcels.plus(held), "a parked parcel was dropped");
+        if (!parked.isEmpty()) {
+            ledger.requireWithin(parked, ledger.withCopies(inParcels.plus(held)), "a parked parcel was dropped");
+        }
         parked = inParcels.minus(held);
     }
 
-    private void checkReleased() {
+    private void checkReleased(WriteSet held) {
         readNewParcels();
-        boolean hasDropped = parcels.entrySet().removeIf(parcel -> {
-            boolean isGone = !outbox.holds(parcel.getKey());
-            if (isGone
-                    && !mayLoseWrites
-                    && !ledger.givenUp().containsAll(parcel.getValue().minus(ledger.settled()))) {
-                ledger.requireWithin(
-                        parcel.getValue(),
-                        ledger.onSecondDisk().plus(ledger.settled()),
-                        "the outbox dropped an only copy");
-                ledger.requireWithin(
-                        ledger.needingParcels(parcel.getValue()),
-                        WriteSet.EMPTY,
-                        "the outbox dropped an unsettled write");
-            }
-            return isGone;
-        });
-        if (hasDropped) {
-            inParcels = WriteSet.union(List.copyOf(parcels.values()));
+        if (parcels.keySet().removeIf(position -> !outbox.holds(position))) {
+            WriteSet before = inParcels;
+            inParcels = WriteSet.union(parcels.values());
+            WriteSet reissued = ledger.withCopies(inParcels.plus(held)).minus(held);
+            WriteSet dropped = before.minus(inParcels).minus(reissued);
+            ledger.requireWithin(
+                    dropped, ledger.onSecondDisk().plus(ledger.settled()), "the outbox dropped an only copy");
+            ledger.requireWithin(
+                    ledger.needingParcels(dropped), WriteSet.EMPTY, "the outbox dropped an unsettled write");
         }
     }
 

@@ -67,9 +67,10 @@ public final class StateAudit {
         }
     }
 
-    /** An operator has accepted the loss. */
-    public void excuseAll() {
-        debts.clear();
+    /** An operator has accepted the loss of these writes. */
+    public void excuse(WriteSet lost) {
+        debts.replaceAll((_, debt) ->
+                new Debt(debt.link(), debt.backlog().minus(lost), debt.own().minus(lost)));
         neverRestored = false;
     }
 

@@ -8,10 +8,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import tideline.clock.Clock;
 import tideline.clock.ClockMap;
 import tideline.clock.Tag;
+import tideline.record.Field;
 import tideline.record.Key;
+import tideline.record.Merge;
+import tideline.record.Op;
 import tideline.record.Write;
 import tideline.record.merge.RecordState;
 import tideline.sync.model.Role;
@@ -24,6 +28,13 @@ public final class Ledger {
     /** @param past all that its replica showed when it was made */
     private record Entry(Write write, String writer, WriteSet past) {}
 
+    /** What a reissued copy shares with its original. */
+    private record Content(long stamp, Op op, Merge merge, Key key, List<Field> fields) {
+        Content(Write write) {
+            this(write.stamp(), write.op(), write.merge(), write.key(), write.fields());
+        }
+    }
+
     private final List<Entry> entries = new ArrayList<>();
     private final Map<Tag, Integer> numbers = new HashMap<>();
     private final Map<Long, Clock> clocks = new HashMap<>();
@@ -33,12 +44,16 @@ public final class Ledger {
 
     private final Set<Write> secondWrites = new HashSet<>();
     private WriteSet givenUp = WriteSet.EMPTY;
+    private WriteSet destroyed = WriteSet.EMPTY;
+
+    /** Each reissued write, together with its copies. */
+    private final Map<Content, WriteSet> reissued = new HashMap<>();
 
     private WriteSet onSecondDisk = WriteSet.EMPTY;
     private WriteSet onDepot = WriteSet.EMPTY;
     private WriteSet loggedByDepot = WriteSet.EMPTY;
     private WriteSet settled = WriteSet.EMPTY;
-    private boolean hasMemberWithoutOutbox;
+    private WriteSet heldWithoutOutbox = WriteSet.EMPTY;
 
     /** Notes writes that are about to be logged. If the disk refuses them, their tags are free again. */
     public void propose(List<Write> writes, String writer, WriteSet shown) {
@@ -49,6 +64,7 @@ public final class Ledger {
                 past = past.plus(numberOf(write.tag()));
                 continue;
             }
+            noteIfCopy(write);
             numbers.put(write.tag(), entries.size());
             entries.add(new Entry(write, writer, past));
             past = past.plus(entries.size() - 1);
@@ -75,6 +91,7 @@ public final class Ledger {
 
     /** Notes that a disk has come to hold writes that it did not hold before. */
     public void reachedDisk(WriteSet writes, String name, Role role) {
+        destroyed = destroyed.isEmpty() ? destroyed : destroyed.minus(withCopies(writes));
         onDepot = role == Role.DEPOT ? onDepot.plus(writes) : onDepot;
         WriteSet fresh = writes.minus(onSecondDisk);
         onSecondDisk = onSecondDisk.plus(fresh.minus(writtenBy(name, fresh)));
@@ -91,14 +108,14 @@ public final class Ledger {
         return settled;
     }
 
-    /** One of the previous release, or one that has lost its outbox, which hands on unsettled writes without saying so. */
-    public void noteMemberWithoutOutbox() {
-        hasMemberWithoutOutbox = true;
+    /** A member of the previous release, or one that has lost its outbox, hands these on without saying if they are settled. */
+    public void noteHeldWithoutOutbox(WriteSet writes) {
+        heldWithoutOutbox = heldWithoutOutbox.plus(writes);
     }
 
     /** Those of some writes whose holder must keep their parcels. */
     public WriteSet needingParcels(WriteSet held) {
-        return hasMemberWithoutOutbox ? WriteSet.EMPTY : held.minus(settled);
+        return held.minus(settled).minus(heldWithoutOutbox);
     }
 
     /** The writes that some peer of their writer's has had, durably, at some time. */
@@ -145,8 +162,32 @@ public final class Ledger {
                 number, new Entry(entry.write(), entry.writer(), entry.past().plus(needs)));
     }
 
-    public WriteSet givenUp() {
-        return givenUp;
+    /** Whether the write has been seen in a log or an outbox. */
+    public boolean wasLogged(Tag tag) {
+        return ancestries.containsKey(tag);
+    }
+
+    /** Every write that has been made so far. */
+    public WriteSet all() {
+        return WriteSet.of(IntStream.range(0, entries.size()));
+    }
+
+    /**
+     * @param struck what a disk had before a fault took data from it
+     * @param left what all the disks have afterwards
+     */
+    public void noteFault(WriteSet struck, WriteSet left) {
+        destroyed = destroyed.plus(withCopies(struck)).minus(withCopies(left));
+    }
+
+    /** The writes of which a fault took the last copy, under any tag, and which no backup or message has brought back. */
+    public WriteSet destroyed() {
+        return destroyed;
+    }
+
+    /** Adds the reissued copies of these writes, and the originals of those that are copies. */
+    public WriteSet withCopies(WriteSet writes) {
+        return reissued.values().stream().filter(writes::overlaps).reduce(writes, WriteSet::plus);
     }
 
     /** An operator has accepted the loss of these, so later writes may be shown without them. */
@@ -218,6 +259,23 @@ public final class Ledger {
         secondWrites.add(second);
         entries.set(
                 number, new Entry(first.write(), first.writer(), first.past().within(past)));
+    }
+
+    /** Only a write that an operator has given up, or whose clock follows such a write, may be reissued. */
+    private void noteIfCopy(Write write) {
+        if (givenUp.isEmpty()) {
+            return;
+        }
+        var content = new Content(write);
+        WriteSet originals = WriteSet.of(IntStream.range(0, entries.size())
+                .filter(number -> write(number).stamp() == write.stamp()
+                        && content.equals(new Content(write(number)))
+                        && ancestries
+                                .getOrDefault(write(number).tag(), WriteSet.EMPTY)
+                                .overlaps(givenUp)));
+        if (!originals.isEmpty()) {
+            reissued.merge(content, originals.plus(entries.size()), WriteSet::plus);
+        }
     }
 
     private static boolean isForked(Key key) {

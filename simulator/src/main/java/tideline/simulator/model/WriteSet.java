@@ -68,6 +68,10 @@ public final class WriteSet {
         return other.minus(this).isEmpty();
     }
 
+    public boolean overlaps(WriteSet other) {
+        return numbers.intersects(other.numbers);
+    }
+
     public boolean isEmpty() {
         return numbers.isEmpty();
     }

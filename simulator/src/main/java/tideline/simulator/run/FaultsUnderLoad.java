@@ -37,8 +37,9 @@ final class FaultsUnderLoad {
         String lagging = random.nextInt(3) == 0 ? null : recoverUnderLoad(help);
         fleet.endFaults();
         fleet.convergence().require(help);
+        fleet.convergence().requireOnlyDestroyedWritesLost();
         // Damage leaves the outbox, so a loss that it causes is never silent.
-        if (!nemesis.mayReplaceDisks() && !operator.hasSteppedIn()) {
+        if (!nemesis.hasReplacedDisks() && !operator.hasSteppedIn()) {
             fleet.convergence().requireNothingLost();
         }
         fleet.convergence().requireRest();

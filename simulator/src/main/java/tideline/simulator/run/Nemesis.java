@@ -38,6 +38,7 @@ final class Nemesis {
     /** It has faults of its own, so it is never reverted. */
     private @Nullable Machine crashing;
 
+    private boolean hasReplacedDisks;
     private boolean stopped;
 
     Nemesis(Fleet fleet, List<Fault> faults) {
@@ -167,8 +168,8 @@ final class Nemesis {
         });
     }
 
-    boolean mayReplaceDisks() {
-        return faults.contains(Fault.WIPE_DISK) || faults.contains(Fault.RESTORE_DISK);
+    boolean hasReplacedDisks() {
+        return hasReplacedDisks;
     }
 
     boolean mayDestroyData() {
@@ -220,7 +221,7 @@ final class Nemesis {
             case CUT_POWER_MID_WRITE -> restartAfter(victim, () -> victim.cutPowerAfter(random.nextInt(30)));
             case FAIL_SYNC -> restartAfter(victim, victim::failNextSync);
             case FILL_DISK -> fillDisk(victim);
-            case WIPE_DISK -> restartAfter(victim, () -> victim.restore(DiskImage.blank()));
+            case WIPE_DISK -> restartAfter(victim, () -> replaceDisk(victim, DiskImage.blank()));
             case RESTORE_DISK -> backUp(victim);
             case CLONE_DISK -> cloneDisk(victim);
             case REVERT_MACHINE -> revert(victim, millis);
@@ -327,9 +328,14 @@ final class Nemesis {
     private Runnable backUp(Machine victim) {
         DiskImage backup = victim.backUp();
         return () -> {
-            victim.restore(backup);
+            replaceDisk(victim, backup);
             victim.start();
         };
+    }
+
+    private void replaceDisk(Machine victim, DiskImage other) {
+        hasReplacedDisks = true;
+        victim.restore(other);
     }
 
     private Runnable cloneDisk(Machine original) {

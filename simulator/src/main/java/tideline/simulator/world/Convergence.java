@@ -45,13 +45,13 @@ public record Convergence(Fleet fleet) {
             Violation.unless(fleet.nowMillis() < deadline, "a minute after healing, %s:%n%s", problem.get(), fleet);
             // Promise 4 has no operator in it, so none is asked while replicas differ.
             if (!problem.get().equals(DIFFER) && hasHelped.getAsBoolean()) {
-                beforeCommand = survivingWrites();
+                beforeCommand = fleet.heldAnywhere();
                 lateCommands += fleet.nowMillis() < healedDeadline ? 0 : 1;
                 deadline = fleet.nowMillis() + PROMISED.toMillis();
             }
             fleet.runFor(Duration.ofMillis(250));
         }
-        WriteSet all = survivingWrites();
+        WriteSet all = fleet.heldAnywhere();
         SortedMap<Key, RecordState> first =
                 fleet.machines().getFirst().process().store().shown().records();
         List<Merged> expected = StoreContents.visible(first);
@@ -65,7 +65,13 @@ public record Convergence(Fleet fleet) {
     }
 
     public void requireNothingLost() {
-        fleet.ledger().requireWithin(fleet.clients().saved(), survivingWrites(), "acknowledged writes are lost");
+        fleet.ledger().requireWithin(fleet.clients().saved(), fleet.heldAnywhere(), "acknowledged writes are lost");
+    }
+
+    /** For a run in which faults may have destroyed every copy of some writes. Only those may be missing. */
+    public void requireOnlyDestroyedWritesLost() {
+        fleet.losses()
+                .requireAccountedFor(fleet.clients().saved(), "acknowledged writes are lost that no fault destroyed");
     }
 
     /** A fleet that has converged must fall quiet: a loop of requests or redials would otherwise go unnoticed. */
@@ -86,7 +92,7 @@ public record Convergence(Fleet fleet) {
 
     /** What is still amiss, if anything. */
     private Optional<String> unsettled() {
-        WriteSet all = survivingWrites();
+        WriteSet all = fleet.heldAnywhere();
         if (!allShow(all) || !fleet.machines().stream().allMatch(machine -> all.containsAll(machine.shown()))) {
             return Optional.of(DIFFER);
         }
@@ -96,12 +102,21 @@ public record Convergence(Fleet fleet) {
         if (!fleet.machines().stream().allMatch(machine -> machine.status().unsentWrites() == 0)) {
             return Optional.of("some writes are said to be unsent");
         }
-        if (fleet.disksLost() == 0
-                && fleet.machines().stream()
-                        .anyMatch(machine -> machine.status().outbox().parkedWrites() > 0)) {
+        if (fleet.machines().stream().anyMatch(this::parksNeedlessly)) {
             return Optional.of("some parcels are still parked");
         }
         return fleet.clients().allAnswered() ? Optional.empty() : Optional.of("a write has no answer");
+    }
+
+    /** A parcel may stay parked only behind a write that is gone. */
+    private boolean parksNeedlessly(Machine machine) {
+        if (machine.status().outbox().parkedWrites() == 0) {
+            return false;
+        }
+        WriteSet parked = KeptWrites.parkedOn(machine, fleet.ledger());
+        return parked.isEmpty()
+                || fleet.ledger().destroyed().isEmpty()
+                || parked.overlaps(fleet.losses().recoverable());
     }
 
     private boolean allShow(WriteSet writes) {
@@ -109,9 +124,5 @@ public record Convergence(Fleet fleet) {
                 .allMatch(machine -> machine.isUp()
                         && machine.shown().containsAll(writes)
                         && fleet.reverts().stream().allMatch(revert -> revert.isAllShownBy(machine)));
-    }
-
-    private WriteSet survivingWrites() {
-        return WriteSet.union(fleet.machines().stream().map(Machine::held).toList());
     }
 }

@@ -1,21 +1,20 @@
 package tideline.simulator.world;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import tideline.simulator.model.WriteSet;
-import tideline.sync.metadata.Memo;
-import tideline.sync.metadata.ReplicaMetadata;
 import tideline.sync.metadata.SavedState;
-import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.Role;
 import tideline.sync.model.Wait;
-import tideline.sync.wire.Target;
 
 /**
- * Runs {@code accept-loss} on a healed fleet, but only where it can be shown that no wait would help: a replica knows of
- * writes that no disk has, or no sound replica is left. Any other fleet must recover by itself.
+ * Runs {@code accept-loss} on a healed fleet, but only where the simulator's own knowledge shows that no wait would help: a
+ * replica waits for writes that a fault has put out of reach, or no sound replica is left. Any other fleet must recover by itself,
+ * and no replica gets a second command for the same loss.
  */
 public final class Operator {
 
@@ -23,44 +22,59 @@ public final class Operator {
     private static final long PATIENCE_MILLIS = 25_000;
 
     private final Fleet fleet;
-    private final StuckParcels parcels;
     private long nextLookMillis;
-    private boolean hasSteppedIn;
+
+    /** The lost writes that each replica was waiting for when it got a command. */
+    private final Map<Machine, WriteSet> accepted = new HashMap<>();
 
     /** From the moment of healing. */
     public Operator(Fleet fleet) {
         this.fleet = fleet;
-        parcels = new StuckParcels(fleet);
         nextLookMillis = fleet.nowMillis() + PATIENCE_MILLIS;
     }
 
     public boolean hasSteppedIn() {
-        return hasSteppedIn;
+        return !accepted.isEmpty();
     }
 
     /** Returns whether it ran the command. */
     public boolean stepInIfNeeded() {
-        parcels.look();
         if (fleet.nowMillis() < nextLookMillis || !fleet.machines().stream().allMatch(Machine::isUp)) {
             return false;
         }
         retireThieves();
-        WriteSet surviving =
-                WriteSet.union(fleet.machines().stream().map(Machine::held).toList());
+        WriteSet lost = fleet.ledger().all().minus(fleet.losses().recoverable());
         List<Machine> stuck = fleet.machines().stream()
-                .filter(machine -> waitsInVain(machine, surviving))
+                .filter(machine -> hasNewLoss(machine, awaitedBy(machine).within(lost)))
                 .toList();
         if (stuck.isEmpty() && fleet.machines().stream().anyMatch(Operator::isRestoring)) {
-            // The fleet has long been whole, so what these parcels need is on no disk, and a roll call waits for them.
-            stuck = fleet.machines().stream().filter(parcels::areAt).limit(1).toList();
+            // A roll call waits for parked parcels, even for those that can never be admitted.
+            stuck = fleet.machines().stream()
+                    .filter(machine -> hasNewLoss(machine, parkedAt(machine).within(lost)))
+                    .limit(1)
+                    .toList();
         }
         if (stuck.isEmpty()) {
             stuck = depotToStartAgainFrom().stream().toList();
         }
-        stuck.forEach(Machine::acceptLoss);
-        hasSteppedIn |= !stuck.isEmpty();
+        stuck.forEach(machine -> acceptLoss(machine, lost));
         nextLookMillis = fleet.nowMillis() + (stuck.isEmpty() ? 1_000 : PATIENCE_MILLIS);
         return !stuck.isEmpty();
+    }
+
+    private boolean hasNewLoss(Machine machine, WriteSet awaitedInVain) {
+        return !accepted.getOrDefault(machine, WriteSet.EMPTY).containsAll(awaitedInVain);
+    }
+
+    private void acceptLoss(Machine machine, WriteSet lost) {
+        WriteSet awaitedInVain = awaitedBy(machine).plus(parkedAt(machine)).within(lost);
+        fleet.losses().requireAccountedFor(awaitedInVain, machine + " waits for lost writes that no fault destroyed");
+        accepted.merge(machine, awaitedInVain, WriteSet::plus);
+        machine.acceptLoss(true, lost);
+    }
+
+    private WriteSet parkedAt(Machine machine) {
+        return KeptWrites.parkedOn(machine, fleet.ledger());
     }
 
     /** The runbook says to, since a thief that met only neighbours has no certificate in the roster, and would be waited for. */
@@ -82,8 +96,12 @@ public final class Operator {
         }
         boolean isNoneSound = fleet.machines().stream()
                 .allMatch(machine ->
-                        isRestoring(machine) && !stateOf(machine).disk().newFleet());
-        return depots.stream().filter(_ -> isNoneSound).findFirst();
+                        isRestoring(machine) && !machine.savedState().disk().newFleet() && hasCauseToRestore(machine));
+        return depots.stream().findFirst().filter(depot -> isNoneSound && !accepted.containsKey(depot));
+    }
+
+    private boolean hasCauseToRestore(Machine machine) {
+        return machine.disksLost() > 0 || !machine.hasAnswered() || fleet.isCloned(machine.toString());
     }
 
     private static boolean isRestoring(Machine machine) {
@@ -91,20 +109,12 @@ public final class Operator {
     }
 
     /** A depot's return ends its targets throughout the fleet, unless the previous release or a namesake is in the way. */
-    private boolean waitsInVain(Machine waiting, WriteSet surviving) {
-        SavedState state = stateOf(waiting);
-        boolean mustLapse = !fleet.hasClones()
-                && fleet.machines().stream()
-                        .allMatch(machine -> machine.settings().linkVersion() == ProtocolVersions.NEWEST);
-        Stream<Target> targets = Stream.concat(state.backlogs().stream(), state.ownWrites().stream());
-        return Stream.concat(
-                        Stream.of(waiting.process().outbox().shown()),
-                        targets.filter(_ -> !mustLapse).map(Target::writes))
-                .anyMatch(writes -> !surviving.containsAll(
-                        WriteSet.of(writes.heads().stream().mapToInt(fleet.ledger()::numberOf))));
-    }
-
-    private static SavedState stateOf(Machine machine) {
-        return Memo.load(machine.disk()) instanceof ReplicaMetadata saved ? saved.state() : SavedState.BLANK;
+    private WriteSet awaitedBy(Machine waiting) {
+        SavedState state = waiting.savedState();
+        boolean isMixed = !fleet.machines().stream().allMatch(Machine::isUpgraded);
+        return Stream.concat(state.backlogs().stream(), state.ownWrites().stream())
+                .filter(target -> isMixed || fleet.isCloned(target.holder()) || fleet.isCloned(waiting.toString()))
+                .map(target -> fleet.ledger().claimedBy(target.writes()))
+                .reduce(fleet.ledger().claimedBy(waiting.process().outbox().shown()), WriteSet::plus);
     }
 }

@@ -5,21 +5,19 @@ import java.util.List;
 import java.util.Map;
 import tideline.simulator.model.Milestone;
 import tideline.simulator.model.WriteSet;
-import tideline.sync.metadata.Memo;
-import tideline.sync.metadata.ReplicaMetadata;
-import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.ReplicaState;
 
 /**
  * A replica on an empty disk must not answer until it shows every write that its last disk held and that survives anywhere.
  *
- * <p>That cannot be asked if the fleet had yet to record the replica or its contacts, or once a disk has been rolled back,
- * damaged or cloned, or an operator has ended a wait. Nor can it be asked of a fleet in which some release has no roster.
+ * <p>That cannot be asked if the fleet had yet to record the replica or its contacts, or if the replica has a namesake or keeps no
+ * roster. Nor is it asked for writes that an operator has given up, or that a rollback has taken from a member which might
+ * have passed them on, or that survive only on members which no roll call can rely on.
  */
 final class RollCallAudit {
     private final Fleet fleet;
     private final Map<Machine, WriteSet> pasts = new LinkedHashMap<>();
-    private boolean isExcused;
+    private WriteSet excused = WriteSet.EMPTY;
 
     RollCallAudit(Fleet fleet) {
         this.fleet = fleet;
@@ -29,38 +27,47 @@ final class RollCallAudit {
     void noteWipe(Machine machine) {
         List<?> contacts = contactsSavedBy(machine);
         if (!contacts.isEmpty()
-                && fleet.machines().stream().map(RollCallAudit::contactsSavedBy).allMatch(contacts::equals)) {
+                && fleet.machines().stream()
+                        .filter(Machine::isUpgraded)
+                        .map(RollCallAudit::contactsSavedBy)
+                        .allMatch(contacts::equals)) {
             pasts.merge(machine, machine.held(), WriteSet::plus);
         }
     }
 
-    void excuseAll() {
-        isExcused = true;
+    void excuse(WriteSet lost) {
+        excused = excused.plus(lost);
     }
 
     void check(Machine machine) {
-        if (machine.state() != ReplicaState.RESTORING && pasts.remove(machine) instanceof WriteSet past && applies()) {
-            WriteSet surviving =
-                    WriteSet.union(fleet.machines().stream().map(Machine::held).toList());
-            fleet.ledger().requireWithin(past.within(surviving), machine.shown(), "it denies writes that it once held");
+        if (machine.state() != ReplicaState.RESTORING
+                && pasts.remove(machine) instanceof WriteSet past
+                && takesPart(machine)) {
+            WriteSet surviving = WriteSet.union(fleet.machines().stream()
+                    .filter(this::takesPart)
+                    .map(Machine::held)
+                    .toList());
+            fleet.ledger()
+                    .requireWithin(
+                            past.within(surviving).minus(excused),
+                            machine.shown(),
+                            "it denies writes that it once held");
             fleet.milestones().count(Milestone.ROLL_CALL_CHECKED);
         }
     }
 
-    private boolean applies() {
-        return !isExcused
-                && !fleet.hasClones()
-                && fleet.retired().isEmpty()
-                && fleet.machines().stream()
-                        .allMatch(machine -> machine.settings().linkVersion() == ProtocolVersions.NEWEST);
+    /** A namesake may answer for a clone, and nobody waits for a member that is retired, revoked or of the previous release. */
+    private boolean takesPart(Machine member) {
+        return member.isUpgraded()
+                && !fleet.isCloned(member.toString())
+                && !fleet.retired().contains(member.toString())
+                && !fleet.revocations().isRevoked(member.certificate());
     }
 
     private static List<?> contactsSavedBy(Machine machine) {
-        return Memo.load(machine.disk()) instanceof ReplicaMetadata saved
-                ? saved.state().roster().stream()
-                        .flatMap(listing -> listing.disks().stream())
-                        .map(disk -> List.of(disk.disk(), disk.contacts()))
-                        .toList()
-                : List.of();
+        return machine.savedState().roster().stream()
+                .flatMap(listing -> listing.disks().stream())
+                .map(disk -> List.of(disk.disk(), disk.contacts()))
+                .toList();
     }
 }

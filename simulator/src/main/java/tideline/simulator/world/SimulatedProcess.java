@@ -24,7 +24,6 @@ import tideline.sync.Replica;
 import tideline.sync.host.Connection;
 import tideline.sync.host.Host;
 import tideline.sync.host.Storage;
-import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.ReplicaEvent;
 import tideline.testkit.MemoryDisk;
 
@@ -52,9 +51,6 @@ public final class SimulatedProcess {
         this.fleet = fleet;
         this.machine = machine;
         this.atStart = atStart;
-        if (machine.settings().linkVersion() < ProtocolVersions.NEWEST) {
-            fleet.ledger().noteMemberWithoutOutbox();
-        }
         loop = new VirtualLoop(fleet.timeline(), machine, fleet.random());
         store = switch (atStart.store() instanceof StoreImage.Blank ? fleet.newStore() : atStart.store()) {
             case StoreImage.Blank() -> inMemory(StoreContents.EMPTY);
@@ -72,6 +68,9 @@ public final class SimulatedProcess {
         }
         store.prepareSnapshots(fleet.preparesSnapshots());
         outbox = Outbox.open(atStart.outboxFolder(), lineage, machine.limits().segmentBytes());
+        if (fleet.losesOutboxesWithLogs() && outbox.isNew()) {
+            fleet.ledger().noteHeldWithoutOutbox(atStart.held());
+        }
         storageAudit =
                 new StorageAudit(fleet.ledger(), machine.settings(), log, store, atStart.held(), fleet.retired());
         outboxAudit = new OutboxAudit(fleet.ledger(), fleet.milestones(), machine.settings(), outbox, log);
@@ -99,6 +98,9 @@ public final class SimulatedProcess {
     /** Time alone can make a state untrue, so this also runs before each step. */
     void auditState() {
         if (replica != null) {
+            if (!machine.isUpgraded()) {
+                fleet.ledger().noteHeldWithoutOutbox(held());
+            }
             Objects.requireNonNull(outboxAudit).check(held());
             outboxAudit.checkState(replica.state(), store.shown().writes());
             stateAudit.check(replica.state(), store.shown().writes(), fleet.nowMillis());
@@ -130,9 +132,9 @@ public final class SimulatedProcess {
         return saved;
     }
 
-    void excuseLosses() {
-        stateAudit.excuseAll();
-        Objects.requireNonNull(outboxAudit).excuseLosses(held());
+    void excuse(WriteSet lost) {
+        stateAudit.excuse(lost);
+        Objects.requireNonNull(outboxAudit).excuse(lost);
     }
 
     boolean isBlind(WriteSet writes) {

@@ -123,8 +123,8 @@ final class WireTap {
     /** From now on, whether this run of the peer may have been rightly reported as back without its writes. */
     private static BooleanSupplier mayHaveLapsed(Fleet fleet, Machine peer) {
         SimulatedProcess run = peer.isUp() ? peer.process() : null;
-        int disksLost = fleet.disksLost();
-        return () -> run == null || fleet.hasClones() || (run.hasEnded() && fleet.disksLost() > disksLost);
+        int disksLost = peer.disksLost();
+        return () -> run == null || fleet.isCloned(peer.toString()) || (run.hasEnded() && peer.disksLost() > disksLost);
     }
 
     private void checkVerdict(Verdict verdict) {

@@ -47,7 +47,7 @@ class OutboxAuditTest {
     @Test
     void itSeesACopyThatTakesThePlaceOfAParcelOfTheSameSize() {
         long sizeBytes = outbox.sizeBytes();
-        audit.excuseLosses(WriteSet.EMPTY);
+        audit.excuse(ledger.all());
 
         Write copy = park(2);
         outbox.discard(1, 0);
@@ -102,11 +102,40 @@ class OutboxAuditTest {
         assertCatches("the shown map has fallen", WriteSet.EMPTY);
     }
 
+    @Test
+    void anAcceptedLossLetsNoOtherWriteLeaveTheShownMap() {
+        audit.excuse(ledger.all());
+        outbox.show(ClockMap.of(List.of(park(2).tag())), 1);
+        audit.check(WriteSet.EMPTY);
+
+        outbox.lowerShown(ClockMap.EMPTY);
+
+        assertCatches("the shown map has fallen", WriteSet.EMPTY);
+    }
+
+    @Test
+    void anAcceptedLossLetsNoParcelGoWithoutACopy() {
+        audit.excuse(ledger.all());
+
+        outbox.discard(1, 0);
+
+        assertCatches("the outbox dropped an only copy", WriteSet.EMPTY);
+    }
+
+    @Test
+    void aMemberWithoutAnOutboxExcusesOnlyTheWritesThatItHeld() {
+        WriteSet handedOn = WriteSet.EMPTY.plus(ledger.numberOf(make(2)));
+        ledger.noteHeldWithoutOutbox(handedOn);
+        audit.check(handedOn);
+
+        assertCatches("an unsettled write is logged without its parcel", handedOn.plus(ledger.numberOf(make(3))));
+    }
+
     private OutboxAudit restartAndAcceptLossWith(ClockMap shown) {
         outbox.show(shown, 1);
         OutboxAudit restarted = startAudit();
         restarted.check(WriteSet.EMPTY);
-        restarted.excuseLosses(WriteSet.EMPTY);
+        restarted.excuse(ledger.all());
         return restarted;
     }
 

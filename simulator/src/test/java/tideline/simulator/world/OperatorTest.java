@@ -1,6 +1,7 @@
 package tideline.simulator.world;
 
 import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -13,6 +14,7 @@ import tideline.record.Field;
 import tideline.record.Merge;
 import tideline.record.Op;
 import tideline.simulator.model.Violation;
+import tideline.simulator.model.WriteSet;
 import tideline.simulator.scripted.ExpectedToFail;
 import tideline.simulator.scripted.Script;
 import tideline.sync.model.ProtocolVersions;
@@ -24,6 +26,7 @@ import tideline.sync.model.ProtocolVersions;
 class OperatorTest extends Script {
     private Machine depot;
     private Machine carrier;
+    private Machine writer;
 
     @BeforeEach
     void parkANeighboursWriteBehindALostOne() {
@@ -31,7 +34,7 @@ class OperatorTest extends Script {
         depot = fleet.addDepot("depot-1");
         fleet.neighbours(List.of("train-1", "train-2"));
         carrier = fleet.addTrain("train-1", "depot-1");
-        Machine writer = fleet.addTrain("train-2", "depot-1");
+        writer = fleet.addTrain("train-2", "depot-1");
         fleet.converge();
         fleet.runFor(ofSeconds(10));
         DiskImage old = depot.backUp();
@@ -82,15 +85,14 @@ class OperatorTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
-    void aParkedWriteIsTakenToBeStuckOnlyOnceItHasStayedForTenSeconds() {
-        var parcels = new StuckParcels(fleet);
-        parcels.look();
-        assertFalse(parcels.areAt(depot));
+    void aParkedWriteCountsAsLostOnlyIfWhatItNeedsIsOnNoDisk() {
+        WriteSet parked = KeptWrites.parkedOn(depot, fleet.ledger());
+        assertEquals(1, parked.size());
+        assertFalse(fleet.losses().recoverable().overlaps(parked));
 
-        fleet.runFor(ofSeconds(10));
+        fleet.machines().add(writer);
 
-        parcels.look();
-        assertTrue(parcels.areAt(depot));
+        assertTrue(fleet.losses().recoverable().containsAll(parked));
     }
 
     private void linkAThief() {

@@ -1,0 +1,67 @@
+package tideline.simulator.world;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import tideline.clock.CausalContext;
+import tideline.clock.ClockMap;
+import tideline.clock.Lineage;
+import tideline.log.SalvagedLog;
+import tideline.log.outbox.Outbox;
+import tideline.log.outbox.Parcel;
+import tideline.record.block.Block;
+import tideline.simulator.model.Ledger;
+import tideline.simulator.model.WriteSet;
+
+/**
+ * Writes that a disk keeps outside its log and store: a parcel, or what can be read of a log that was set aside. They are read
+ * from a copy of the disk, so the machine may be down, and no fault that lies in wait is set off.
+ *
+ * @param needs what a log must hold once it has taken these writes
+ */
+record KeptWrites(WriteSet writes, WriteSet needs) {
+    static List<KeptWrites> on(Machine machine, Ledger ledger) {
+        return Stream.concat(parcelsOn(machine, ledger).stream(), salvageOn(machine, ledger))
+                .toList();
+    }
+
+    static WriteSet parkedOn(Machine machine, Ledger ledger) {
+        return writesOf(parcelsOn(machine, ledger)).minus(machine.held());
+    }
+
+    private static List<KeptWrites> parcelsOn(Machine machine, Ledger ledger) {
+        List<KeptWrites> parcels = new ArrayList<>();
+        var folder = new Subfolder(machine.disk().copy(), DiskImage.OUTBOX);
+        try (Outbox outbox = Outbox.open(folder, new Lineage(), machine.limits().segmentBytes())) {
+            outbox.forEach(entry -> {
+                Parcel parcel = entry.parcel();
+                parcels.add(of(parcel.blocks().stream(), parcel.needs().union(parcel.lastTags()), ledger));
+            });
+        }
+        return parcels;
+    }
+
+    static WriteSet writesOf(List<KeptWrites> kept) {
+        return WriteSet.union(kept.stream().map(KeptWrites::writes).toList());
+    }
+
+    boolean canFollow(WriteSet held) {
+        return held.plus(writes).containsAll(needs);
+    }
+
+    private static Stream<KeptWrites> salvageOn(Machine machine, Ledger ledger) {
+        var nothing = new CausalContext(new Lineage(), ClockMap.EMPTY);
+        return machine.salvage().stream()
+                .map(disk -> new SalvagedLog(disk.copy()))
+                .map(log -> of(log.unplaced(nothing), log.known(), ledger));
+    }
+
+    private static KeptWrites of(Stream<Block> blocks, ClockMap needs, Ledger ledger) {
+        // A crash can leave a last commit that the ledger has yet to see on a disk. Nobody has been told of it.
+        return new KeptWrites(
+                WriteSet.of(blocks.flatMap(block -> block.writes().stream())
+                        .filter(write -> ledger.wasLogged(write.tag()))
+                        .mapToInt(write -> ledger.numberOf(write.tag()))),
+                ledger.claimedBy(needs.where(ledger::wasLogged)));
+    }
+}
