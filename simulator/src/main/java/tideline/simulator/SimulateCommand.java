@@ -50,6 +50,11 @@ public final class SimulateCommand implements Callable<Integer> {
     @Option(names = "--damage", description = "Also damage logs and lose stores, again and again.")
     boolean damages;
 
+    @Option(
+            names = "--wider",
+            description = "Add to each seed one of the faults that still find open bugs, so some seeds fail.")
+    boolean addsWiderFaults;
+
     @Option(names = "--messages", description = "In a single seed's story, show every message too.")
     boolean showsMessages;
 
@@ -110,6 +115,9 @@ public final class SimulateCommand implements Callable<Integer> {
     private Simulation simulation() {
         if (runsStore) {
             return Simulation.STORE;
+        }
+        if (addsWiderFaults) {
+            return Simulation.WIDER;
         }
         return damages ? Simulation.DAMAGE : revokes ? Simulation.REVOCATIONS : Simulation.PROTOCOL;
     }

@@ -37,6 +37,7 @@ public final class OutboxAudit {
     private @Nullable ClockMap shownAtStart;
     private WriteSet takenFromShown = WriteSet.EMPTY;
     private WriteSet givenUp = WriteSet.EMPTY;
+    private WriteSet printed = WriteSet.EMPTY;
     private long readThrough;
     private long checkedBytes;
     private long checkedEnd;
@@ -57,6 +58,11 @@ public final class OutboxAudit {
     public void excuse(WriteSet lost) {
         ledger.giveUp(lost);
         givenUp = givenUp.plus(lost);
+    }
+
+    /** An operator has printed this replica's own parked writes with {@code tideline salvage}, and will import them. */
+    public void notePrinted() {
+        printed = printed.plus(ledger.writtenBy(name, parked));
     }
 
     public boolean areBlind(WriteSet writes) {
@@ -119,7 +125,8 @@ public final class OutboxAudit {
         checkedHeld = held;
         milestones.countIf(!parked.within(held).isEmpty(), Milestone.PARCEL_ADMITTED);
         if (!parked.isEmpty()) {
-            ledger.requireWithin(parked, ledger.withCopies(inParcels.plus(held)), "a parked parcel was dropped");
+            ledger.requireWithin(
+                    parked.minus(printed), ledger.withCopies(inParcels.plus(held)), "a parked parcel was dropped");
         }
         parked = inParcels.minus(held);
     }
@@ -130,7 +137,7 @@ public final class OutboxAudit {
             WriteSet before = inParcels;
             inParcels = WriteSet.union(parcels.values());
             WriteSet reissued = ledger.withCopies(inParcels.plus(held)).minus(held);
-            WriteSet dropped = before.minus(inParcels).minus(reissued);
+            WriteSet dropped = before.minus(inParcels).minus(reissued).minus(printed);
             ledger.requireWithin(
                     dropped, ledger.onSecondDisk().plus(ledger.settled()), "the outbox dropped an only copy");
             ledger.requireWithin(

@@ -1,5 +1,7 @@
 package tideline.simulator.run;
 
+import java.util.stream.Stream;
+
 /** What the {@link Nemesis} can do. */
 enum Fault {
     RESET_CONNECTION,
@@ -40,7 +42,20 @@ enum Fault {
     /** The store is set aside, and the log with it. The outbox stays. */
     LOSE_STORE,
     /** A file of an index, of a prepared snapshot or of one that is being received is lost or damaged. */
-    SPOIL_CACHE;
+    SPOIL_CACHE,
+    // These and all that follow occur only as a WiderFault.
+    /** One of the two copies of a file in the outbox is deleted, or partly zeroed, while the replica is down. */
+    DAMAGE_OUTBOX,
+    /** Both copies of the whole outbox are deleted while the replica is down. */
+    LOSE_OUTBOX,
+    /** Every route to a machine has a round trip of 600 ms or more, and comes and goes every few seconds. */
+    FLAPPING_DISTANT_ROUTES,
+    /** As {@code tideline backup} and {@code tideline restore}, which keep the store and the parcels but not the log. */
+    RESTORE_BACKUP;
+
+    static Stream<Fault> usual() {
+        return Stream.of(values()).filter(fault -> fault.compareTo(DAMAGE_OUTBOX) < 0);
+    }
 
     boolean needsShippedStore() {
         return this == DAMAGE_LOG || this == SPOIL_CACHE;
@@ -48,6 +63,10 @@ enum Fault {
 
     /** Whether it can destroy the only copy of an acknowledged write. */
     boolean destroysData() {
-        return this == WIPE_DISK || this == RESTORE_DISK || this == DAMAGE_LOG || this == LOSE_STORE;
+        return this == WIPE_DISK
+                || this == RESTORE_DISK
+                || this == DAMAGE_LOG
+                || this == LOSE_STORE
+                || this == RESTORE_BACKUP;
     }
 }

@@ -2,6 +2,7 @@ package tideline.simulator.run;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,7 @@ final class Nemesis {
     private final Fleet fleet;
     private final RandomGenerator random;
     private final List<Fault> faults;
+    private final @Nullable WiderFault wider;
     private int clones;
     private int thieves;
 
@@ -41,7 +43,8 @@ final class Nemesis {
     private boolean hasReplacedDisks;
     private boolean stopped;
 
-    Nemesis(Fleet fleet, List<Fault> faults) {
+    Nemesis(Fleet fleet, List<Fault> faults, @Nullable WiderFault wider) {
+        this.wider = wider;
         this.fleet = fleet;
         this.random = fleet.random();
         this.faults = faults;
@@ -213,7 +216,7 @@ final class Nemesis {
             case SLOW_ROUTE -> slowRoute(victim, other);
             case LOSSY_ROUTE -> lossyRoute(victim, peerOf(victim, other));
             case SHARED_LINK -> sharedLink(random.nextBoolean() ? List.of(victim) : List.of(victim, other), millis);
-            case FLAPPING_ROUTE -> flappingRoute(victim, peerOf(victim, other));
+            case FLAPPING_ROUTE -> flappingRoute(victim, peerOf(victim, other), 500, NetworkRoute::slow);
             case PAUSE -> pause(victim);
             case SLOW_LANE -> slowLane(victim);
             case KILL -> restartAfter(victim, victim::kill);
@@ -222,7 +225,7 @@ final class Nemesis {
             case FAIL_SYNC -> restartAfter(victim, victim::failNextSync);
             case FILL_DISK -> fillDisk(victim);
             case WIPE_DISK -> restartAfter(victim, () -> replaceDisk(victim, DiskImage.blank()));
-            case RESTORE_DISK -> backUp(victim);
+            case RESTORE_DISK -> restoreLater(victim, victim.backUp());
             case CLONE_DISK -> cloneDisk(victim);
             case REVERT_MACHINE -> revert(victim, millis);
             case JUMP_WALL_CLOCK -> jumpWallClock(victim);
@@ -231,6 +234,13 @@ final class Nemesis {
             case FORGE_WRITES -> forgeWrites(victim);
             case REVOKE -> () -> fleet.revokeWithNewDigest("scrapped at " + fleet.nowMillis());
             case SPOIL_CACHE -> restartAfter(victim, victim::spoilCache);
+            case DAMAGE_OUTBOX -> restartAfter(victim, victim::damageOutbox);
+            case LOSE_OUTBOX -> restartAfter(victim, victim::loseOutbox);
+            case FLAPPING_DISTANT_ROUTES -> flappingDistantRoutes(victim);
+            case RESTORE_BACKUP ->
+                victim.isUp() && victim.state() != ReplicaState.RESTORING
+                        ? restoreLater(victim, DiskImage.restoredFromBackupOf(victim))
+                        : victim::start;
         };
         later(millis, () -> {
             fleet.tell(() -> "end of %s %s".formatted(fault, victim));
@@ -273,15 +283,26 @@ final class Nemesis {
         return () -> fleet.network().unshare(link);
     }
 
-    private Runnable flappingRoute(Machine one, Machine another) {
-        Duration up = Duration.ofMillis(500 + random.nextInt(3_000));
+    private Runnable flappingRoute(
+            Machine one, Machine another, int shortestStayMillis, IntFunction<NetworkRoute> atRate) {
+        Duration up = Duration.ofMillis(shortestStayMillis + random.nextInt(3_000));
         Duration down = Duration.ofMillis(random.nextInt(3_000));
-        fleet.network().setRoute(one, another, NetworkRoute.slow(1 + random.nextInt(3)));
+        fleet.network().setRoute(one, another, atRate.apply(1 + random.nextInt(3)));
         Runnable steady = fleet.network().flap(one, another, up, down);
         return () -> {
             steady.run();
             fleet.network().resetRoute(one, another);
         };
+    }
+
+    private Runnable flappingDistantRoutes(Machine victim) {
+        int latencyMillis = random.nextInt(300, 600);
+        List<Runnable> ends = fleet.machines().stream()
+                .filter(other -> !other.equals(victim))
+                .map(other -> flappingRoute(
+                        victim, other, 8 * latencyMillis, rate -> new NetworkRoute(latencyMillis, 10 * rate, 65_536)))
+                .toList();
+        return () -> ends.forEach(Runnable::run);
     }
 
     /** One that it is talking to, if any, since most pairs of machines never talk. */
@@ -316,7 +337,8 @@ final class Nemesis {
     /** Spares one depot that is sound, since a fleet in which none is waits for an operator. */
     private Runnable damage(Machine victim, Runnable harm) {
         Machine spared = fleet.machines().getFirst();
-        if (!victim.equals(spared) && spared.isUp() && spared.state() != ReplicaState.RESTORING) {
+        if (wider == WiderFault.DAMAGE_ANYWHERE
+                || (!victim.equals(spared) && spared.isUp() && spared.state() != ReplicaState.RESTORING)) {
             // It then comes back by way of another peer, which may never have had what was lost.
             later(random.nextInt(60_000), fleet.network().separate(victim, peerOf(victim, spared)));
             harm.run();
@@ -325,8 +347,7 @@ final class Nemesis {
     }
 
     /** The backup is taken now, and goes back in when the fault ends. */
-    private Runnable backUp(Machine victim) {
-        DiskImage backup = victim.backUp();
+    private Runnable restoreLater(Machine victim, DiskImage backup) {
         return () -> {
             replaceDisk(victim, backup);
             victim.start();
@@ -369,7 +390,7 @@ final class Nemesis {
         boolean isSafe = !mayDestroyData()
                 && !faults.contains(Fault.CLONE_DISK)
                 && !train.equals(crashing)
-                && !train.settings().hasNeighbours()
+                && (!train.settings().hasNeighbours() || wider == WiderFault.REVERTS_AMONG_NEIGHBOURS)
                 && train.settings().role() == Role.TRAIN;
         if (isSafe
                 && reverting == null

@@ -2,12 +2,12 @@ package tideline.simulator.run;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import tideline.log.LogLimits;
 import tideline.simulator.world.Fleet;
 import tideline.simulator.world.Machine;
@@ -48,29 +48,40 @@ final class RandomRun {
     /** Some of the trains, or all, are told of each other. */
     private final boolean hasNeighbours;
 
-    private RandomRun(Fleet fleet) {
+    private final @Nullable WiderFault wider;
+
+    private RandomRun(Fleet fleet, @Nullable WiderFault wider) {
+        this.wider = wider;
         this.fleet = fleet;
         this.random = fleet.random();
         this.logsAreRoomy = random.nextInt(3) == 0;
         this.isCrowded = random.nextInt(8) == 0;
         this.isMixed = random.nextInt(4) == 0;
         this.reclaims = !isMixed && random.nextInt(3) > 0;
-        this.hasNeighbours = random.nextBoolean();
+        this.hasNeighbours = random.nextBoolean() || wider == WiderFault.REVERTS_AMONG_NEIGHBOURS;
     }
 
     /** @throws Violation if a check fails */
     static Fleet run(Fleet fleet) {
-        new RandomRun(fleet).run(false, false);
+        new RandomRun(fleet, null).run(false, false);
         return fleet;
     }
 
     static Fleet runWithRevocations(Fleet fleet) {
-        new RandomRun(fleet).run(true, false);
+        new RandomRun(fleet, null).run(true, false);
         return fleet;
     }
 
     static Fleet runWithDamage(Fleet fleet) {
-        new RandomRun(fleet).run(false, true);
+        new RandomRun(fleet, null).run(false, true);
+        return fleet;
+    }
+
+    static Fleet runWithWiderFault(Fleet fleet) {
+        WiderFault wider = WiderFault.of(fleet.seed());
+        fleet.tell(wider::toString);
+        fleet.widenAudits();
+        new RandomRun(fleet, wider).run(wider.base == Simulation.REVOCATIONS, wider.base == Simulation.DAMAGE);
         return fleet;
     }
 
@@ -83,7 +94,7 @@ final class RandomRun {
         } else if (random.nextInt(6) == 0) {
             beginWithALongGapOnASlowLink();
         }
-        List<Fault> faults = Arrays.stream(Fault.values())
+        List<Fault> faults = Fault.usual()
                 .filter(fault -> !fault.needsShippedStore() && fault != Fault.LOSE_STORE)
                 .filter(fault -> fault == Fault.TUNNEL || fault == Fault.RESET_CONNECTION || random.nextInt(5) < 2)
                 // Across a revocation, an old copy of a disk may rightly take its own writes for a thief's claim.
@@ -93,7 +104,10 @@ final class RandomRun {
             faults.addAll(Collections.nCopies(1 + faults.size() / 5, Fault.DAMAGE_LOG));
             faults.addAll(Collections.nCopies(1 + faults.size() / 5, Fault.LOSE_STORE));
         }
-        Nemesis nemesis = new Nemesis(fleet, faults);
+        if (wider != null) {
+            widen(faults, wider);
+        }
+        Nemesis nemesis = new Nemesis(fleet, faults, wider);
         if (revokes) {
             nemesis.keepRevoking(oneOf(5_000, 20_000, 40_000));
             nemesis.keepCrashingAwayFromDepots(fleet.at("train-1"));
@@ -103,6 +117,18 @@ final class RandomRun {
             nemesis.lieInWait();
         }
         new FaultsUnderLoad(fleet).run(nemesis);
+    }
+
+    private void widen(List<Fault> faults, WiderFault wider) {
+        int weight = 1 + faults.size() / 5;
+        wider.added.forEach(fault -> faults.addAll(Collections.nCopies(weight, fault)));
+        switch (wider) {
+            case REVERTS_AMONG_NEIGHBOURS ->
+                faults.removeIf(fault -> fault.destroysData() || fault == Fault.CLONE_DISK);
+            case SMALL_DISKS -> fleet.machines().forEach(machine -> machine.limitDisk(oneOf(150_000, 300_000)));
+            case LOST_OUTBOXES -> fleet.loseOutboxesWithLogs();
+            case DAMAGE_ANYWHERE, DAMAGED_OUTBOXES, COPIES_AMID_REVOCATIONS, DISTANT_FLAPPING, BACKUPS_UNDER_LOAD -> {}
+        }
     }
 
     /** The other faults seldom leave a depot in peace for long enough to have a queue. */
@@ -138,7 +164,7 @@ final class RandomRun {
     }
 
     private void buildFleet() {
-        if (random.nextInt(3) > 0) {
+        if (random.nextInt(3) > 0 || wider == WiderFault.BACKUPS_UNDER_LOAD) {
             fleet.issueCertificates();
         }
         fleet.network().setUsualRoute(new NetworkRoute(oneOf(1, 25, 100), oneOf(20, 10_000), oneOf(256, 65_536)));

@@ -16,6 +16,8 @@ public enum Simulation {
     REVOCATIONS(200),
     /** The same fleets, in which logs are damaged and stores lost again and again. */
     DAMAGE(200),
+    /** Those three kinds of run, each with a {@link WiderFault} added. */
+    WIDER(200),
     /** The shipped store as well. It needs a process to itself, in which the store's thresholds are shrunken. */
     STORE(1_000);
 
@@ -48,6 +50,7 @@ public enum Simulation {
             case PROTOCOL -> RandomRun.run(fleet);
             case REVOCATIONS -> RandomRun.runWithRevocations(fleet);
             case DAMAGE -> RandomRun.runWithDamage(fleet);
+            case WIDER -> RandomRun.runWithWiderFault(fleet);
             case STORE -> StoreRun.run(fleet);
         };
     }
@@ -74,6 +77,7 @@ public enum Simulation {
             case PROTOCOL -> "bin/tideline simulate";
             case REVOCATIONS -> "bin/tideline simulate --revocations";
             case DAMAGE -> "bin/tideline simulate --damage";
+            case WIDER -> "bin/tideline simulate --wider";
             case STORE -> "bin/tideline simulate --store";
         };
     }

@@ -6,7 +6,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
@@ -80,7 +79,7 @@ final class StoreRun {
         List<Machine> trains = addTrains(depots.stream().map(Machine::toString).toList());
         fleet.machines().forEach(machine -> fleet.tell(() -> machine.settings() + " " + machine.limits()));
 
-        Nemesis nemesis = new Nemesis(fleet, chooseFaults());
+        Nemesis nemesis = new Nemesis(fleet, chooseFaults(), null);
         // One train stays, since a depot reclaims only what some peer holds.
         List<Machine> leaving = trains.subList(1, trains.size());
         switch (focus) {
@@ -126,7 +125,7 @@ final class StoreRun {
 
     private List<Fault> chooseFaults() {
         // The reference that every read is held against knows of no tag with two writes.
-        List<Fault> faults = Arrays.stream(Fault.values())
+        List<Fault> faults = Fault.usual()
                 .filter(fault -> fault != Fault.REVERT_MACHINE)
                 .filter(fault -> fault != Fault.LOSE_STORE)
                 .filter(fault -> IN_EVERY_RUN.contains(fault)

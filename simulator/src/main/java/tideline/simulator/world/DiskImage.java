@@ -3,10 +3,15 @@ package tideline.simulator.world;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tideline.base.disk.Disk;
+import tideline.clock.Lineage;
+import tideline.log.Log;
 import tideline.log.SalvagedLog;
+import tideline.log.outbox.Outbox;
 import tideline.simulator.audit.StoreImage;
+import tideline.simulator.model.StoreContents;
 import tideline.simulator.model.WriteSet;
 import tideline.sync.metadata.Memo;
 import tideline.sync.metadata.ReplicaMetadata;
@@ -28,6 +33,29 @@ public record DiskImage(
 
     public static DiskImage blank() {
         return new DiskImage(new MemoryDisk(), new StoreImage.Blank(), List.of(), WriteSet.EMPTY, true);
+    }
+
+    /** What {@code tideline restore} makes of a backup of a running replica. The store becomes the stand-in. */
+    public static DiskImage restoredFromBackupOf(Machine source) {
+        SimulatedProcess process = source.process();
+        StoreContents shown = process.store().shown();
+        var image = new DiskImage(new MemoryDisk(), new StoreImage.InMemory(shown), List.of(), shown.writes(), false);
+        if (Memo.load(source.disk().copy()) instanceof ReplicaMetadata metadata) {
+            metadata.forNewLog().save(image.disk);
+        }
+        var lineage = new Lineage();
+        try (Log log = Log.open(image.disk, lineage, source.limits());
+                Outbox outbox = Outbox.open(
+                        image.outboxFolder(), lineage, source.limits().segmentBytes())) {
+            IntStream.range(0, process.lineage().size())
+                    .mapToObj(process.lineage()::get)
+                    .flatMap(Stream::ofNullable)
+                    .forEach(lineage::add);
+            log.saveLineage();
+            log.raise(process.store().applied());
+            process.outbox().forEach(entry -> outbox.keep(List.of(entry.parcel())));
+        }
+        return image;
     }
 
     public Disk outboxFolder() {
@@ -60,14 +88,33 @@ public record DiskImage(
             return this;
         }
         int fromEnd = random.nextInt(1 + random.nextInt(segments.size()));
-        return withLogDamaged(damaged -> {
-            try (Disk.File segment = damaged.open(segments.get(segments.size() - 1 - fromEnd))) {
-                // Mostly near the end, where the writes are that few others have.
-                long last = Math.max(0, segment.size() - ZEROED_BYTES);
-                segment.write(last - random.nextLong(1 + random.nextLong(1 + last)), new byte[ZEROED_BYTES]);
-                segment.sync();
-            }
-        });
+        return withLogDamaged(damaged -> zeroSomeBytes(damaged, segments.get(segments.size() - 1 - fromEnd), random));
+    }
+
+    /** @param suffix ends the names of one of the two copies */
+    void damageOutboxCopy(String suffix, RandomGenerator random) {
+        List<String> files = disk.list().stream()
+                .filter(name -> name.startsWith(OUTBOX) && name.endsWith(suffix) && disk.sizeOf(name) >= ZEROED_BYTES)
+                .toList();
+        if (files.isEmpty()) {
+            return;
+        }
+        String file = files.get(random.nextInt(files.size()));
+        if (random.nextBoolean()) {
+            zeroSomeBytes(disk, file, random);
+        } else {
+            disk.delete(file);
+            disk.syncFolder();
+        }
+    }
+
+    private static void zeroSomeBytes(MemoryDisk disk, String name, RandomGenerator random) {
+        try (Disk.File file = disk.open(name)) {
+            // Mostly near the end, where the writes are that few others have.
+            long last = Math.max(0, file.size() - ZEROED_BYTES);
+            file.write(last - random.nextLong(1 + random.nextLong(1 + last)), new byte[ZEROED_BYTES]);
+            file.sync();
+        }
     }
 
     DiskImage withLogDamaged(Consumer<MemoryDisk> damage) {

@@ -10,9 +10,10 @@ import tideline.sync.model.ReplicaState;
 /**
  * A replica on an empty disk must not answer until it shows every write that its last disk held and that survives anywhere.
  *
- * <p>That cannot be asked if the fleet had yet to record the replica or its contacts, or if the replica has a namesake or keeps no
- * roster. Nor is it asked for writes that an operator has given up, or that a rollback has taken from a member which might
- * have passed them on, or that survive only on members which no roll call can rely on.
+ * <p>That cannot be asked if the fleet had yet to record the replica or its contacts, if the replica has a namesake, or if it or a
+ * peer that can restore it runs the previous release, which keeps no roster. Nor is it asked for writes that an operator has given
+ * up, that a rollback has taken from a member which might have passed them on, or that survive only on members which no roll call
+ * can rely on.
  */
 final class RollCallAudit {
     private final Fleet fleet;
@@ -28,7 +29,7 @@ final class RollCallAudit {
         List<?> contacts = contactsSavedBy(machine);
         if (!contacts.isEmpty()
                 && fleet.machines().stream()
-                        .filter(Machine::isUpgraded)
+                        .filter(other -> other.isUpgraded() || lists(machine, other) || lists(other, machine))
                         .map(RollCallAudit::contactsSavedBy)
                         .allMatch(contacts::equals)) {
             pasts.merge(machine, machine.held(), WriteSet::plus);
@@ -39,19 +40,28 @@ final class RollCallAudit {
         excused = excused.plus(lost);
     }
 
+    void noteLossAccepted(Machine machine, WriteSet lost) {
+        excuse(lost);
+        if (!fleet.hasWiderAudits()) {
+            // The command ends this replica's own roll call, even before its linked peers have delivered (N200).
+            pasts.remove(machine);
+        }
+    }
+
     void check(Machine machine) {
         if (machine.state() != ReplicaState.RESTORING
                 && pasts.remove(machine) instanceof WriteSet past
                 && takesPart(machine)) {
-            WriteSet surviving = WriteSet.union(fleet.machines().stream()
-                    .filter(this::takesPart)
-                    .map(Machine::held)
-                    .toList());
-            fleet.ledger()
-                    .requireWithin(
-                            past.within(surviving).minus(excused),
-                            machine.shown(),
-                            "it denies writes that it once held");
+            // What it has only logged so far may have come from any member.
+            fleet.machines().stream()
+                    .filter(holder -> holder.equals(machine)
+                            ? fleet.machines().stream().allMatch(this::takesPart)
+                            : takesPart(holder))
+                    .forEach(holder -> fleet.ledger()
+                            .requireWithin(
+                                    past.within(holder.held()).minus(excused),
+                                    machine.shown(),
+                                    "it denies writes that it once held, and that " + holder + " has"));
             fleet.milestones().count(Milestone.ROLL_CALL_CHECKED);
         }
     }
@@ -62,6 +72,10 @@ final class RollCallAudit {
                 && !fleet.isCloned(member.toString())
                 && !fleet.retired().contains(member.toString())
                 && !fleet.revocations().isRevoked(member.certificate());
+    }
+
+    private static boolean lists(Machine machine, Machine peer) {
+        return machine.settings().peers().contains(peer.toString());
     }
 
     private static List<?> contactsSavedBy(Machine machine) {
