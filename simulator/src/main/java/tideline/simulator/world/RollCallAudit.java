@@ -3,6 +3,7 @@ package tideline.simulator.world;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import tideline.simulator.model.Milestone;
 import tideline.simulator.model.WriteSet;
 import tideline.sync.model.ReplicaState;
@@ -36,12 +37,14 @@ final class RollCallAudit {
         }
     }
 
-    void excuse(WriteSet lost) {
-        excused = excused.plus(lost);
+    /** A disk that is rolled back is not empty, and cannot know what it has forgotten. */
+    void noteRollback(Machine machine, WriteSet left) {
+        WriteSet past = Objects.requireNonNullElse(pasts.remove(machine), WriteSet.EMPTY);
+        excused = excused.plus(past.plus(machine.held()).minus(left));
     }
 
     void noteLossAccepted(Machine machine, WriteSet lost) {
-        excuse(lost);
+        excused = excused.plus(lost);
         if (!fleet.hasWiderAudits()) {
             // The command ends this replica's own roll call, even before its linked peers have delivered (N200).
             pasts.remove(machine);

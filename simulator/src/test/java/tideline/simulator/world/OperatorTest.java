@@ -7,9 +7,12 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
+import tideline.log.outbox.Outbox;
+import tideline.log.outbox.Parcel;
 import tideline.record.Field;
 import tideline.record.Merge;
 import tideline.record.Op;
@@ -53,7 +56,6 @@ class OperatorTest extends Script {
         fleet.retire("train-2", depot);
     }
 
-    @ExpectedToFail(bug = "N90", saying = "replicas differ")
     @RepeatedTest(SEEDS)
     void aLossThatIsAcceptedAtATrainNeedsNoSecondCommand() {
         fleet.runFor(ofSeconds(20));
@@ -65,6 +67,7 @@ class OperatorTest extends Script {
     @RepeatedTest(SEEDS)
     void unsignedWritesThatNoCommandOfItsOwnHasFreedGetNoHelp() {
         var operator = new Operator(fleet);
+        loseSignaturesOfParcels(carrier.process().outbox());
         carrier.acceptLoss();
 
         assertThrows(Violation.class, () -> fleet.convergence().require(operator::stepInIfNeeded));
@@ -93,6 +96,13 @@ class OperatorTest extends Script {
         fleet.machines().add(writer);
 
         assertTrue(fleet.losses().recoverable().containsAll(parked));
+    }
+
+    private static void loseSignaturesOfParcels(Outbox outbox) {
+        List<Parcel> unsigned = new ArrayList<>();
+        outbox.forEach(entry -> unsigned.add(entry.parcel().withSignature(new byte[0])));
+        outbox.keep(unsigned);
+        outbox.discard(entry -> entry.parcel().signature().length > 0);
     }
 
     private void linkAThief() {
