@@ -14,15 +14,15 @@ The first map of a depot that was not level had the 4.5 s of grace that live wri
 
 ## Mend
 
-The sender asks for the grace, and only in the first 10 s after it started on an empty disk. The receiver gives it only if it is `current`. It runs from the map's arrival and ends with the link, when the map becomes a target.
+The grace is gone, so a depot's first map is always a backlog. A first mend kept it for a depot's first 10 s, and so still said `current` for 4.5 s without such writes.
 
-Removing the grace was not tried here. It would take every depot out of `current` whenever one is replaced under load, which `ReplacementTest` and `ReplacementIT` forbid.
-So the writes of those first 10 s still count as live writes, which may be 4.5 s late, although they were made before the link came up.
+The grace existed because a replaced depot's clients write from its start, and those few writes took every other replica out of `current`. So an empty depot now lets clients in only once each listed peer is linked or has failed an attempt, or after 5 s. Its first map is then empty. This comes from the unreleased work that ends at f4bca686.
 
 ## Test
 
-All four cases of `FirstMapTest` failed without the mend.
+`FirstMapTest.writesOfItsFirstSecondAreABacklogAtOnce`, and the simulator's audit, which no longer excuses a first map.
+`ReplacementTest.anEmptyDepotTakesWritesBeforeItHasLinked` demanded the false `current`. Two cases take its place: nobody is disturbed by clients that write as soon as they are let in, and writes that were taken while cut off hold others up only while they cross.
 
 ## Cost
 
-A depot that is restored from a backup, or that links over 10 s after its start, takes its peers out of `current` until its writes have crossed. No format changed: the handshake's map uses its existing flag `urgent`.
+An empty depot starts to serve clients up to 5 s later. If it takes writes while it is cut off, its peers are `catching-up` until those have crossed. So are they for the first writes of an empty depot that runs an earlier release. No format changed.

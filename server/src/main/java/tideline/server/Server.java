@@ -63,6 +63,9 @@ import tideline.sync.model.WriteOutcome;
 
 /** A running replica: its files, its loop, its links and its HTTP API, put together. */
 public final class Server implements AutoCloseable {
+    /** The longest that an empty depot keeps its clients waiting for its first links. */
+    private static final long FIRST_LINKS_MILLIS = 5_000;
+
     private static final Logger LOG = LoggerFactory.getLogger(Server.class);
     private static final Duration GRACE = Duration.ofSeconds(3);
     /** Nobody asked for that stop, so a request that is merely slow must not lose its answer to it. */
@@ -306,6 +309,10 @@ public final class Server implements AutoCloseable {
         if (peerPort != null) {
             peerPort.config().setAutoRead(true);
         }
+        var ready = new CompletableFuture<Boolean>();
+        loop.execute(() -> replica.whenReadyForClients(() -> ready.complete(true)));
+        ready.completeOnTimeout(false, FIRST_LINKS_MILLIS, TimeUnit.MILLISECONDS)
+                .join();
         clients.open(this::serveClient);
     }
 

@@ -326,6 +326,15 @@ public final class Replica {
         return waiters.await(() -> state() == ReplicaState.CURRENT, then);
     }
 
+    /**
+     * For when to let the first clients in. That is at once, except on an empty depot whose links are coming up. What a depot
+     * holds as a link comes up is a backlog, which takes the peer and its trains out of {@code current}.
+     */
+    public Runnable whenReadyForClients(Runnable then) {
+        return waiters.await(
+                () -> !env.isDepot() || memory.isLevel() || !env.newest().isEmpty() || !links.expectsLink(), then);
+    }
+
     /** For a write of this replica's. */
     public Runnable whenOnPeer(Tag tag, Runnable then) {
         return waiters.await(() -> confirmations.isOnPeer(tag), then);

@@ -9,7 +9,6 @@ import tideline.clock.ClockMap;
 import tideline.sync.host.Connection;
 import tideline.sync.host.Environment;
 import tideline.sync.host.FeatureLevel;
-import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.ReplicaSettings;
 import tideline.sync.model.Role;
 import tideline.sync.wire.Codec;
@@ -48,8 +47,7 @@ public final class Handshake {
     record Redundant() implements Outcome {}
 
     /** The link is up, and this is what the two ends told each other. */
-    public record Maps(MapAnnouncement sent, MapAnnouncement received, long receivedMillis, CommonHeads common)
-            implements Outcome {}
+    public record Maps(MapAnnouncement sent, MapAnnouncement received, CommonHeads common) implements Outcome {}
 
     private sealed interface Phase {}
 
@@ -60,15 +58,13 @@ public final class Handshake {
 
     private record AwaitingMap(MapAnnouncement sent) implements Phase {}
 
-    private record AwaitingCommon(MapAnnouncement sent, MapAnnouncement received, long receivedMillis)
-            implements Phase {}
+    private record AwaitingCommon(MapAnnouncement sent, MapAnnouncement received) implements Phase {}
 
     private final Environment env;
     private final Peer peer;
     private final Codec codec;
     private final MembershipExchange membership;
     private final BooleanSupplier withholdsWord;
-    private final BooleanSupplier hasJustStartedEmpty;
     private final @Nullable BooleanSupplier makeRoom;
     private Phase phase = new AwaitingHello();
     private @Nullable Hello hello;
@@ -80,14 +76,12 @@ public final class Handshake {
             Codec codec,
             MembershipExchange membership,
             BooleanSupplier withholdsWord,
-            BooleanSupplier hasJustStartedEmpty,
             @Nullable BooleanSupplier makeRoom) {
         this.env = env;
         this.peer = peer;
         this.codec = codec;
         this.membership = membership;
         this.withholdsWord = withholdsWord;
-        this.hasJustStartedEmpty = hasJustStartedEmpty;
         this.makeRoom = makeRoom;
     }
 
@@ -121,8 +115,7 @@ public final class Handshake {
             case Greeted _ when message instanceof WaitWanted || message instanceof WaitQuoted -> new Enquiry();
             case Greeted _ -> accept(expect(MapAnnouncement.class, message), hasCertificate);
             case AwaitingMap(var sent) -> answer(expect(MapAnnouncement.class, message), () -> sent, hasCertificate);
-            case AwaitingCommon(var sent, var received, long millis) ->
-                new Maps(sent, received, millis, expect(CommonHeads.class, message));
+            case AwaitingCommon(var sent, var received) -> new Maps(sent, received, expect(CommonHeads.class, message));
         };
     }
 
@@ -169,7 +162,7 @@ public final class Handshake {
         if (!membership.join(Objects.requireNonNull(hello).membership(), hasCertificate)) {
             return new Refused(membership.whyRefused(env.name()));
         }
-        phase = new AwaitingCommon(ours.get(), theirs, env.nowMillis());
+        phase = new AwaitingCommon(ours.get(), theirs);
         ClockMap newest = env.newest();
         ClockMap heads = theirs.newest().headsIn(env.logged());
         peer.send(new CommonHeads(heads, newest.writtenBy(peer.name(), env.lineage())));
@@ -177,14 +170,7 @@ public final class Handshake {
     }
 
     private MapAnnouncement sendMap(boolean peerNeedsSnapshot) {
-        // A depot on a new disk takes writes from its start. Those few are no backlog, and must not hold up the fleet.
-        boolean isLive = peer.role() == Role.DEPOT
-                && Math.min(
-                                Objects.requireNonNull(hello).version(),
-                                env.settings().linkVersion())
-                        > ProtocolVersions.OLDEST
-                && hasJustStartedEmpty.getAsBoolean();
-        var map = new MapAnnouncement(env.newest(), withholdsWord.getAsBoolean(), !isLive, peerNeedsSnapshot);
+        var map = new MapAnnouncement(env.newest(), withholdsWord.getAsBoolean(), true, peerNeedsSnapshot);
         peer.send(map);
         return map;
     }

@@ -50,9 +50,6 @@ public final class Link implements Connection.Listener, Peer {
         /** See {@link tideline.sync.wire.Message.MapAnnouncement#restoring}. */
         boolean withholdsWord();
 
-        /** See {@link tideline.sync.state.StateMemory#hasJustStartedEmpty}. */
-        boolean hasJustStartedEmpty();
-
         /** Whether this name has answered at one of the addresses that the operator gave. */
         boolean isNamedPeer(String name);
 
@@ -153,7 +150,6 @@ public final class Link implements Connection.Listener, Peer {
                 codec,
                 membership,
                 owner::withholdsWord,
-                owner::hasJustStartedEmpty,
                 address == null ? () -> owner.makeRoomFor(this) : null);
         openedMillis = env.nowMillis();
         heardMillis = openedMillis;

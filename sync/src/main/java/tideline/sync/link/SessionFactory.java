@@ -56,8 +56,7 @@ public final class SessionFactory {
                 owner,
                 link,
                 maps.sent(),
-                new PeerAnnouncements(
-                        env, link.role(), maps.received(), maps.receivedMillis(), logged, readable, applier),
+                new PeerAnnouncements(env, link.role(), maps.received(), logged, readable, applier),
                 listener -> inbounds.apply(link, listener),
                 outbound,
                 new DefinitionExchange(env, link, outbound, holes),

@@ -13,7 +13,6 @@ import tideline.base.bytes.MalformedException;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.sync.host.Environment;
-import tideline.sync.model.ReplicaState;
 import tideline.sync.roster.RollCalls;
 import tideline.sync.roster.Roster;
 import tideline.sync.roster.TrainsNews;
@@ -104,13 +103,6 @@ public final class StateExchange implements StateFeature {
         trainsNews = new TrainsNews(roster, session.name());
         isWordWithheld = session.told().isWordWithheld();
         sequenceAtLinkUp = roster.listingOf(session.name()).sequence();
-        // A grace keeps a depot current, and never makes it so.
-        if (env.isDepot()
-                && session.isDepot()
-                && tracker.state() == ReplicaState.CURRENT
-                && session.heard().missingFromMap() <= env.tuning().liveWrites()) {
-            session.heard().allowGraceForFirstMap();
-        }
     }
 
     @Override
@@ -193,11 +185,6 @@ public final class StateExchange implements StateFeature {
             promisedBeyondTheLog = ClockMap.EMPTY;
             toldAnswers = 0;
         }
-    }
-
-    @Override
-    public void close() {
-        memory.onLinkDown(session);
     }
 
     @Override

@@ -29,11 +29,6 @@ public final class PeerAnnouncements {
     private final TrackedMap readable;
     private final Applier applier;
 
-    // The handshake's map, and when it came.
-    private final MapAnnouncement first;
-    private final long firstMillis;
-    private boolean hadGraceForFirst;
-
     private CatchUpDeadlines deadlines = new CatchUpDeadlines();
     private DueBacklog backlog = new DueBacklog();
     private MapAnnouncement announcement;
@@ -65,7 +60,6 @@ public final class PeerAnnouncements {
             Environment env,
             Role role,
             MapAnnouncement first,
-            long firstMillis,
             TrackedMap logged,
             TrackedMap readable,
             Applier applier) {
@@ -75,8 +69,6 @@ public final class PeerAnnouncements {
         this.env = env;
         this.role = role;
         this.announcement = first;
-        this.first = first;
-        this.firstMillis = firstMillis;
         on(new MapAnnouncement(first.newest(), first.restoring(), true, first.needsSnapshot()));
     }
 
@@ -89,26 +81,6 @@ public final class PeerAnnouncements {
         long dueMillis = latest.urgent() ? nowMillis : leftMillis + GRACE_MILLIS;
         deadlines.announce(latest.newest(), !latest.restoring(), nowMillis, dueMillis);
         keepIfDue(latest.newest(), latest.urgent() ? Long.MIN_VALUE : dueMillis);
-    }
-
-    /** Before anything else is heard: the handshake's map has the grace of live writes, unless its sender called it urgent. */
-    public void allowGraceForFirstMap() {
-        if (!first.urgent()) {
-            hadGraceForFirst = true;
-            deadlines = new CatchUpDeadlines();
-            backlog = new DueBacklog();
-            // The rest of the handshake may have taken seconds.
-            deadlines.announce(first.newest(), !first.restoring(), firstMillis, firstMillis + GRACE_MILLIS);
-            keepIfDue(first.newest(), firstMillis + GRACE_MILLIS);
-        }
-    }
-
-    /** Returns whether it had any. */
-    boolean endGraceForFirstMap() {
-        if (hadGraceForFirst) {
-            keepIfDue(first.newest(), Long.MIN_VALUE);
-        }
-        return hadGraceForFirst;
     }
 
     public void on(MapAtHeartbeat named) {

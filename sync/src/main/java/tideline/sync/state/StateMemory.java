@@ -31,7 +31,6 @@ public final class StateMemory {
 
     private final Environment env;
     private final long run;
-    private final long freshUntilMillis;
     private final ClockMap ownHeadsAtStart;
     private final Roster roster;
     private final OwnEntry own;
@@ -69,7 +68,6 @@ public final class StateMemory {
 
         SavedState saved = metadata == null ? SavedState.BLANK : metadata.state();
         run = env.host().random().nextLong();
-        freshUntilMillis = env.nowMillis() + (env.newest().isEmpty() ? Heartbeat.SILENCE_MILLIS : 0);
         ownHeadsAtStart = env.newest().writtenBy(env.name(), env.lineage());
         roster = new Roster(env.host().revocations(), saved.roster());
         own = new OwnEntry(env, roster, saved.disk().entry(), saved.disk().accusers(), run);
@@ -162,11 +160,6 @@ public final class StateMemory {
         return own.isLevel() && !damage.lacksWrites();
     }
 
-    /** Whether this is a depot that started on an empty disk a moment ago, so that it can hold nothing but fresh news. */
-    public boolean hasJustStartedEmpty() {
-        return env.isDepot() && !isLevel() && env.nowMillis() < freshUntilMillis;
-    }
-
     /** Names the present period of restoring, across restarts. It is 0 outside one. From any thread. */
     public long restoreId() {
         return restoreId;
@@ -211,13 +204,6 @@ public final class StateMemory {
         ownWrites.removeIf(target -> target.holder().equals(peer.name()));
         if (noteOwnWrites(peer, heldOwn)) {
             env.report(new ReplicaEvent.OldDisk(peer.name()));
-        }
-    }
-
-    /** A map that a depot gave in the handshake outlives the link, even if its grace has yet to end. */
-    public void onLinkDown(LinkedPeer peer) {
-        if (peer.heard().endGraceForFirstMap()) {
-            takeTargetFrom(peer);
         }
     }
 

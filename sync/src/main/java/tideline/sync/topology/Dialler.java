@@ -122,6 +122,13 @@ final class Dialler {
                 .toList();
     }
 
+    /** Whether some peer that is not linked has answered, or has yet to fail an attempt. */
+    boolean expectsLink() {
+        return routes.stream()
+                .filter(route -> !env.name().equals(route.name) && route.shunnedUntilMillis <= env.nowMillis())
+                .anyMatch(route -> !isUp(route) && (route.name != null || route.lastFailure == null));
+    }
+
     boolean hasHeardFromAll() {
         return routes.stream().allMatch(route -> route.isSelf || isUp(route));
     }

@@ -220,6 +220,10 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
         return around.hasPeers() || !table.depots().isEmpty();
     }
 
+    public boolean expectsLink() {
+        return dialler.expectsLink();
+    }
+
     public StreamCount streamCount() {
         List<Session> streaming =
                 table.sessions().stream().filter(Session::isStreaming).toList();
@@ -343,11 +347,6 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
     @Override
     public boolean withholdsWord() {
         return stateTracker.withholdsWord();
-    }
-
-    @Override
-    public boolean hasJustStartedEmpty() {
-        return memory.hasJustStartedEmpty();
     }
 
     @Override

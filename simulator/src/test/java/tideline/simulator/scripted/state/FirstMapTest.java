@@ -18,10 +18,19 @@ import tideline.simulator.world.NetworkRoute;
 import tideline.simulator.world.Socket;
 import tideline.sync.wire.Message;
 
-/** What a depot on an empty disk holds as its link comes up has the grace of live writes once, and only while it is fresh. */
+/** What a depot on an empty disk holds as its link comes up is a backlog, however young its writes are. */
 class FirstMapTest extends StateScript {
     private Machine replaced;
     private Machine receiver;
+
+    @RepeatedTest(SEEDS)
+    void writesOfItsFirstSecondAreABacklogAtOnce() {
+        sendFirstMapAfter(Duration.ZERO, 3);
+        runUntilLinkIsUp();
+
+        stay(CATCHING_UP, ofSeconds(8), receiver);
+        finish();
+    }
 
     @RepeatedTest(SEEDS)
     void writesThatItTookWhileItWasCutOffAreABacklogAtOnce() {
@@ -34,7 +43,7 @@ class FirstMapTest extends StateScript {
     }
 
     @RepeatedTest(SEEDS)
-    void theGraceDoesNotMakeAnOfflineDepotCurrent() {
+    void itsLinkDoesNotMakeAnOfflineDepotCurrent() {
         sendFirstMapAfter(Duration.ZERO, 2);
 
         for (int step = 0; step < 80; step++) {
@@ -45,7 +54,7 @@ class FirstMapTest extends StateScript {
     }
 
     @RepeatedTest(SEEDS)
-    void theGraceEndsWithItsLink() {
+    void theBacklogOutlivesItsLink() {
         sendFirstMapAfter(Duration.ZERO, 3);
         runUntilLinkIsUp();
 
@@ -58,7 +67,7 @@ class FirstMapTest extends StateScript {
     }
 
     @RepeatedTest(SEEDS)
-    void aSlowHandshakeUsesTheGraceUp() {
+    void theBacklogCountsAfterASlowHandshakeToo() {
         sendFirstMapAfter(Duration.ZERO, 3);
         Runnable resume = fleet.network().block(replaced, receiver);
         fleet.runFor(ofSeconds(3));

@@ -43,14 +43,36 @@ class ReplacementTest extends StateScript {
     }
 
     @RepeatedTest(SEEDS)
-    void anEmptyDepotTakesWritesBeforeItHasLinked() {
+    void clientsWriteToAnEmptyDepotFromTheMomentThatItLetsThemIn() {
+        Machine replaced = startFleetAndStop(0);
+        depots.forEach(other -> fleet.network().setRoute(replaced, other, NetworkRoute.slow(50)));
+        Runnable write = () -> fleet.clients().write(replaced, 3);
+
+        wipe(replaced);
+        replaced.loop()
+                .run(() -> replaced.replica()
+                        .whenReadyForClients(() -> fleet.timeline().after(0, write)));
+        fleet.runUntil(() -> !replaced.held().isEmpty());
+
+        nobodyElseIsDisturbedBy(replaced);
+    }
+
+    @RepeatedTest(SEEDS)
+    void writesThatAnEmptyDepotTookWhileCutOffHoldOthersUpOnlyWhileTheyCross() {
         Machine replaced = startFleetAndStop(0);
         Runnable link = fleet.network().isolate(replaced);
         wipe(replaced);
         save(replaced, 3);
+        WriteSet early = replaced.held();
 
         link.run();
+        fleet.runUntil(() -> !disturbances.isEmpty());
+        fleet.runFor(ofSeconds(2));
 
+        others.forEach(other -> assertTrue(other.shown().containsAll(early), fleet::toString));
+        others.forEach(other -> assertEquals(CURRENT, other.state(), fleet::toString));
+        assertTrue(disturbances.stream().allMatch(each -> each.matches(".*(current|catching-up)")));
+        disturbances.clear();
         nobodyElseIsDisturbedBy(replaced);
     }
 
