@@ -33,8 +33,8 @@ class Clients:
 
     def start(self):
         for node in self.fleet.replicas:
-            node.feed_ids, node.keyed = [], []
-            for i, step in enumerate((self.write, self.write, self.read, self.poll, self.follow, self.replay, self.live)):
+            node.feed_ids, node.keyed, node.resent_in = [], [], node.life
+            for i, step in enumerate((self.write, self.write, self.read, self.poll, self.follow, self.replay, self.live, self.resend)):
                 thread(self.loop, step, node, random.Random(f"{self.seed}{node.name}{i}"))
 
     def stop(self):
@@ -99,6 +99,16 @@ class Clients:
         node.keyed.append(ask)
         if r.random() < 0.15:
             r.choice(node.keyed[-30:])()
+
+    def resend(self, node, r):
+        """After each start, repeats some of the last keyed requests from before it."""
+        self.busy.add(r)
+        if self.writing and node.resent_in != node.life:
+            node.resent_in = node.life
+            for ask in node.keyed[-30::3]:
+                ask()
+        self.busy.discard(r)
+        return 0.1
 
     def ballast(self, node, r, count=2):
         """Large records between the checked ones, so that a snapshot has several pages and takes seconds."""

@@ -30,6 +30,7 @@ class Rig:
             secure(fleet, flags=())
         for node in self.nodes:
             node.env, node.disk = {}, 0  # the disk's number rises when it is replaced
+            node.launcher = options.previous or LAUNCHER
             if NEED_ROOT.intersection(options.faults):
                 place = types.SimpleNamespace(dir=fleet.dir, replicas=[])
                 node.device = own_disks.Replica(place, node.name, node.role).use_disk("ext4", DISK_MIB)
@@ -37,12 +38,14 @@ class Rig:
         for relay in fleet.relays:
             self.record_changes_of(relay)
 
-    def launch(self, program, flags, log, cpus):
+    def launch(self, _program, flags, log, cpus):
         node = self.fleet.named[flags[flags.index("--name") + 1]]
-        self.clients.note("start", node, disk=node.disk)
+        if node.disk or node.life >= 0 and self.random.random() < 0.7:  # a new disk always gets the new build
+            node.launcher = LAUNCHER
+        self.clients.note("start", node, disk=node.disk, launcher=str(node.launcher))
         trains = {f"{HOST}:{relay.port}" for relay in self.fleet.relays if relay.ends[1].role == "train"}
         flags = ["--neighbour" if value in trains else flag for flag, value in zip(flags, flags[1:] + [""])]
-        return self.serve(program, flags, log, node.env | {"TIDELINE_JAVA_OPTS": JAVA_OPTIONS}, cpus)
+        return self.serve(node.launcher, flags, log, node.env | {"TIDELINE_JAVA_OPTS": JAVA_OPTIONS}, cpus)
 
     def record_changes_of(self, relay):
         change, lock = relay.set, threading.Lock()
