@@ -14,6 +14,8 @@ A `keep` write replaced all its writer's values in a field. Those of earlier clo
 
 A value now replaces only the shown value and those in `resolves`, also in the removals for blind writes. If the running clock has a hidden value in the field, the write is marked as *sparing*, and replaces only what it names. A later write removes such a value with a *span*, a tombstone that starts after the value that must stay. A span acts only on sparing versions, which remove nothing by themselves, so any part of a record can still be reduced alone. Both need feature level 2.
 
+A blind write is sparing too, once a peer's newer value has reached its record during the refill (`BlindConflicts`). `BlindWritesTest.aBlindValueThatLoses…` fails without that.
+
 The first mend changed no merge rule, and made the commit again under a new clock (`SpareClocks`). That opened clocks without bound for conditional writes, erased values once a large fleet's daily allowance was used, and copied every edit. It now serves only a fleet that has an older member.
 
 Both clients' `update` had a like mistake: the caller sees only the body, but a `null`, or TypeScript's `merge: "latest"`, also took the conflicts. They now refuse that with 409. A plain patch to `null`, a put without the field and a delete still remove every value that the replica holds, as they promise that the field is gone. The crews' page and the status page name or check every value already.
@@ -21,6 +23,8 @@ Both clients' `update` had a like mistake: the caller sees only the body, but a 
 ## What is left
 
 **Until every member is upgraded,** the first mend's limits remain. Once a fleet has 1,000 clocks, a process opens at most eight a day for writes without a condition, and beyond that such a write replaces its running clock's hidden value. Conditional writes open clocks without limit. `OwnConflictsTest.beforeTheUpgrade…` shows the limit.
+
+**A blind write still takes its writer's own highest value for the shown one** in three cases of doubt: the value that hid it was removed by another damaged replica's blind write, or its tombstone has been reclaimed, or `accept-loss` gave it up. The same holds in a record of over 512 KB. Keeping the value instead would leave a conflict in every record that a damaged train rewrites during a long absence. `OwedRemovalsTest.aWritersOwnHiddenValueStillGoes…` shows it.
 
 Two other ways were thought through, and not built:
 
@@ -30,8 +34,7 @@ Two other ways were thought through, and not built:
 ## Two bugs that the mend caused
 
 - **A replaced value stayed as a conflict.** A damaged train put a record, restarted and put it again. If the two blind writes were admitted apart, the first one's removal looked like somebody's later change, so the second removed nothing. `StoreFaultTest` failed now and then. The writer's own highest value now counts as shown whatever tombstones came later, as `OwedRemovalsTest.aBlindValueIsReplaced…` shows.
-  That gives back a part of the mend: a blind write can again erase its writer's hidden value, if the value that hid it has since been removed. `BlindTwinTest` finds that at seed 944, which is now expected to fail, and otherwise allows it as it did in d8a37b6d.
-  Recognising a removal by the tombstone with which it replaces itself was tried, and failed: a removal that empties the record is a plain delete. A full cure needs a blind value to be recognisable in the record.
+  That let a blind write erase its writer's hidden value, if the value that hid it had since been removed. Every removal now replaces itself, even one that empties the record, so its tombstones can be told from a client's. Only those are passed over. `BlindTwinTest` found the loss at seed 944, and no longer excuses it.
 - **New clocks starved a heavy write.** A tester found that contended `update`s made an unrelated heavy batch take 16 s in place of 1 s, since each new clock made its draft stale. A group that needs a clock now waits for the draft, along with any other requests in that group. `OwnConflictsTest.aNewClockWaits…` shows it.
 
 ## Test

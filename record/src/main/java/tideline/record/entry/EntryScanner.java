@@ -57,6 +57,11 @@ public final class EntryScanner {
         return Tombstone.isKind(kind);
     }
 
+    /** Such a tombstone takes back the claim of a write that only removes, or was made up in the join of a snapshot. */
+    public boolean removesItsRemover() {
+        return isTombstone() && clock == removerClock && tick == removerTick;
+    }
+
     /** Whether the write that brought it is among these. A tombstone was brought by its remover. */
     public boolean isKnownTo(CachedCausalContext held) {
         return isTombstone() ? held.covers(removerClock, removerTick) : held.covers(clock, tick);

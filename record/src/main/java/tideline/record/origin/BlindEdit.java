@@ -10,7 +10,6 @@ import tideline.record.Merge;
 import tideline.record.Op;
 import tideline.record.Replaced;
 import tideline.record.Write;
-import tideline.record.merge.RecordState;
 
 /**
  * The outline of a {@code keep} edit that was made while its replica lacked writes which it had held before some damage.
@@ -37,15 +36,14 @@ public record BlindEdit(Op op, Key key, List<Touch> fields, List<Tag> resolves) 
 
     /** With stamps that have been chosen already. */
     public static List<Write> writesOf(List<Edit> edits, Tag first, CausalContext needs, long[] stamps) {
-        List<Write> made = new WritePreparer(_ -> RecordState.EMPTY).prepare(edits, first, stamps);
         List<Write> writes = new ArrayList<>();
-        for (Write write : made) {
-            List<Replaced> replaces = new ArrayList<>(write.replaces());
-            edits.get(writes.size()).resolves().stream()
-                    .filter(tag -> write.merge() == Merge.KEEP && tag.tick() > 0 && needs.covers(tag))
-                    .forEach(tag -> replaces.add(new Replaced(tag, List.of(), false)));
-            writes.add(new Write(
-                    write.tag(), write.stamp(), write.op(), write.merge(), write.key(), write.fields(), replaces));
+        for (Edit edit : edits) {
+            List<Replaced> resolved = edit.resolves().stream()
+                    .filter(tag -> edit.merge() == Merge.KEEP && tag.tick() > 0 && needs.covers(tag))
+                    .map(tag -> new Replaced(tag, List.of(), false))
+                    .toList();
+            var tag = new Tag(first.clock(), first.tick() + writes.size());
+            writes.add(RecordEdits.writeOf(edit, tag, stamps[writes.size()], resolved, false));
         }
         return writes;
     }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import tideline.clock.CausalContext;
 import tideline.clock.Stamps;
 import tideline.clock.Tag;
 import tideline.record.Key;
@@ -23,7 +24,8 @@ import tideline.record.merge.RecordState;
  *
  * <p>A feed shows a removal as a delete if the record goes, and otherwise as a patch of no fields. That would claim that
  * the record exists, and keep it alive through a concurrent delete. So it replaces itself too, along with all the earlier
- * values of its clock, which is why removals need a clock of their own.
+ * values of its clock, which is why removals need a clock of their own. A delete does the same, since that is how
+ * {@link OwedRemovals} tells a removal from a client's write.
  */
 public final class BlindRemovals {
     private final Function<Key, ? extends StoredRecord> stored;
@@ -62,6 +64,11 @@ public final class BlindRemovals {
         pass(blind, former);
     }
 
+    /** Whether no tombstone has been reclaimed from a record but those of former writes. See {@link RemovalTraces}. */
+    public boolean hasAllLaterTombstones(Key key, FormerWrites former, CausalContext surveyed) {
+        return RemovalTraces.areAllFormer(stored.apply(key), former, surveyed);
+    }
+
     /** For one that has been logged, and so has had its removal. The store may not have it yet. */
     public void pass(Write write, FormerWrites former) {
         note(write);
@@ -84,7 +91,7 @@ public final class BlindRemovals {
         } else {
             // A large record cannot be merged on the heap, and neither part alone says which value is shown.
             OwedRemovals.Removal old = owed.in(record, former, false);
-            OwedRemovals.Removal recent = owed.in(more, former, false);
+            OwedRemovals.Removal recent = owed.inLatestPart(more, former);
             remove(
                     key,
                     new OwedRemovals.Removal(
@@ -105,9 +112,7 @@ public final class BlindRemovals {
         for (List<Replaced> share : FittedWrites.sharesOf(removal.replaces())) {
             var tag = new Tag(first.clock(), first.tick() + removals.size());
             List<Replaced> replaces = new ArrayList<>(share);
-            if (!removal.isGone()) {
-                replaces.add(new Replaced(tag, List.of(), true));
-            }
+            replaces.add(new Replaced(tag, List.of(), true));
             lastStamp = Stamps.next(lastStamp, wallMillis);
             Op op = removal.isGone() ? Op.DELETE : Op.PATCH;
             removals.add(new Write(tag, lastStamp, op, Merge.KEEP, key, List.of(), replaces));

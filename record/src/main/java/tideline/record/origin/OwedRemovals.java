@@ -36,7 +36,7 @@ import tideline.record.merge.RecordState;
  *   <li>no later write can have removed a higher one.
  * </ol>
  *
- * Otherwise it stays, as a conflict under the edit's value, unless it is the writer's own. {@code BlindTwinTest} holds this to such a replica.
+ * Otherwise it stays, as a conflict under the edit's value. {@code BlindTwinTest} holds this to such a replica.
  */
 public final class OwedRemovals {
     private static final int STEP_BYTES = 256 << 10;
@@ -95,6 +95,15 @@ public final class OwedRemovals {
      *     Otherwise the highest value counts as shown only if it is the writer's own.
      */
     public Removal in(StoredRecord record, FormerWrites former, boolean choosesShown) {
+        return in(record, former, choosesShown, true);
+    }
+
+    /** For the latest writes of a record alone. Their clocks may have earlier values that must stay. */
+    Removal inLatestPart(RecordState part, FormerWrites former) {
+        return in(part, former, false, false);
+    }
+
+    private Removal in(StoredRecord record, FormerWrites former, boolean choosesShown, boolean hasOldest) {
         if (record instanceof RecordState state && !hasAnyValueOf(former, state)) {
             return new Removal(List.of(), state.survivors().isEmpty());
         }
@@ -103,7 +112,7 @@ public final class OwedRemovals {
             scan.chooseShown();
             scan.shown.values().removeIf(rank -> !choosesShown && !former.isOwn(rank.tag()));
         }
-        return scan.removal();
+        return scan.removal(hasOldest);
     }
 
     /** The claim that the record exists is among them, under no name. */
@@ -143,6 +152,7 @@ public final class OwedRemovals {
 
         private final Map<EntrySlice, Rank> shown = new HashMap<>();
         private final Map<Long, Long> firstKeptTicks = new HashMap<>();
+        private final Set<Long> removalClocks = new HashSet<>();
         private long owedValues;
         private boolean keepsAny;
 
@@ -164,6 +174,11 @@ public final class OwedRemovals {
                 }
             });
             forEachEntry(entry -> {
+                if (entry.removesItsRemover() && entry.tombstone().field().isNone()) {
+                    removalClocks.add(entry.clock);
+                }
+            });
+            forEachEntry(entry -> {
                 if (entry.isTombstone() && isLaterAndReachesFormer(entry.tombstone())) {
                     Tombstone tombstone = entry.tombstone();
                     List<EntrySlice> reached =
@@ -175,7 +190,7 @@ public final class OwedRemovals {
             });
         }
 
-        Removal removal() {
+        Removal removal(boolean hasOldest) {
             forEachValue((version, name) -> {
                 if (isOwed(version, name)) {
                     owedValues++;
@@ -184,7 +199,7 @@ public final class OwedRemovals {
                     firstKeptTicks.merge(version.clock(), version.tick(), Math::min);
                 }
             });
-            boolean isShortened = isDeleted || owedValues > MOST_LISTED;
+            boolean isShortened = isDeleted || (hasOldest && owedValues > MOST_LISTED);
             if (owedValues == 0) {
                 return new Removal(List.of(), !keepsAny);
             }
@@ -234,12 +249,12 @@ public final class OwedRemovals {
 
         /**
          * Of the highest value's own clock it can have reached only earlier ones, whose stamps are lower. The writer's own
-         * value counts as shown regardless, since the removals for its earlier blind edits are such tombstones too.
+         * value counts as shown despite the removals for blind edits, since its own earlier ones have had such removals.
          */
         private boolean mayHaveTakenHigher(Tombstone tombstone, EntrySlice name) {
             return shown.get(name) instanceof Rank highest
                     && highest.tag().clock() != tombstone.clock()
-                    && !former.isOwn(highest.tag());
+                    && !(former.isOwn(highest.tag()) && removalClocks.contains(tombstone.removerClock()));
         }
 
         private void forEachValue(BiConsumer<RecordVersion, EntrySlice> action) {

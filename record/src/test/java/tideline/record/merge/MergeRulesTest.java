@@ -111,6 +111,17 @@ class MergeRulesTest {
     }
 
     @Test
+    void aTagIsResolvedOnlyInTheFieldsThatTheWriteSetsHoweverOftenItIsSent() {
+        Tag loser = ann.write(PATCH, KEEP, "a=1 b=1").tag();
+        bob.write(PATCH, KEEP, "a=2 b=2");
+        converged();
+
+        cat.write(PATCH, KEEP, "a=3", loser);
+        cat.write(PATCH, KEEP, "a=3", loser);
+        assertEquals("a=3 b=2 !b=1", converged());
+    }
+
+    @Test
     void bothBranchesOfARestoredDiskSurvive() {
         ann.write(PATCH, KEEP, "a=1");
         Replica restored = new Replica("ann");

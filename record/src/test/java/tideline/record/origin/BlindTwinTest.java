@@ -1,7 +1,6 @@
 package tideline.record.origin;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayDeque;
@@ -46,15 +45,9 @@ class BlindTwinTest {
     void noRemovalRemovesAValueThatTheTwinKeeps() {
         int removed = 0;
         for (int seed = 0; seed < HISTORIES; seed++) {
-            removed += new History(seed, false).play();
+            removed += new History(seed).play();
         }
         assertTrue(removed > HISTORIES / 2, "the removals took only " + removed);
-    }
-
-    /** Expected to fail while N2 is open. */
-    @Test
-    void aWritersOwnHiddenValueStillGoesIfWhatHidItIsRemovedMeanwhile() {
-        assertThrows(AssertionError.class, () -> new History(944, true).play());
     }
 
     private static final class Replica {
@@ -78,7 +71,7 @@ class BlindTwinTest {
 
     private static final class History {
         private final int seed;
-        private final boolean guardsOwnHidden;
+
         private final Random random;
         private final Lineage lineage = new Lineage();
         private final Replica train = new Replica("train");
@@ -96,8 +89,7 @@ class BlindTwinTest {
         private long millis = 1_000;
         private int removed;
 
-        History(int seed, boolean guardsOwnHidden) {
-            this.guardsOwnHidden = guardsOwnHidden;
+        History(int seed) {
             this.seed = seed;
             this.random = new Random(seed);
         }
@@ -143,7 +135,8 @@ class BlindTwinTest {
             var needs = new CausalContext(lineage, mapOf(train.held));
             Write made = BlindEdit.writesOf(List.of(edit), tag, needs, train.highestStamp(), wallMillisAt(train))
                     .getFirst();
-            twin.held.add(prepare(twin, edit, tag));
+            twin.held.addAll(
+                    new WritePreparer(_ -> twin.state()).prepare(List.of(edit), tag, new long[] {made.stamp()}));
             pasts.put(made, List.copyOf(train.held));
             train.held.add(made);
             parked.add(made);
@@ -173,13 +166,7 @@ class BlindTwinTest {
             gone.removeAll(valuesOf(stateOf(all)));
             removed += gone.size();
             gone.retainAll(valuesOf(twin.state()));
-            for (Write write : blind) {
-                pasts.get(write).stream()
-                        .filter(own -> !guardsOwnHidden
-                                && train.name.equals(lineage.writerOf(own.tag().clock())))
-                        .forEach(
-                                own -> write.fields().forEach(field -> gone.remove(field.name() + " of " + own.tag())));
-            }
+
             assertEquals(Set.of(), gone, () -> "seed " + seed + "\n" + story);
         }
 

@@ -2,6 +2,7 @@ package tideline.record.origin;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +25,7 @@ import tideline.record.Op;
 import tideline.record.Replaced;
 import tideline.record.Write;
 import tideline.record.block.Blocks;
+import tideline.record.large.LargeRecord;
 import tideline.record.merge.RecordState;
 
 /** Blind edits and their removals must leave what the same edits would have, had the replica lacked nothing. */
@@ -73,6 +75,49 @@ class OwedRemovalsTest {
                 BlindEdit.writesOf(List.of(edit(Op.PUT, Field.of("a", "2"))), new Tag(12, 1), needs, 0, ++millis);
 
         assertEquals(Set.of("a=2"), valuesOf(admit(second, record)));
+    }
+
+    @Test
+    void aCommitThatSetsAndRemovesOneFieldSparesTheEarlierBlindValues() {
+        List<Write> blind = new ArrayList<>(List.of(blind(edit(Op.PATCH, Field.of("a", "1")), 1)));
+        blind.addAll(BlindEdit.writesOf(
+                List.of(edit(Op.PATCH, Field.of("b", "1")), edit(Op.PATCH, Field.tombstone("b"), Field.of("c", "1"))),
+                new Tag(BLIND_CLOCK, 2),
+                CausalContext.ofTicks(ClockMap.EMPTY),
+                blind.getFirst().stamp(),
+                ++millis));
+
+        assertEquals(Set.of("a=1", "c=1"), valuesOf(admit(blind, RecordState.EMPTY)));
+    }
+
+    @Test
+    void manyFieldsThatAreSetTwiceInALargeRecordSpareTheEarlierBlindValues() {
+        Field[] many =
+                IntStream.range(0, 300).mapToObj(i -> Field.of("f" + i, "1")).toArray(Field[]::new);
+        Write earlier = blind(edit(Op.PATCH, Field.of("a", "1")), 1);
+        FormerWrites needs = formerWrites();
+        needs.add(earlier.tag());
+        var removals =
+                new BlindRemovals(_ -> LargeRecord.of(RecordState.of(earlier)), new Tag(REMOVAL_CLOCK, 1), 0, millis);
+
+        removals.add(blind(edit(Op.PATCH, many), 2), needs, true);
+        removals.add(blind(edit(Op.PATCH, many), 3), needs, true);
+
+        assertEquals(Set.of("a=1"), valuesOf(RecordState.of(earlier).merge(stateOf(removals.writes()))));
+    }
+
+    /** Expected to fail while N2 is open. The value that hid it has been deleted, and its tombstone reclaimed. */
+    @Test
+    void aWritersOwnHiddenValueStillGoesIfNoTraceIsLeftOfWhatHidIt() {
+        Write hidden = blind(edit(Op.PATCH, Field.of("a", "1")), 1);
+        former.add(write(edit(Op.PATCH, Field.of("a", "2")), RecordState.EMPTY, new Tag(2, 1)));
+        FormerWrites needs = formerWrites();
+        needs.add(hidden.tag());
+        var removals = new BlindRemovals(_ -> RecordState.of(hidden), new Tag(REMOVAL_CLOCK, 1), 0, millis);
+
+        removals.add(blind(edit(Op.PATCH, Field.of("a", "3")), 2), needs, false);
+
+        assertThrows(AssertionError.class, () -> assertEquals(List.of(), removals.writes()));
     }
 
     @Test

@@ -10,12 +10,19 @@ import tideline.clock.Tag;
 import tideline.log.outbox.Outbox;
 import tideline.log.outbox.Parcel;
 import tideline.record.Edit;
+import tideline.record.Key;
 import tideline.record.Precondition;
+import tideline.record.Write;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
 import tideline.record.block.FittedWrites;
+import tideline.record.entry.StoredRecord;
+import tideline.record.merge.RecordState;
+import tideline.record.origin.BlindConflicts;
 import tideline.record.origin.BlindEdit;
+import tideline.store.api.StoreDamagedException;
 import tideline.store.api.StoreFailedException;
+import tideline.store.api.View;
 import tideline.sync.host.Environment;
 import tideline.sync.model.BlindConditionException;
 import tideline.sync.model.WriteOutcome;
@@ -32,6 +39,7 @@ final class BlindWriter {
 
     private final BlindStamps stamps;
     private final SideClock clock;
+    private BlindConflicts conflicts = new BlindConflicts();
     private @Nullable Tag last;
     private long runningHash = Parcel.FIRST_HASH;
 
@@ -89,9 +97,27 @@ final class BlindWriter {
                 requests.stream().flatMap(request -> request.edits().stream()).toList();
         return FittedWrites.of(env.store()
                 .prepareAsGiven(
-                        view -> BlindEdit.writesOf(
-                                edits, first, env.causalContext(needs), stamps.choose(edits, view, wallMillis)),
+                        view -> spared(
+                                BlindEdit.writesOf(
+                                        edits, first, env.causalContext(needs), stamps.choose(edits, view, wallMillis)),
+                                view),
                         env.name()));
+    }
+
+    private List<Write> spared(List<Write> writes, View view) {
+        List<Write> spared = writes.stream()
+                .map(write -> conflicts.spare(write, key -> readableIn(view, key), view.highestStamp()))
+                .toList();
+        return env.runningClock().maySpare() ? spared : writes;
+    }
+
+    /** No client can have been shown a value in a record that is damaged. */
+    private static StoredRecord readableIn(View view, Key key) {
+        try {
+            return view.find(key);
+        } catch (StoreDamagedException _) {
+            return RecordState.EMPTY;
+        }
     }
 
     private void park(Parcel parcel, Tag newLast) {
@@ -114,11 +140,15 @@ final class BlindWriter {
             // A peer has given back ticks that this process never used, so the machine was reverted.
             clock.leave();
         }
+        if (conflicts.isFull()) {
+            clock.leave();
+        }
         long id = clock.id(chance);
         if (last != null && last.clock() == id) {
             return new Tag(id, last.tick() + 1);
         }
         last = null;
+        conflicts = new BlindConflicts();
         // The needs name the writer's earlier writes. As parents, any that are gone for good would strand this clock.
         if (!env.lineage().knows(id)) {
             env.lineage().add(new Clock(id, env.name(), List.of()));

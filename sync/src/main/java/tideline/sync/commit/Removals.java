@@ -1,11 +1,14 @@
 package tideline.sync.commit;
 
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.clock.Tag;
 import tideline.clock.TickRanges;
 import tideline.log.outbox.Parcel;
+import tideline.record.Key;
 import tideline.record.Write;
 import tideline.record.block.Block;
 import tideline.record.origin.BlindRemovals;
@@ -23,18 +26,24 @@ public interface Removals {
 
     /** For blind parcels in order, whose needs the store shows, apart from each other's writes. */
     static Removals of(List<Parcel> blind, Environment env) {
+        var history = new ReclaimHistory(env);
         return (removals, logged) -> blind.forEach(parcel -> {
             String writer = env.lineage().require(parcel.lastTags().clock(0)).writer();
             var former = new FormerWrites(env.lineage(), writer, parcel.needs().union(before(parcel)));
-            boolean choosesShown = !parcel.lacksNeeds()
-                    && env.causalContext(parcel.needs().union(before(parcel)))
-                            .covers(env.store().reclaimed());
+            CausalContext needs = env.causalContext(parcel.needs().union(before(parcel)));
+            boolean hasAllTombstones = needs.covers(env.store().reclaimed());
+            Function<Key, Optional<CausalContext>> surveyed =
+                    hasAllTombstones ? _ -> Optional.empty() : history.beyond(needs);
             for (Block block : parcel.blocks()) {
                 for (Write write : block.writes()) {
                     if (logged.covers(write.tag())) {
                         removals.pass(write, former);
                     } else {
-                        removals.add(write, former, choosesShown);
+                        boolean isCertain = hasAllTombstones
+                                || surveyed.apply(write.key())
+                                        .filter(held -> removals.hasAllLaterTombstones(write.key(), former, held))
+                                        .isPresent();
+                        removals.add(write, former, isCertain && !parcel.lacksNeeds());
                     }
                 }
             }

@@ -46,6 +46,10 @@ public final class Reclaimer {
     private final long runningOffsetMillis;
     private ClockMap reclaimedByDepot = ClockMap.EMPTY;
     private long nextCheckpointMillis;
+
+    /** The last one, unless the map has been raised since. */
+    private @Nullable TraceSurvey survey;
+
     private boolean raising;
     private boolean saving;
     private boolean unsaved;
@@ -135,7 +139,7 @@ public final class Reclaimer {
             olderThan(afterMillis + graceMillis).reversed().stream()
                     .filter(each -> heldBackBy(each) == null)
                     .findFirst()
-                    .ifPresent(this::raiseTo);
+                    .ifPresent(this::advanceTowards);
         }
         long unsavedMillis = runningMillis - checkpoints.savedMillis();
         unsaved |= hasPending() && unsavedMillis >= Math.min(intervalMillis(), SAVE_INTERVAL_MILLIS);
@@ -212,7 +216,21 @@ public final class Reclaimer {
         return checkpoints.isHeldBySomePeer(checkpoint) ? null : "no peer is known to hold the writes";
     }
 
+    /** Blind writes are admitted by depots, as a rule, so a train spares itself the survey. */
+    private void advanceTowards(Checkpoint allowed) {
+        if (!env.isDepot() || env.storeHealth().damage() != null) {
+            raiseTo(allowed);
+        } else if (survey != null && survey.checkpoint().number() <= allowed.number()) {
+            raiseTo(survey.checkpoint());
+        } else {
+            raising = true;
+            survey = new TraceSurvey(env, allowed);
+            survey.run(() -> raising = false);
+        }
+    }
+
     private void raiseTo(Checkpoint checkpoint) {
+        survey = null;
         raising = true;
         Runnable raise = () -> env.store().reclaim(checkpoint.map());
         env.runRetryable(Lane.UPKEEP, "reclaiming", raise, raised -> {

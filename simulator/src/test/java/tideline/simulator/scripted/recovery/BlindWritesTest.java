@@ -364,6 +364,40 @@ class BlindWritesTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
+    void aBlindValueThatLosesAConflictDuringTheRefillOutlivesTheNextBlindWrites() {
+        startAfresh();
+        List<Machine> depots = addDepots(3);
+        Machine away = depots.getFirst();
+        train = fleet.addTrain("train-1", "depot-1", "depot-2");
+        fleet.converge();
+        Runnable rejoin = fleet.network().separate(train, depots.get(1));
+        List.of(away, depots.getLast()).forEach(other -> fleet.network().separate(other, depots.get(1)));
+        fleet.runFor(ofSeconds(20));
+        save(away, Op.PUT, Merge.KEEP, "away", NEW);
+        fleet.runFor(BEYOND_RETENTION);
+        save(away, Op.PUT, Merge.KEEP, "away", NEW);
+        fleet.runFor(BEYOND_RETENTION);
+        fleet.network().separate(train, away);
+        train.loseStore();
+        train.start();
+        var hidden = Field.of("limit", "30");
+        save(train, Op.PATCH, Merge.KEEP, "contested", hidden);
+        fleet.runFor(ofSeconds(5));
+        save(depots.get(1), Op.PATCH, Merge.KEEP, "contested", Field.of("limit", "40"));
+        rejoin.run();
+        fleet.runUntil(() -> read(train, "contested") != null);
+
+        save(train, Op.PATCH, Merge.KEEP, "contested", Field.of("limit", "60"));
+        save(train, Op.PATCH, Merge.KEEP, "contested", NEW);
+        assertEquals(ReplicaState.RESTORING, train.state());
+
+        fleet.endFaults();
+        finish();
+        assertEquals(List.of(NEW), read(away, "contested").body());
+        assertEquals(List.of(hidden), conflictsOf(away, "contested"));
+    }
+
+    @RepeatedTest(SEEDS)
     void acceptLossInTunnelThenValueReturns() {
         save(train, Op.DELETE, Merge.KEEP, "deleted");
         acceptLossInTunnel();
