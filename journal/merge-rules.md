@@ -11,6 +11,8 @@ is why any part of a record can be reduced alone: in a fold, in a compaction, or
 
 - **A removal names a clock and a tick, not a value.** "This clock's values up to here" is safe because a replica holds
   no holes, and it lets a later removal stand in for an earlier one. A record needs at most one for each clock and field.
+- **A clock can spare its own value.** Since feature level 2, a sparing write and a span are the exceptions to that
+  ([N2](bugs/N2-write-erases-its-replicas-own-conflict.md)).
 - **One tag for a whole write.** If nothing of a clock's is left in the record up to that tick, the write says so once.
   A put over a put of eight fields carries one tag, not eight, and a clock replacing its own value carries none.
 - **By clock, not by writer.** After a restored disk one writer has two concurrent histories, and both must survive. A

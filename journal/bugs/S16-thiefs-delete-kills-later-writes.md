@@ -45,3 +45,5 @@ One comparison for each tombstone that comes from a peer. Replicas of earlier re
 ## With roles and signatures
 
 Both scripts still fail, because the delete is the thief's own write. [The journal](../signatures.md#not-done) says why it is not refused.
+
+The unreleased work of f4bca686 stopped the form that names unused ticks. It parked such a write until the values arrived, noted its writer's certificate in the parcel, and kept it parked after a revocation until an operator ran `accept-loss --trust`. That was read and not taken. It needs a new parcel format and a new option, and it strands an honest train's parked writes if that train is revoked. It also saves no write, because the `latest` form removes the same ones.

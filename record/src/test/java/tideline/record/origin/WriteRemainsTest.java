@@ -111,7 +111,15 @@ class WriteRemainsTest {
         List<Field> fields = write.fields().stream()
                 .map(field -> field.json() == null ? field : Field.of(field.name(), "0"))
                 .toList();
-        return new Write(write.tag(), write.stamp(), write.op(), write.merge(), write.key(), fields, write.replaces());
+        return new Write(
+                write.tag(),
+                write.stamp(),
+                write.op(),
+                write.merge(),
+                write.key(),
+                fields,
+                write.replaces(),
+                write.isSparing());
     }
 
     private static List<Field> bodyOf(RecordState state) {

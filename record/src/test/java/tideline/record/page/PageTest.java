@@ -74,6 +74,16 @@ class PageTest {
     }
 
     @Test
+    void sparingVersionsAndSpansArrive() {
+        ByteWriter row = newRow();
+        new RecordVersion(RecordVersion.SPARING, 1, 1, 11, EntrySlice.of("a"), EntrySlice.of("1")).writeTo(row);
+        new Tombstone(1, 10, 1, 11, 3, EntrySlice.of("a")).writeTo(row);
+        new Tombstone(1, 10, 1, 11, 5, EntrySlice.of("b")).writeTo(row);
+        new Tombstone(1, 10, 1, 11, EntrySlice.of("c")).writeTo(row);
+        assertArrives(pack());
+    }
+
+    @Test
     void aWriteIsAcceptedOnlyIfTheMapClaimsItOrImpliesIt() {
         version(OLD_CLOCK, OLD_CLOCKS_LAST_TICK, 1, newRow());
         version(1, LAST_TICK, 1, newRow());
