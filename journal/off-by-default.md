@@ -5,6 +5,7 @@ None of the gains was measured, since each is a matter of safety and not of spee
 
 | switch | why it is off | how we found out |
 |---|---|---|
+| `accept-loss --trust` | A thief's forgeries look the same as an honest train's unsigned writes. | [N91](bugs/N91-accept-loss-lets-a-linked-thiefs-forgery-in.md) |
 | `accept-loss --force` | Writes that could still be entered again would be given up unread. | [L2](bugs/L2-synced-while-only-copies-wait-in-salvage.md) |
 | `backup --overwrite` | The file may be the only copy of older data. | [L18](bugs/L18-overlapping-backups-leave-an-empty-file.md) |
 | `export --overwrite` | The file may be the only copy of older data. | [L15](bugs/L15-export-is-renamed-before-it-is-on-disk.md) |

@@ -15,7 +15,7 @@ The worst come first. Classes and tests are those of f4bca686, and `git diff d8a
 | S16: a thief deletes ticks that a train has yet to use. | Later writes are lost. | `WriteCheck`, `SuspectRemovals` | `StolenKeyTest.aDeleteOfUnusedTicks…` | Has yet to take it. |
 | S1: a thief shows a dead depot's signed map of unsettled writes. | A sound depot takes a forged snapshot. | `SignedMaps`, `WriteCheck` | `StolenTrainTest.theUnsettledWrites…` | Has yet to take it. |
 | S1: contents and order are unsigned, and an unknown clock passes as the sender's. | A thief alters or reorders others' writes. | `LinkSealer`, `SealedOrder`, `OwnClocks` | `StolenTrainTest`, `RelayedOrderTest`, `NewcomersClockTest` | Has yet to take it. It changes formats. |
-| `accept-loss` waives signatures on every link. | A forgery is logged. | `--trust` in `AcceptLossCommand` | `StolenTrainTest.acceptingALoss…` | Has yet to take it (N91). It changes a documented command. |
+| `accept-loss` waives signatures on every link. | A forgery is logged. | `--trust` in `AcceptLossCommand` | `StolenTrainTest.acceptingALoss…` | Has its own fix (N91). |
 | A refill of the log runs out of room. | The log drops unsent writes. | `Confirmations` | `RefillOnAFullDiskTest` | Has it (N84). |
 | `accept-loss` drops mixed parcels, copies writes twice, or frees later parcels. | Writes are lost, or deletes are undone. | `ParcelRescue`, `ReissueMarks` | `OrphanedParcelsTest` | Has its own fixes (N3, N4). |
 | W34: a value returns after `accept-loss`, or has a stamp from far ahead. | A replaced value shows, or hides a newer one. | `LateRemovals`, `FreedBlindWrites`, `RaisedCopies` | `BlindWritesTest`, `GivenUpStampTest` | Has its own partial fix. **Should not take** raised copies, which repeat a write in the feed. |

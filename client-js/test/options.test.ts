@@ -92,6 +92,7 @@ function everyCall(replica: Tideline): Promise<unknown>[] {
     ),
     replica.retire("train-1"),
     replica.acceptLoss({ force: true }),
+    replica.acceptLoss({ trust: "train-1" }),
   ];
 }
 

@@ -1,6 +1,6 @@
 # N23. An only depot that is replaced during an upgrade stays empty
 
-Status: open
+Status: mended
 
 Found by: a model that tested d8a37b6d, on real processes.
 
@@ -12,8 +12,22 @@ What it takes: TLS; an upgrade.
 
 ## Cause
 
-This comes from reading the code. `Trust.isCautious` demands signatures until a level is known, which needs those writes.
+A depot on a new disk demands signatures until it knows the feature level. An only depot learns the level only after it has caught up, and release 0.3.0 had signed for none of the writes that it needed.
 
-## What is left to try
+## Mend
 
-No fix has been tried.
+While a depot knows no level, it does not check a train that says that the fleet is mixed, if that train's certificate states no role. Release 0.3.0 issued only such certificates. A thief gains nothing, because such a certificate can already pass for a depot's until the level is known.
+
+Taking the level from that train was rejected. A train that had missed the rise would then have opened the depot to every thief.
+
+## Test
+
+`FeatureLevelTest.anOnlyDepotThatIsReplacedDuringTheUpgrade…` failed without the fix.
+
+## Cost
+
+None.
+
+## What is left
+
+If every train has been given a certificate with a role before the only depot is replaced, the new depot needs `accept-loss --trust`.

@@ -16,13 +16,15 @@ The same code had two more faults, because it judged whole blocks. A write whose
 
 ## Mend
 
-`LastFetch` holds the command back until the log has all that the linked peers had announced, and lets a depot take a train's snapshot for that. A peer whose link drops meanwhile is still waited for, until the operator repeats the command. `--force` covers only the writes that were parked when it was given.
+`LastFetch` holds the command back until the log has all that the linked peers had announced, and lets a depot take a train's snapshot for that. A peer whose link drops meanwhile is still waited for, until it is retired. `--force` covers only the writes that were parked when it was given.
 
 Reachability is now judged for each clock, and a mixed parcel is split. Another writer's stranded part stays parked.
 
 A holder may also be away, or two parted depots may each copy a write. The reissuer therefore keeps the records of its copies, and `TwinRemovals` carries a delete or a replacement from one tag of a write to its others. Removing a copy merely because its original is back was rejected: a rolled-back disk, or a second reissuer, would take that for a client's delete and remove the original too.
 
 **The first fix caused a new bug.** After a long fetch, the rescue also freed parcels that had arrived meanwhile, and seed 1400000254 showed one without its cause. Other writers' later parcels are now left alone (`ReissuedOnceTest.anotherWritersParcelThatArrives…`).
+
+**The first fix also left a way back.** A repeated command forgot a peer whose link had dropped, and the command's own "not finished" invites a repeat. A model found that by reading, and `MistakenLossTest.repeatingTheCommand…` showed seven needless writes. The repeat now waits for that peer too.
 
 ## Test
 

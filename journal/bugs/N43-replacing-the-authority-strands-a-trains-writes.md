@@ -1,8 +1,6 @@
 # N43. Replacing the authority strands a train's writes
 
-Status: open
-
-Scripts: `replacing-the-authority-strands-a-trains-writes`
+Status: mended
 
 Found by: a model that tested d8a37b6d, on real processes.
 
@@ -14,8 +12,22 @@ What it takes: replacing the authority.
 
 ## Cause
 
-This comes from reading the code. Nothing asks a writer to sign again under the new authority.
+The carrier's parcel was signed under the old authority, so the depot passed it over. The writer still kept the write, but the carrier told it that it had the parcel.
 
-## What is left to try
+## Mend
 
-No fix has been tried.
+`ParcelVersions` knows which unsettled writes have only signatures from an authority that is gone. A train tells its neighbours that it lacks those, keeps the parcels that their writer signs afresh, and sends these in place of the old ones.
+
+Remembering old authorities was rejected. Signatures outlive revocation, so replacing the authority is the only way to void those of a stolen depot's key.
+
+## Test
+
+`SignedRelayTest.aCarrierHasANeighboursWriteSignedAgain…` fails without the fix. It replaces the finder's script, which passed on real processes.
+
+## Cost
+
+Those parcels cross the neighbours' link once more.
+
+## What is left
+
+If the writer is gone for good, nobody can sign again, and the depot needs `accept-loss --trust`.

@@ -1,6 +1,6 @@
 # N72. A write that only a train's store holds never leaves it
 
-Status: open
+Status: partly mended
 
 Scripts: none
 
@@ -10,12 +10,16 @@ A model that reviewed the changed tests found it. A train loses its log and both
 
 ## Cause
 
-The write has no parcel, and nobody takes that train's snapshot.
+The write has no parcel, and nobody took that train's snapshot.
 
 ## Mend
 
-None was tried. The train could rebuild its own parcels from its store.
+A depot now takes a snapshot of a train's own writes, as [N22](N22-unsent-writes-in-an-old-backup-never-leave-the-restored-train.md) describes.
 
 ## Test
 
-`OnlyCopiesTest.coachOnlyInStore` and `trainOnlyInStoreTls` are expected to fail.
+`OnlyCopiesTest.trainOnlyInStoreTls` failed before the fix.
+
+## What is left
+
+A train that lists no depot has only its parent, which takes no neighbour's snapshot. If it did, it could not prove those writes to its depot, and its own later writes would wait too. `OnlyCopiesTest.coachOnlyInStore` is expected to fail.

@@ -1,6 +1,6 @@
 # N91. `accept-loss` lets a linked thief's forgery in
 
-Status: open
+Status: mended
 
 Found by: a model that read a failing random simulation.
 
@@ -12,16 +12,18 @@ An operator ran `accept-loss` on a depot to end a roll call. A thief was linked,
 
 ## Cause
 
-The command also takes the unsigned writes of every linked train, since that is the runbook's way out for an honest train that has lost its signatures. It says so only in its answer.
+The command also took the unsigned writes of every linked train, since that was the runbook's way out for an honest train that has lost its signatures.
 
 ## Mend
 
-None. The unreleased work added a flag that names the train, which changes what the documented command does. Revoke a stolen train first, as the runbook says. Having the simulated operator do so was undone, because it hid this bug from random seeds.
+Plain `accept-loss` waives no signature. `accept-loss --trust TRAIN` waives them for one train whose writes are waiting, and gives up nothing else. The waiver (`Waivers`) outlives the link, which the old one did not, and ends once all that the train had announced is logged.
+
+Keeping the plain command's meaning was considered, by waiving only when nothing else is given up, or only for a train that the replica waits for. A thief can meet either condition, because it can send exactly what an honest train without signatures sends.
 
 ## Test
 
-`OperatorTest.acceptingALossLetsNoLinkedThiefsForgeryIn` is expected to fail.
+`OperatorTest.acceptingALossLetsNoLinkedThiefsForgeryIn` failed before the fix. `StolenKeyTest.unsignedWritesAreTakenOnlyFromATrainThatTheOperatorNames` covers the call.
 
 ## Cost
 
-None.
+One step of the runbook has changed. A script that answers `offers writes that nobody has signed for` with plain `accept-loss` must add `--trust` and the train's name.

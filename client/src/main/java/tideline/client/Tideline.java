@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.InputStream;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -176,8 +177,17 @@ public final class Tideline implements AutoCloseable {
      * @param force even if its salvage folder has intact writes that have not been printed
      */
     public JsonNode acceptLoss(boolean force) {
+        return acceptLoss("force", force);
+    }
+
+    /** Takes the writes that a train carries without signatures. Name only one that was not stolen. Needs admin access. */
+    public JsonNode trust(String train) {
+        return acceptLoss("trust", Objects.requireNonNull(train, "train"));
+    }
+
+    private JsonNode acceptLoss(String option, Object value) {
         return Json.read(
-                http.post(Target.of("accept-loss").with("force", force), Wait.NONE, "", null)
+                http.post(Target.of("accept-loss").with(option, value), Wait.NONE, "", null)
                         .body(),
                 JsonNode.class);
     }

@@ -72,6 +72,7 @@ class OpenApiOptionsTest {
                 replica::awaitStatus,
                 replica::fleet,
                 () -> replica.retire("train-1"),
+                () -> replica.trust("train-1"),
                 () -> replica.acceptLoss(true));
     }
 

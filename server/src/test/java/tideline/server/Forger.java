@@ -165,19 +165,41 @@ final class Forger implements AutoCloseable {
     /** Of no records at all, and with every tombstone reclaimed. Returns once the victim says that it holds that map. */
     void installSnapshotOf(ClockMap map, Clock... madeUp) throws IOException {
         answer(Verdict.Kind.BELOW_CUTOFF);
+        sendChunksOf(map, map, madeUp);
+        while (next(Message.MapAnnouncement.class).newest().equals(victimsMap)) {
+            beat();
+        }
+    }
+
+    /**
+     * Sends a snapshot of no records, and returns once the victim has asked for writes again or has ended the link.
+     *
+     * @param reclaimed the values of these writes count as removed, since the snapshot lacks them
+     */
+    void sendSnapshotOf(ClockMap map, ClockMap reclaimed, Clock... madeUp) throws IOException {
+        do {
+            beat();
+            answer(Verdict.Kind.BELOW_CUTOFF);
+        } while (!(next(Message.ToSource.class) instanceof Message.Ack));
+        try {
+            sendChunksOf(map, reclaimed, madeUp);
+            next(Message.Request.class);
+        } catch (EOFException | SocketException _) {
+            // It has refused a chunk.
+        }
+    }
+
+    private void sendChunksOf(ClockMap map, ClockMap removed, Clock... madeUp) throws IOException {
         send(new Message.Offer(stream, 1, ClockMap.EMPTY, map, 0));
         var start = new ByteWriter().fixedLong(1);
         map.writeTo(start);
         var reclaimed = new ByteWriter();
-        map.writeTo(reclaimed);
+        removed.writeTo(reclaimed);
         send(new Message.Chunk(stream, 4, chunk(0, 0, start)));
         send(new Message.Chunk(stream, 4, chunk(1, 1, new ByteWriter().list(List.of(madeUp), Clock::writeTo))));
         send(new Message.Chunk(stream, 4, chunk(9, 2, reclaimed.oneByte(0))));
         send(new Message.Chunk(stream, 4, chunk(5, 3, new ByteWriter())));
         send(new Message.SnapshotSent(stream));
-        while (next(Message.MapAnnouncement.class).newest().equals(victimsMap)) {
-            beat();
-        }
     }
 
     /** By a snapshot that removes nothing. */

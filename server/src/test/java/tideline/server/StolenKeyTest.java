@@ -14,6 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tideline.clock.Clock;
+import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.clock.Tag;
 import tideline.server.Config.Security;
@@ -55,6 +56,32 @@ class StolenKeyTest {
             eventually("the real write is shown", () -> depot.get(note("after")).status() == 200);
             depot.get(note("own")).expect(200);
             assertNotEquals(200, depot.get(note("forged")).status());
+        }
+    }
+
+    @Test
+    void unsignedWritesAreTakenOnlyFromATrainThatTheOperatorNames() throws Exception {
+        byte[] unsigned = Forger.opening(new Clock(Clock.idFor("x", 1), "x", List.of()), "unsigned");
+        try (var depot = start("depot-1", Role.DEPOT)) {
+            try (var carrier = new Forger(depot, issue("stolen"))) {
+                carrier.push(List.of(unsigned));
+                carrier.awaitRequestForSignature();
+                assertEquals(
+                        "[]",
+                        depot.call("POST", "/v1/accept-loss", "")
+                                .json()
+                                .get("given_up")
+                                .toString());
+            }
+            depot.call("POST", "/v1/accept-loss?trust=train-1", "").expect(400);
+            depot.call("POST", "/v1/accept-loss?trust=stolen&force=true", "").expect(400);
+            assertNotEquals(200, depot.get(note("unsigned")).status());
+
+            depot.call("POST", "/v1/accept-loss?trust=stolen", "").expect(200);
+            try (var carrier = new Forger(depot, issue("stolen"))) {
+                assertTrue(carrier.upload(unsigned));
+            }
+            eventually("it is shown", () -> depot.get(note("unsigned")).status() == 200);
         }
     }
 
@@ -121,6 +148,39 @@ class StolenKeyTest {
             awaitLevel(train, 1);
             york.put(note("after"), "{}").expect(200);
             eventually("the depots still link", () -> train.get(note("after")).status() == 200);
+        }
+    }
+
+    @Test
+    void aSnapshotOfAThiefsOwnWritesErasesNothingAndClaimsNoOtherWritersClock() throws Exception {
+        try (var depot = start("depot-1", Role.DEPOT)) {
+            depot.put(note("kept"), "{}").expect(200);
+            awaitLevel(depot, 1);
+            var taken = new Clock(Clock.idFor("depot-1", -1), "stolen", List.of());
+            var heir = new Clock(clockOfThief(2).id(), "stolen", List.of(new Tag(taken.id(), 5)));
+
+            sendSnapshot(depot, true, clockOfThief(1));
+            sendSnapshot(depot, false, taken, heir);
+            sendSnapshot(depot, false, new Clock(clockOfThief(3).id(), "depot-1", List.of()));
+            // The control, which brings only writes that the thief could have made.
+            sendSnapshot(depot, false, clockOfThief(4));
+
+            eventually(
+                    "the last is installed",
+                    () -> depot.storage()
+                                    .store()
+                                    .applied()
+                                    .headTick(clockOfThief(4).id())
+                            == 1);
+            assertEquals(2, depot.storage().store().applied().size());
+            depot.get(note("kept")).expect(200);
+        }
+    }
+
+    private void sendSnapshot(TestServer victim, boolean erases, Clock... clocks) throws Exception {
+        try (var thief = new Forger(victim, issue("stolen"))) {
+            ClockMap map = thief.victimsMap().union(ClockMap.of(List.of(new Tag(clocks[clocks.length - 1].id(), 1))));
+            thief.sendSnapshotOf(map, erases ? map : ClockMap.EMPTY, clocks);
         }
     }
 

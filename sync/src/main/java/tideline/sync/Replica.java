@@ -485,17 +485,24 @@ public final class Replica {
         if (!isForced && setAside.holdUnprintedWrites()) {
             return Optional.empty();
         }
-        Stream<String> waived =
-                trust.waiveSignatures().stream().map(train -> "signatures for the writes that " + train + " carries");
-        return Optional.of(Stream.of(
-                        lossAcceptance.accept(isForced, links.sessions()).stream(),
-                        memory.acceptLoss().stream(),
-                        waived)
-                .flatMap(each -> each)
+        return Optional.of(Stream.concat(
+                        lossAcceptance.accept(isForced, links.sessions(), memory.roster()::isRetired).stream(),
+                        memory.acceptLoss().stream())
                 .toList());
     }
 
-    /** For when that has been saved, and the state has followed. */
+    /** See {@link tideline.sync.trust.Waivers#grant}. */
+    public Optional<String> waiveSignatures(String train) {
+        env.loop().requireCurrent();
+        return trust.waivers().grant(train);
+    }
+
+    /** For when the writes that a waiver was given for are logged. */
+    public Runnable whenWaiverUsed(String train, Runnable then) {
+        return waiters.await(() -> !trust.waivers().covers(train), then);
+    }
+
+    /** For when an accepted loss has been saved, and the state has followed. */
     public Runnable whenLossAccepted(Runnable then) {
         long revision = memory.revision();
         return waiters.await(

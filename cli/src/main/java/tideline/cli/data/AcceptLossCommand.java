@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import tideline.client.Tideline;
@@ -22,9 +23,20 @@ public final class AcceptLossCommand extends DataCommand {
             description = "Even if salvage/ has intact writes that 'tideline salvage' has not printed.")
     private boolean force;
 
+    /** Off because a thief's forgeries look the same as an honest train's unsigned writes. */
+    @Option(
+            names = "--trust",
+            paramLabel = "TRAIN",
+            description =
+                    "Give up no writes, and only take those that this train carries without signatures. Name only a train that you know was not stolen.")
+    private @Nullable String trusted;
+
     @Override
     ExitCode run(Tideline replica) throws IOException {
-        JsonNode answer = replica.acceptLoss(force);
+        if (trusted != null && force) {
+            throw new IllegalArgumentException("--trust does not go with --force");
+        }
+        JsonNode answer = trusted == null ? replica.acceptLoss(force) : replica.trust(trusted);
         String givenUp = answer.path("given_up")
                 .valueStream()
                 .map(what -> "gave up " + what.asText() + "\n")

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.MalformedException;
@@ -49,6 +50,7 @@ final class MemoryInstaller implements SnapshotInstaller {
     private ClockMap held = ClockMap.EMPTY;
     private final Map<Key, RecordState> received = new HashMap<>();
     private @Nullable Header header;
+    private Consumer<Clock> check = _ -> {};
     private byte[] reachedKey = {};
 
     MemoryInstaller(MemoryStore store, Ledger ledger, Lineage lineage, ClockMap applied, Runnable onClose) {
@@ -64,7 +66,13 @@ final class MemoryInstaller implements SnapshotInstaller {
         held = applied.join(floor, lineage);
         map = next;
         header = null;
+        check = _ -> {};
         received.clear();
+    }
+
+    @Override
+    public void checkClocksWith(Consumer<Clock> check) {
+        this.check = check;
     }
 
     @Override
@@ -133,7 +141,10 @@ final class MemoryInstaller implements SnapshotInstaller {
 
     private Header readHeader(int id, ByteReader in) {
         long count = in.varLong();
-        in.list(Clock::readFrom).forEach(lineage::add);
+        for (Clock clock : in.list(Clock::readFrom)) {
+            check.accept(clock);
+            lineage.add(clock);
+        }
         leftOut = leftOut.plus(ledger.claimedBy(ClockMap.readFrom(in)).minus(writes));
         MalformedException.unless(ClockMap.readFrom(in).equals(map), "snapshot has another map");
         ClockMap reclaimed = ClockMap.readFrom(in);

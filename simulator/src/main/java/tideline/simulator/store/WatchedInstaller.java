@@ -3,6 +3,8 @@ package tideline.simulator.store;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
+import tideline.clock.Clock;
 import tideline.clock.ClockMap;
 import tideline.record.block.Block;
 import tideline.simulator.model.Milestone;
@@ -34,6 +36,11 @@ public final class WatchedInstaller implements SnapshotInstaller {
         milestones.countIf(last != ChunkFrame.Kind.END && !joinedBelow().isEmpty(), Milestone.CUT_INSIDE_A_JOIN);
         milestones.countIf(!floor.isEmpty(), Milestone.SECOND_PASS);
         installer.begin(map, floor);
+    }
+
+    @Override
+    public void checkClocksWith(Consumer<Clock> check) {
+        installer.checkClocksWith(check);
     }
 
     @Override

@@ -1,7 +1,9 @@
 package tideline.store.api;
 
 import java.util.List;
+import java.util.function.Consumer;
 import tideline.base.bytes.MalformedException;
+import tideline.clock.Clock;
 import tideline.clock.ClockMap;
 import tideline.record.block.Block;
 
@@ -25,6 +27,9 @@ public interface SnapshotInstaller extends AutoCloseable {
     default void begin(ClockMap map) {
         begin(map, ClockMap.EMPTY);
     }
+
+    /** @param check is given each clock of the latest snapshot before the lineage is, and may throw to fail its chunk */
+    void checkClocksWith(Consumer<Clock> check);
 
     /**
      * Stages the next chunk, and adds any clocks that it carries to the lineage. May block.

@@ -26,6 +26,7 @@ import tideline.sync.model.TransferPlan;
 import tideline.sync.snapshot.SnapshotInstallation;
 import tideline.sync.snapshot.SnapshotReceiver;
 import tideline.sync.snapshot.TailReceiver;
+import tideline.sync.snapshot.staging.SpoolEntry;
 import tideline.sync.snapshot.staging.StagedTransfer;
 import tideline.sync.stream.StreamReceiver;
 import tideline.sync.stream.UnloggedBytes;
@@ -62,6 +63,9 @@ public final class Inbound implements CatchUpPermit.Holder {
 
     /** A stream that waits for the permit asks again this often, since what it needed it for may have come by now. */
     private static final long PERMIT_RETRY_MILLIS = 2_000;
+
+    /** After a confined snapshot has turned out to need more than its source's word. Meanwhile the peer's writes count as unsigned. */
+    private static final long CONFINED_RETRY_MILLIS = 20_000;
 
     private static final long SLOW_SECONDS = 15;
 
@@ -126,6 +130,8 @@ public final class Inbound implements CatchUpPermit.Holder {
     private boolean hasHadVerdict;
     private boolean isLastResort;
 
+    private long mayConfineMillis = Long.MIN_VALUE;
+
     /** Whether the last verdict was followed by anything but a delta. */
     private boolean lacksDelta;
 
@@ -135,6 +141,7 @@ public final class Inbound implements CatchUpPermit.Holder {
     private Unsettled unmarked = Unsettled.NONE;
     private ClockMap askedWith = ClockMap.EMPTY;
     private Predicate<ClockMap> mayParcelsCloseGap = _ -> false;
+    private Predicate<ClockMap> isOnPeersWord = _ -> false;
 
     public Inbound(
             Environment env,
@@ -199,6 +206,11 @@ public final class Inbound implements CatchUpPermit.Holder {
         mayParcelsCloseGap = mayCloseGap;
     }
 
+    /** @param hasNoOtherProof whether a snapshot of some map can be taken only for the sake of the peer's own writes */
+    public void confineSnapshotsIf(Predicate<ClockMap> hasNoOtherProof) {
+        isOnPeersWord = hasNoOtherProof;
+    }
+
     /** An operator has said not to wait for absent depots, and this peer has writes that would otherwise be given up. */
     public void makeLastResort() {
         isLastResort = true;
@@ -231,14 +243,12 @@ public final class Inbound implements CatchUpPermit.Holder {
             case PlanChosen chosen -> on(chosen);
             case SalvageOffer offer -> on(offer);
             case Writes writes
-            when phase instanceof Receiving(TailReceiver tail) ->
-                stageIfAllowed(claimedWith(writes), () -> tail.on(writes));
+            when phase instanceof Receiving(TailReceiver tail) -> stageIf(mayAppend(writes), () -> tail.on(writes));
             case Writes writes -> take(writes, marked);
             case Estimate estimate -> considerCompacting(estimate);
             case Queued news -> queued = news.place() == 0 ? null : news;
             case KeyReached reached -> receiver(SnapshotReceiver.class).on(reached);
-            case Offer offer ->
-                stageIfAllowed(offer.firstChunk() == 0 ? offer.map() : staged.map(), () -> take(offer, marked));
+            case Offer offer -> consider(offer, marked);
             case Chunk chunk -> receiver(SnapshotReceiver.class).on(chunk);
             case SnapshotSent _ -> receiver(SnapshotReceiver.class).onLastChunk();
             case End _ -> onEnd();
@@ -410,23 +420,36 @@ public final class Inbound implements CatchUpPermit.Holder {
                 && Arrays.compareUnsigned(key, staged.progress().nextKey()) > 0;
     }
 
-    private void stageIfAllowed(ClockMap claimed, Runnable stage) {
-        if (link.mayClaim(claimed)) {
+    private void consider(Offer offer, Unsettled marked) {
+        boolean begins = offer.firstChunk() == 0;
+        ClockMap claimed = begins ? offer.map() : staged.snapshotMap();
+        boolean isConfined = env.nowMillis() >= mayConfineMillis && isOnPeersWord.test(claimed);
+        stageIf(isConfined || link.mayClaim(claimed), () -> take(offer, marked));
+        if (begins && isConfined && !receiver(SnapshotReceiver.class).isOver()) {
+            staged.add(new SpoolEntry.Confined(peer.name()));
+        }
+    }
+
+    private boolean mayAppend(Writes tail) {
+        if (peer.role() == Role.DEPOT) {
+            // It is trusted, and may be long.
+            return true;
+        }
+        List<Block> blocks = tail.blocks().stream().map(Block::parseFromPeer).toList();
+        ClockMap claimed = staged.map()
+                .union(ClockMap.of(blocks.stream()
+                        .flatMap(block -> block.ranges().lastTags().stream())
+                        .toList()));
+        return isOnPeersWord.test(claimed) ? link.mayLog(blocks, _ -> {}) : link.mayClaim(claimed);
+    }
+
+    private void stageIf(boolean isAllowed, Runnable stage) {
+        if (isAllowed) {
             stage.run();
         } else {
             nextAskMillis = env.nowMillis() + SNAPSHOT_RETRY_MILLIS;
             cancel();
         }
-    }
-
-    /** Only a train's tail is looked into, since a depot's is trusted and may be long. */
-    private ClockMap claimedWith(Writes tail) {
-        return peer.role() == Role.DEPOT
-                ? staged.map()
-                : staged.map()
-                        .union(ClockMap.of(tail.blocks().stream()
-                                .flatMap(block -> Block.parseFromPeer(block).ranges().lastTags().stream())
-                                .toList()));
     }
 
     private void take(Offer offer, Unsettled marked) {
@@ -458,6 +481,9 @@ public final class Inbound implements CatchUpPermit.Holder {
 
     private void review(StreamReceiver receiver) {
         claim.measure();
+        if (receiver.isOver() && staged.failure() == DiscardReason.UNSIGNED) {
+            mayConfineMillis = env.nowMillis() + CONFINED_RETRY_MILLIS;
+        }
         if (receiver.isOver() && staged.failure() == DiscardReason.MALFORMED) {
             link.onRefused(ClockMap.EMPTY);
             peer.drop("bad snapshot");

@@ -4,6 +4,7 @@ package tideline.sync.model;
 public enum DiscardReason {
     DISK_FULL("there is no room for it"),
     MALFORMED("it is damaged"),
+    UNSIGNED("it brings more than its source's own writes, and nobody has signed for that"),
     STALE("its source has reclaimed tombstones that it could not make up for");
 
     private final String reason;

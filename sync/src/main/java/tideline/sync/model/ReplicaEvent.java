@@ -118,7 +118,8 @@ public sealed interface ReplicaEvent {
             case FeatureLevelReached(var level) -> "the fleet is at feature level " + level;
             case WritesUnsigned(var peer) ->
                 peer
-                        + " offers writes that nobody has signed for, which are not taken. If it is stolen, revoke it. If it has the only copies, run `tideline accept-loss` here";
+                        + " offers writes that nobody has signed for, which are not taken. If it is stolen, revoke it. If it has the only copies, run `tideline accept-loss --trust "
+                        + peer + "` here";
             case PayloadResumed(var peer, var bytes) ->
                 "resumed a message from %s after %d bytes".formatted(peer, bytes);
             case VerdictGiven(var peer, var verdict) -> "verdict for %s: %s".formatted(peer, explain(verdict));

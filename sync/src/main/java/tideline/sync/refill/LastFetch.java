@@ -3,6 +3,7 @@ package tideline.sync.refill;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import tideline.clock.ClockMap;
 import tideline.clock.TickSet;
 import tideline.sync.host.Environment;
@@ -11,18 +12,30 @@ import tideline.sync.link.Session;
 /**
  * What the linked peers hold when an operator accepts a loss. None of that is lost, so the replica fetches it first. A copy
  * of such a write would outlive the deletes that the peer has made of its original. A peer whose link drops is still waited
- * for, since it was there after the operator spoke. On the loop.
+ * for, since it was there after the operator spoke. That ends only if it is retired. On the loop.
  */
 final class LastFetch {
     private final Environment env;
     private final TickSet parked;
+    private final Predicate<String> isRetired;
     private final Map<String, ClockMap> awaited = new LinkedHashMap<>();
 
     /** @param parked a peer that links later is waited for only if it holds some of these */
-    LastFetch(Environment env, TickSet parked, List<Session> linked) {
+    LastFetch(Environment env, TickSet parked, List<Session> linked, Predicate<String> isRetired) {
+        this.isRetired = isRetired;
         this.env = env;
         this.parked = parked;
         linked.forEach(peer -> await(peer, peer.heard().announcement().newest()));
+        review(linked);
+    }
+
+    /** A repeated command says nothing of a peer that is away for the moment. A linked one has said afresh what it holds. */
+    void takeOver(LastFetch earlier, List<Session> linked) {
+        earlier.awaited.forEach((name, held) -> {
+            if (isAway(name, linked)) {
+                awaited.put(name, held);
+            }
+        });
         review(linked);
     }
 
@@ -41,9 +54,14 @@ final class LastFetch {
             }
         }
         awaited.values().removeIf(env.logged()::covers);
+        awaited.keySet().removeIf(name -> isRetired.test(name) && isAway(name, linked));
         linked.stream()
                 .filter(peer -> awaited.containsKey(peer.name()))
                 .forEach(peer -> peer.inbound().makeLastResort());
+    }
+
+    private static boolean isAway(String name, List<Session> linked) {
+        return linked.stream().noneMatch(peer -> peer.name().equals(name));
     }
 
     private void await(Session peer, ClockMap held) {

@@ -2,6 +2,7 @@ package tideline.sync.refill;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tideline.base.disk.DiskFullException;
@@ -64,11 +65,14 @@ public final class LossAcceptance {
 
     /**
      * Returns what is being given up, in words. It goes on until the peers have delivered and the disk has had room. It takes
-     * the place of an earlier command that is still waiting for a peer.
+     * the place of an earlier command that is still waiting for a peer, and waits for that peer too.
      */
-    public List<String> accept(boolean isForced, List<Session> linked) {
+    public List<String> accept(boolean isForced, List<Session> linked, Predicate<String> isRetired) {
         TickSet parked = confirmations.parked().writes();
-        var fetch = new LastFetch(env, parked, linked);
+        var fetch = new LastFetch(env, parked, linked, isRetired);
+        if (waiting instanceof Command earlier) {
+            fetch.takeOver(earlier.fetch, linked);
+        }
         String proviso = fetch.holders().isEmpty()
                 ? ""
                 : ", but only once it has fetched what these peers hold: " + String.join(", ", fetch.holders());

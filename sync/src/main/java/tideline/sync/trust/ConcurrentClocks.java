@@ -2,8 +2,8 @@ package tideline.sync.trust;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import tideline.clock.ClockMap;
-import tideline.clock.TickRanges;
 import tideline.sync.host.Environment;
 
 /**
@@ -22,10 +22,10 @@ final class ConcurrentClocks {
     }
 
     /** Counts these writes of the train's own, unless they are too many. Asking again takes no more room. */
-    boolean allow(String train, TickRanges ranges, ClockMap own) {
+    boolean allow(String train, UnaryOperator<ClockMap> advance, ClockMap own) {
         ClockMap heads = takenFrom.getOrDefault(train, ClockMap.EMPTY);
         ClockMap counted = heads.union(own);
-        heads = heads.advance(ranges).where(head -> counted.headTick(head.clock()) > 0);
+        heads = advance.apply(heads).where(head -> counted.headTick(head.clock()) > 0);
         if (heads.size() > MOST_FROM_A_TRAIN) {
             // The clocks that followed these may have come by way of other depots.
             heads = heads.where(head ->

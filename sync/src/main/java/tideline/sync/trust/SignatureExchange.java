@@ -21,7 +21,7 @@ import tideline.sync.wire.TrustMessage.SignatureWanted;
 import tideline.sync.wire.TrustMessage.Signed;
 
 /** One link's part in {@link Trust}: it passes the feature level and signed maps on, and checks what a train sends. */
-public final class SignatureExchange implements LinkFeature, Trust.Exchange {
+public final class SignatureExchange implements LinkFeature {
     private static final long ASK_INTERVAL_MILLIS = 500;
     private static final long REVIEW_INTERVAL_MILLIS = 10_000;
     private static final long REPORT_AFTER_MILLIS = 15_000;
@@ -39,6 +39,7 @@ public final class SignatureExchange implements LinkFeature, Trust.Exchange {
     private final WriteCheck check;
     private final StreamGuard stream;
     private int toldLevel = -1;
+    private boolean saysMixed;
     private long nextAskMillis = Long.MIN_VALUE;
 
     // The first unsigned writes that have yet to arrive, and since when. A stream may begin again many times meanwhile.
@@ -50,9 +51,6 @@ public final class SignatureExchange implements LinkFeature, Trust.Exchange {
     // The unsigned writes of the last parcel or snapshot that was declined, and until when they count as waiting.
     private ClockMap declined = ClockMap.EMPTY;
     private long declinedUntilMillis = Long.MIN_VALUE;
-
-    /** Whether an operator has said to take this link's writes without signatures. */
-    private boolean isWaived;
 
     /** @param send takes every message for the peer */
     public SignatureExchange(Trust trust, Session session, Consumer<Message> send) {
@@ -69,7 +67,8 @@ public final class SignatureExchange implements LinkFeature, Trust.Exchange {
                 trust.absentTrainsMaps().take(session.link().name()));
         check = new WriteCheck(env, session.link().name(), shown.counted(), trust.concurrentClocks());
         stream = new StreamGuard(env, check, shown.counted(), directAuthor());
-        trust.add(this);
+        trust.add(session);
+        session.inbound().confineSnapshotsIf(this::hasOnlyTrainsWord);
     }
 
     @Override
@@ -154,7 +153,7 @@ public final class SignatureExchange implements LinkFeature, Trust.Exchange {
 
     @Override
     public void close() {
-        trust.remove(this);
+        trust.remove(session);
         if (session.isDepot() && nextAskMillis != Long.MIN_VALUE) {
             trust.carried().noteUnreviewedFor(REVIEW_INTERVAL_MILLIS - (nextAskMillis - env.nowMillis()));
         }
@@ -163,6 +162,7 @@ public final class SignatureExchange implements LinkFeature, Trust.Exchange {
 
     /** A thief must not talk a new disk into trusting it, so a train can only say that the level has risen. */
     public void onLevel(int level) {
+        saysMixed = level == FeatureLevel.MIXED;
         if (level > FeatureLevel.MIXED
                 || session.isDepot()
                 || (!env.isDepot() && env.settings().peers().isEmpty())) {
@@ -170,16 +170,8 @@ public final class SignatureExchange implements LinkFeature, Trust.Exchange {
         }
     }
 
-    @Override
-    public Session session() {
-        return session;
-    }
-
-    @Override
-    public boolean waiveIfWaiting() {
-        boolean wasWaiting = isChecked() && !unsigned().isEmpty();
-        isWaived |= wasWaiting;
-        return wasWaiting;
+    private boolean hasOnlyTrainsWord(ClockMap snapshot) {
+        return env.isDepot() && isChecked() && check.bringsOnlyOwnWrites(snapshot);
     }
 
     private boolean hasCarriedUnsigned(TickSet offered) {
@@ -206,7 +198,21 @@ public final class SignatureExchange implements LinkFeature, Trust.Exchange {
     }
 
     private boolean isChecked() {
-        return !session.isDepot() && !isWaived && trust.requiresSignatures();
+        return !session.isDepot()
+                && !trust.waivers().covers(session.link().name())
+                && trust.requiresSignatures()
+                && !refillsDuringUpgrade();
+    }
+
+    /**
+     * An only depot that is replaced in a mixed fleet must get writes that nobody has signed. Believing this train gives a
+     * thief nothing, because its certificate could pass for a depot's until the level is known.
+     */
+    private boolean refillsDuringUpgrade() {
+        return env.isDepot()
+                && !trust.isLevelKnown()
+                && saysMixed
+                && !session.link().hasProvenRole();
     }
 
     /** A neighbour's word will not do even for its own writes, since this train could not then prove them to a depot. */
@@ -233,6 +239,11 @@ public final class SignatureExchange implements LinkFeature, Trust.Exchange {
         if (!unsigned.isEmpty() && env.nowMillis() >= nextAskMillis) {
             nextAskMillis = env.nowMillis() + ASK_INTERVAL_MILLIS;
             send.accept(new SignatureWanted(unsigned));
+            trust.waivers()
+                    .noteWaiting(
+                            session.link().name(),
+                            unsigned,
+                            session.heard().announcement().newest());
         }
     }
 

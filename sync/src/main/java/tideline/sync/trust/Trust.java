@@ -1,9 +1,7 @@
 package tideline.sync.trust;
 
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import tideline.sync.custody.UnsettledWrites;
 import tideline.sync.host.Environment;
 import tideline.sync.host.FeatureLevel;
@@ -16,14 +14,6 @@ import tideline.sync.roster.Roster;
 public final class Trust {
     private static final long REVIEW_INTERVAL_MILLIS = 1_000;
 
-    /** One link's part. */
-    interface Exchange {
-        Session session();
-
-        /** Returns whether the peer's writes were waiting for a signature, as they no longer will on this link. */
-        boolean waiveIfWaiting();
-    }
-
     private final Environment env;
     private final UnsettledWrites unsettled;
     private final LevelReview review;
@@ -33,7 +23,7 @@ public final class Trust {
     private final ConcurrentClocks concurrentClocks;
     private final SignedMapCoder.Changes changes = new SignedMapCoder.Changes();
     private final AbsentTrainsMaps absentTrainsMaps = new AbsentTrainsMaps();
-    private final Set<Exchange> withTrains = new LinkedHashSet<>();
+    private final Waivers waivers;
 
     /** The links that may bring the fleet's writes: on a depot those to depots, and on a train all. */
     private final List<Session> sources = new ArrayList<>();
@@ -51,6 +41,7 @@ public final class Trust {
         carried = new CarriedSignatures(env);
         depotsMap = new DepotsSignedMap(env);
         concurrentClocks = new ConcurrentClocks(env);
+        waivers = new Waivers(env);
     }
 
     /** Says what this replica supports. A depot that is level knows all the members, and raises the level if they all allow. */
@@ -84,13 +75,8 @@ public final class Trust {
         return review.awaited() instanceof List<String> awaited ? awaited : List.of();
     }
 
-    /** Takes the writes that are waiting for a signature, on an operator's word. Returns the trains that are sending them. */
-    public List<String> waiveSignatures() {
-        env.changed();
-        return withTrains.stream()
-                .filter(Exchange::waiveIfWaiting)
-                .map(exchange -> exchange.session().link().name())
-                .toList();
+    public Waivers waivers() {
+        return waivers;
     }
 
     boolean requiresSignatures() {
@@ -108,18 +94,14 @@ public final class Trust {
         return isLevelKnown;
     }
 
-    void add(Exchange exchange) {
-        if (exchange.session().isDepot() || !env.isDepot()) {
-            sources.add(exchange.session());
-        }
-        if (!exchange.session().isDepot()) {
-            withTrains.add(exchange);
+    void add(Session session) {
+        if (session.isDepot() || !env.isDepot()) {
+            sources.add(session);
         }
     }
 
-    void remove(Exchange exchange) {
-        sources.remove(exchange.session());
-        withTrains.remove(exchange);
+    void remove(Session session) {
+        sources.remove(session);
     }
 
     /** For the status, where it stops at 1, because programs wait for exactly that. {@link #awaited} goes on beyond it. */

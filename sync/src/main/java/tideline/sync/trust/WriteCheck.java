@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.Clock;
 import tideline.clock.ClockMap;
+import tideline.clock.OwnClocks;
 import tideline.clock.Tag;
 import tideline.clock.TickRanges;
 import tideline.sync.host.Environment;
@@ -56,7 +57,7 @@ final class WriteCheck {
         }
         boolean isTooMany = unsigned.isEmpty()
                 && !onTrainsWord.isEmpty()
-                && !concurrent.allow(train, ranges, ClockMap.of(onTrainsWord));
+                && !concurrent.allow(train, heads -> heads.advance(ranges), ClockMap.of(onTrainsWord));
         return ClockMap.of(isTooMany ? onTrainsWord : unsigned);
     }
 
@@ -74,6 +75,20 @@ final class WriteCheck {
         return author == null || unsigned.size() > ConcurrentClocks.MOST_FROM_A_TRAIN
                 ? unsigned
                 : unsigned.where(head -> !ownClocks.isOwn(author, head.clock(), null));
+    }
+
+    /** Whether all that a snapshot of this map would bring is the train's own, and no depot has signed for any of it. */
+    boolean bringsOnlyOwnWrites(ClockMap claimed) {
+        ClockMap lacking = claimed.where(head -> !env.logged().covers(head));
+        // The snapshot has yet to define its clocks, so nothing may be remembered of this guess.
+        var guess = new OwnClocks(env.lineage());
+        return !lacking.isEmpty()
+                && lacking.size() <= ConcurrentClocks.MOST_FROM_A_TRAIN
+                && !bringsWriteSignedByDepot(lacking)
+                && lacking.heads().stream()
+                        .map(Tag::clock)
+                        .allMatch(clock -> guess.isOwn(train, clock, new Clock(clock, train, List.of())))
+                && concurrent.allow(train, heads -> heads.union(lacking), lacking);
     }
 
     /**

@@ -18,13 +18,28 @@ public record AcceptLossCall(BlockingReplica replica) {
     public record Accepted(List<String> givenUp, boolean saved, ReplicaState state) {}
 
     public Response accept(Call call) throws IOException {
-        List<String> givenUp = replica.acceptLoss(isForced(call))
+        boolean isForced = isForced(call);
+        Accepted accepted = call.parameter("trust") instanceof String train ? trust(train, isForced) : giveUp(isForced);
+        return JsonOutput.object(200, json -> JsonOutput.writeMembers(json, accepted));
+    }
+
+    private Accepted trust(String train, boolean isForced) throws IOException {
+        if (isForced) {
+            throw Problem.badRequest("'trust' does not go with 'force'.");
+        }
+        String givenUp = replica.waiveSignatures(train)
+                .orElseThrow(
+                        () -> Problem.badRequest("No writes from '" + train + "' are waiting for a signature here."));
+        return new Accepted(List.of(givenUp), replica.awaitWaiverUsed(train, SAVING), replica.state());
+    }
+
+    private Accepted giveUp(boolean isForced) throws IOException {
+        List<String> givenUp = replica.acceptLoss(isForced)
                 .orElseThrow(() -> new Problem(
                         409,
                         "Intact writes wait in salvage/. Stop the replica, keep what 'tideline salvage' prints, and try"
                                 + " again; or else force it."));
-        var accepted = new Accepted(givenUp, replica.awaitLossAccepted(SAVING), replica.state());
-        return JsonOutput.object(200, json -> JsonOutput.writeMembers(json, accepted));
+        return new Accepted(givenUp, replica.awaitLossAccepted(SAVING), replica.state());
     }
 
     private static boolean isForced(Call call) {

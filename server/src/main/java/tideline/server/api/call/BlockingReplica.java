@@ -139,6 +139,14 @@ public final class BlockingReplica {
         return ask(() -> replica.acceptLoss(isForced));
     }
 
+    public Optional<String> waiveSignatures(String train) throws IOException {
+        return ask(() -> replica.waiveSignatures(train));
+    }
+
+    public boolean awaitWaiverUsed(String train, Duration timeout) throws IOException {
+        return awaitCondition(then -> replica.whenWaiverUsed(train, then), timeout, () -> false);
+    }
+
     public boolean awaitLossAccepted(Duration timeout) throws IOException {
         return awaitCondition(replica::whenLossAccepted, timeout, () -> false);
     }

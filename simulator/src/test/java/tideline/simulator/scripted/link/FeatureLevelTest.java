@@ -201,6 +201,28 @@ class FeatureLevelTest extends Script {
         assertEveryLevelIs(1);
     }
 
+    @RepeatedTest(SEEDS)
+    void anOnlyDepotThatIsReplacedDuringTheUpgradeIsRefilledByAnUpgradedTrain() {
+        startAfresh();
+        fleet.issueCertificates();
+        fleet.speak(ProtocolVersions.OLDEST);
+        Machine depot = fleet.addDepot("depot-1");
+        Machine train = fleet.addTrain("train-1", "depot-1");
+        fleet.converge();
+        save(depot, 5);
+        fleet.converge();
+        train.stateRole(false);
+        upgrade(train);
+
+        depot.restore(DiskImage.blank());
+        upgrade(depot);
+
+        finish();
+        assertEquals(5, depot.held().size());
+        fleet.runFor(ofSeconds(10));
+        assertEveryLevelIs(1);
+    }
+
     /** The wagon lists no depot, so no depot has ever met it. */
     private Machine upgradeAllButAnUncoupledWagon() {
         Machine wagon = fleet.addTrain("wagon");

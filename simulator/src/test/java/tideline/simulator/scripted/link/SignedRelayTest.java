@@ -10,8 +10,11 @@ import org.junit.jupiter.api.RepeatedTest;
 import tideline.simulator.scripted.Script;
 import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Machine;
+import tideline.simulator.world.NetworkRoute;
+import tideline.sync.host.Lane;
 import tideline.sync.model.ReplicaEvent;
 import tideline.sync.model.ReplicaState;
+import tideline.sync.wire.Message;
 
 /** Honest trains still carry everybody's writes, in a fleet that demands signatures. */
 class SignedRelayTest extends Script {
@@ -93,7 +96,11 @@ class SignedRelayTest extends Script {
         assertFalse(far.held().containsAll(near.held()));
         assertEquals(0, train.status().unsentWrites());
         assertTrue(wasReported(ReplicaEvent.WritesUnsigned.class));
-        far.acceptLoss();
+        // The waiver must outlive the link.
+        train.kill();
+        far.loop().schedule(0, () -> far.replica().waiveSignatures("train-1").orElseThrow());
+        fleet.runFor(ofSeconds(10));
+        train.start();
         fleet.runUntil(() -> far.shown().containsAll(train.held()));
         finish();
     }
@@ -177,6 +184,57 @@ class SignedRelayTest extends Script {
 
         assertEquals(train.held(), near.held());
         assertEquals(1, snapshotsInstalled());
+    }
+
+    @RepeatedTest(SEEDS)
+    void aTrainCanProveANeighboursWriteFromTheMomentThatItHearsThatItIsSettled() {
+        fleet.issueCertificates();
+        near = fleet.addDepot("depot-1");
+        fleet.neighbours(List.of("train-1", "train-2"));
+        train = fleet.addTrain("train-1", "depot-1");
+        Machine neighbour = fleet.addTrain("train-2", "depot-1");
+        fleet.converge();
+        Runnable back = fleet.cutOffFromDepots(List.of(train, neighbour));
+        save(neighbour, 2);
+        runUntilCaughtUp(train);
+        fleet.scrap(neighbour);
+        // Its stream, which would also bring a signed map, lags behind its receipts.
+        near.slowDown(Lane.LIVE, 20_000, 20_001);
+        back.run();
+        fleet.runUntil(() -> train.status().outbox().unsettledWrites() == 0);
+        near.slowDown(Lane.LIVE, 0);
+
+        near.restore(DiskImage.blank());
+        near.start();
+        fleet.runFor(ofSeconds(60));
+
+        assertEquals(train.held(), near.held());
+    }
+
+    @RepeatedTest(SEEDS)
+    void aSnapshotOfATrainsOwnWritesIsFinishedThoughItIsCutWhileTheTrainGoesOnWriting() {
+        fleet.issueCertificates();
+        fleet.loseOutboxesWithLogs();
+        near = addDepots(2).getFirst();
+        train = fleet.addTrain("train-1", "depot-1");
+        fleet.converge();
+        save(near, 3);
+        fleet.converge();
+        Runnable back = fleet.network().isolate(train);
+        save(train, 40);
+        train.process().store().flush();
+        train.damageLog(log ->
+                log.list().stream().filter(name -> name.matches("[0-9].*")).forEach(log::delete));
+        train.start();
+        keepWriting(train, near);
+        back.run();
+        fleet.network().setRoute(near, train, NetworkRoute.slow(1));
+        runUntilReceived(near, 5, Message.Chunk.class::isInstance);
+
+        train.restartWith(train.settings());
+        save(train, 3);
+
+        finish();
     }
 
     private void refillTheOnlyDepot(boolean isLogCut) {

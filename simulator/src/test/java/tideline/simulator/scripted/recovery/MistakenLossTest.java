@@ -99,6 +99,36 @@ class MistakenLossTest extends Script {
         assertChangesStandAt(depot);
     }
 
+    @RepeatedTest(SEEDS)
+    void repeatingTheCommandDoesNotForgetATrainThatHasJustLeft() {
+        repeatTheCommandAsTheTrainLeaves();
+
+        finish();
+
+        assertEquals(fleet.clients().saved().size(), depot.held().size());
+        assertChangesStandAt(depot);
+    }
+
+    @RepeatedTest(SEEDS)
+    void retiringThatTrainEndsTheWait() {
+        repeatTheCommandAsTheTrainLeaves();
+        assertNull(read(depot, "untouched"));
+
+        fleet.retire("train-1", depot);
+        fleet.runFor(ofSeconds(10));
+
+        assertChangesStandAt(depot);
+    }
+
+    private void repeatTheCommandAsTheTrainLeaves() {
+        changeRecordsAt(train);
+        depot.acceptLoss();
+        fleet.network().isolate(train);
+        fleet.runFor(ofSeconds(30));
+        depot.acceptLoss();
+        fleet.runFor(ofSeconds(30));
+    }
+
     private void reissueWithTheTrainAway() {
         fleet.network().isolate(train);
         fleet.runFor(ofSeconds(30));

@@ -108,8 +108,7 @@ class OnlyCopiesTest extends StateScript {
         finish();
     }
 
-    @RepeatedTest(1)
-    @ExpectedToFail(bug = "N72", saying = "replicas differ")
+    @RepeatedTest(SEEDS)
     void trainOnlyInStoreTls() {
         fleet.issueCertificates();
         trainOnlyInStore();

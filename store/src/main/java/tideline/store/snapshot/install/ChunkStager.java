@@ -3,6 +3,7 @@ package tideline.store.snapshot.install;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -76,6 +77,10 @@ final class ChunkStager {
         }
         snapshot = chunk.snapshot();
         chunks++;
+    }
+
+    void checkClocksWith(Consumer<Clock> check) {
+        clocks.checkWith(check);
     }
 
     long highestStamp() {

@@ -2,6 +2,7 @@ package tideline.store.snapshot.install;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import tideline.base.bytes.MalformedException;
 import tideline.clock.CausalContext;
 import tideline.clock.Clock;
@@ -20,6 +21,7 @@ final class SnapshotClocks {
     private final ClockMap map;
     private final Lineage lineage;
     private final CausalContext held;
+    private Consumer<Clock> check = _ -> {};
     private int newWriters;
     private ClockMap implied = ClockMap.EMPTY;
     private volatile ClockMap claimed;
@@ -31,10 +33,15 @@ final class SnapshotClocks {
         claimed = map;
     }
 
+    void checkWith(Consumer<Clock> test) {
+        check = test;
+    }
+
     void learn(List<Clock> clocks) {
         List<Tag> parents = new ArrayList<>();
         boolean meetsPlanted = false;
         for (Clock theirs : clocks) {
+            check.accept(theirs);
             Clock own = lineage.fitted(List.of(theirs)).getFirst();
             newWriters += lineage.knowsWriter(own.writer()) ? 0 : 1;
             MalformedException.unless(newWriters <= map.size(), "more writers than its map has heads");

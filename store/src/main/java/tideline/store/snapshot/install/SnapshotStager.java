@@ -3,9 +3,11 @@ package tideline.store.snapshot.install;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tideline.base.budget.Thresholds;
 import tideline.base.bytes.MalformedException;
+import tideline.clock.Clock;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.record.block.Block;
@@ -79,6 +81,11 @@ public final class SnapshotStager implements SnapshotInstaller {
         StagedTables tables =
                 new StagedTables(staging, lineage, held.join(floor, lineage), target.listener(), target.watch());
         snapshot = new ChunkStager(map, tables, jobs, target::view, mergeBytes);
+    }
+
+    @Override
+    public void checkClocksWith(Consumer<Clock> check) {
+        Objects.requireNonNull(snapshot, "no snapshot has begun").checkClocksWith(check);
     }
 
     @Override

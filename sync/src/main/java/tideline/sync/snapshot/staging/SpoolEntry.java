@@ -17,6 +17,9 @@ public sealed interface SpoolEntry {
     record Start(long snapshotId, ClockMap base, ClockMap map, ClockMap applied, boolean compacted)
             implements SpoolEntry {}
 
+    /** The snapshot that has just been opened may add nothing but the writes of this writer. */
+    record Confined(String writer) implements SpoolEntry {}
+
     record Chunk(byte[] bytes) implements SpoolEntry {}
 
     /** The pass is complete for all keys below this one. */
@@ -36,6 +39,7 @@ public sealed interface SpoolEntry {
                 applied.writeTo(out);
                 out.bool(compacted);
             }
+            case Confined(var writer) -> out.oneByte('O').string(writer);
             case Chunk(var bytes) -> out.oneByte('C').sized(bytes);
             case KeyReached(var key) -> out.oneByte('K').sized(key);
             case End() -> out.oneByte('E');
@@ -48,6 +52,7 @@ public sealed interface SpoolEntry {
             case 'S' ->
                 new Start(
                         in.fixedLong(), ClockMap.readFrom(in), ClockMap.readFrom(in), ClockMap.readFrom(in), in.bool());
+            case 'O' -> new Confined(in.string());
             case 'C' -> new Chunk(in.sized());
             case 'K' -> new KeyReached(in.sized());
             case 'E' -> new End();

@@ -32,6 +32,7 @@ final class SpoolLoader {
     private final Environment env;
     private final TransferSpool spool;
     private @Nullable SnapshotInstaller installer;
+    private @Nullable Confinement confinement;
     private long offset;
     private long entries;
     private ClockMap floor = ClockMap.EMPTY;
@@ -79,8 +80,13 @@ final class SpoolLoader {
     }
 
     private void load(SpoolEntry entry) {
+        if (confinement != null && !(entry instanceof SpoolEntry.Chunk)) {
+            confinement.checkHeads();
+        }
         switch (entry) {
             case SpoolEntry.Start start -> begin(start);
+            case SpoolEntry.Confined(var writer) ->
+                confinement = new Confinement(env, installer(), writer, passMaps.getLast(), appliedAtStart);
             case SpoolEntry.Chunk(var bytes) -> loadChunk(bytes);
             case SpoolEntry.KeyReached(var key) -> installer().reach(key);
             case SpoolEntry.End() -> endPass();
@@ -102,6 +108,7 @@ final class SpoolLoader {
             appliedAtStart = start.applied();
             installer = env.store().stageSnapshot(appliedAtStart);
         }
+        confinement = null;
         passMaps.add(start.map());
         installer.begin(start.map(), floor);
     }
@@ -109,6 +116,9 @@ final class SpoolLoader {
     private void loadChunk(byte[] chunk) {
         boolean wasJoined = !installer().joinedBelow().isEmpty();
         installer().add(chunk);
+        if (confinement != null) {
+            confinement.checkChunk();
+        }
         if (!passMaps.isEmpty()) {
             passMaps.set(
                     passMaps.size() - 1, passMaps.getLast().union(installer().impliedAtSource()));

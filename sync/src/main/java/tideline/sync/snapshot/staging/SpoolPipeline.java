@@ -214,6 +214,8 @@ final class SpoolPipeline {
             return new Attempt<>(null, DiscardReason.DISK_FULL, null);
         } catch (MalformedException _) {
             return new Attempt<>(null, DiscardReason.MALFORMED, null);
+        } catch (Confinement.ExceededException _) {
+            return new Attempt<>(null, DiscardReason.UNSIGNED, null);
         } catch (StaleSnapshotException _) {
             return new Attempt<>(null, DiscardReason.STALE, null);
         } catch (UncheckedIOException | StoreDamagedException fault) {

@@ -103,6 +103,10 @@ public final class StagedTransfer {
         return position.snapshotId();
     }
 
+    public ClockMap snapshotMap() {
+        return position.snapshotMap();
+    }
+
     public long snapshotChunks() {
         return position.snapshotChunks();
     }

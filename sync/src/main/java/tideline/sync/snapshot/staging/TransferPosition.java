@@ -21,6 +21,7 @@ final class TransferPosition {
     private boolean hasEndedAPass;
     private byte[] nextKey = FIRST_KEY;
     private long snapshotId;
+    private ClockMap snapshotMap = ClockMap.EMPTY;
     private long snapshotChunks;
 
     private long sizeBytes;
@@ -46,6 +47,7 @@ final class TransferPosition {
                 }
                 hasChunksSinceKey = false;
             }
+            case SpoolEntry.Confined _ -> {}
             case SpoolEntry.End() -> endPass();
             case SpoolEntry.Writes(var blocks) ->
                 sizeBytes += blocks.stream().mapToLong(block -> block.length).sum();
@@ -106,6 +108,10 @@ final class TransferPosition {
         return snapshotId;
     }
 
+    ClockMap snapshotMap() {
+        return snapshotMap;
+    }
+
     long snapshotChunks() {
         return snapshotChunks;
     }
@@ -123,6 +129,7 @@ final class TransferPosition {
         ceiling = ceiling.join(start.map(), lineage);
         isInPass = true;
         snapshotId = start.snapshotId();
+        snapshotMap = start.map();
         snapshotChunks = 0;
         hasChunksSinceKey = false;
     }

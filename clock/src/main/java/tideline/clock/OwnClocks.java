@@ -1,16 +1,14 @@
-package tideline.sync.trust;
+package tideline.clock;
 
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import tideline.clock.Clock;
-import tideline.clock.Lineage;
 
 /**
  * Tells whether a clock is a given train's own, as one link presents them. A thief could otherwise open, under its own name,
  * a clock that another writer is using and that this replica has yet to hear of.
  */
-final class OwnClocks {
+public final class OwnClocks {
     private static final int MOST_UNBOUND = 4_096;
 
     private final Lineage lineage;
@@ -18,12 +16,12 @@ final class OwnClocks {
     /** The writers of clocks from earlier releases, whose ids name nobody, that are not yet in the lineage. */
     private final Map<Long, String> unbound = new HashMap<>();
 
-    OwnClocks(Lineage lineage) {
+    public OwnClocks(Lineage lineage) {
         this.lineage = lineage;
     }
 
     /** @param opening the clock's definition, if it comes with these writes */
-    boolean isOwn(String writer, long clock, @Nullable Clock opening) {
+    public boolean isOwn(String writer, long clock, @Nullable Clock opening) {
         if (lineage.writerOf(clock) instanceof String known) {
             return known.equals(writer);
         }

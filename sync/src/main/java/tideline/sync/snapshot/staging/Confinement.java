@@ -1,0 +1,51 @@
+package tideline.sync.snapshot.staging;
+
+import tideline.clock.CausalContext;
+import tideline.clock.ClockMap;
+import tideline.clock.OwnClocks;
+import tideline.store.api.SnapshotInstaller;
+import tideline.sync.host.Environment;
+
+/**
+ * Keeps a snapshot that is taken on a train's own word from doing more than that train's writes could. The installer refuses
+ * entries that the snapshot's map does not cover, and drops those of writes that the store holds. So it is enough that the map
+ * stands for no other new writes, and that the snapshot removes no value by leaving it out.
+ */
+final class Confinement {
+    /** An honest train's snapshot may do more too, so this is no reason to end its link. */
+    static final class ExceededException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+    }
+
+    private final Environment env;
+    private final SnapshotInstaller installer;
+    private final String writer;
+    private final ClockMap lacking;
+
+    Confinement(Environment env, SnapshotInstaller installer, String writer, ClockMap claimed, ClockMap dropped) {
+        this.env = env;
+        this.installer = installer;
+        this.writer = writer;
+        CausalContext held = env.causalContext(dropped);
+        lacking = claimed.where(head -> !held.covers(head));
+        var ownClocks = new OwnClocks(env.lineage());
+        installer.checkClocksWith(
+                clock -> require(env.lineage().knows(clock.id()) || ownClocks.isOwn(writer, clock.id(), clock)));
+    }
+
+    /** After each chunk. */
+    void checkChunk() {
+        require(installer.impliedAtSource().isEmpty() && installer.joinedBelow().isEmpty());
+    }
+
+    /** Before any of the snapshot's rows come to count. */
+    void checkHeads() {
+        require(lacking.writtenBy(writer, env.lineage()).equals(lacking));
+    }
+
+    private static void require(boolean isConfined) {
+        if (!isConfined) {
+            throw new ExceededException();
+        }
+    }
+}
