@@ -4,12 +4,16 @@ import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
 import tideline.base.bytes.Checksums;
 import tideline.base.bytes.MalformedException;
+import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
+import tideline.clock.Tag;
 import tideline.clock.TickSet;
+import tideline.log.MissingWrites;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
 
@@ -89,6 +93,14 @@ public record Parcel(
         var writes = new TickSet();
         blocks.forEach(block -> writes.add(block.ranges()));
         return writes;
+    }
+
+    /** One of the writes that a replica must have before it logs these, and does not hold. */
+    public Optional<Tag> firstLacking(CausalContext held) {
+        var missing = new MissingWrites(held.copy());
+        blocks.forEach(block -> missing.pass(block.ranges()));
+        ClockMap lacking = missing.upTo(ClockMap.EMPTY).union(needs.where(need -> !held.covers(need)));
+        return lacking.heads().stream().findFirst();
     }
 
     public long writeCount() {

@@ -7,9 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.CausalContext;
-import tideline.clock.ClockMap;
 import tideline.clock.Tag;
-import tideline.log.MissingWrites;
 import tideline.log.outbox.Outbox;
 import tideline.log.outbox.Parcel;
 import tideline.sync.custody.ParkedParcels.Parked;
@@ -79,7 +77,7 @@ final class AdmissionPass {
             return false;
         }
         CausalContext grown = parcel.isBlind() ? readable : held;
-        Optional<Tag> lacking = firstLacking(parcel, grown);
+        Optional<Tag> lacking = parcel.firstLacking(grown);
         lacking.ifPresentOrElse(parked::await, () -> {
             (parcel.isBlind() ? blind : admissible).add(new Admissible(parked, parcel));
             blindWrites += parcel.isBlind() ? parcel.writeCount() : 0;
@@ -89,13 +87,6 @@ final class AdmissionPass {
             });
         });
         return lacking.isEmpty();
-    }
-
-    private static Optional<Tag> firstLacking(Parcel parcel, CausalContext held) {
-        var missing = new MissingWrites(held.copy());
-        parcel.blocks().forEach(block -> missing.pass(block.ranges()));
-        ClockMap lacking = missing.upTo(ClockMap.EMPTY).union(parcel.needs().where(need -> !held.covers(need)));
-        return lacking.heads().stream().findFirst();
     }
 
     /** Null if it has been released meanwhile, or both copies are damaged. */

@@ -107,6 +107,7 @@ final class ParcelRescue {
                     .gather(Gatherers.windowFixed(Debt.MOST_RECORDS))
                     .forEach(keys -> late.owe(new Debt.OfCopies(copied, keys)));
             outbox.keep(batch);
+            new CircularNeeds(env, entry -> !replaced.contains(entry.position())).breakAll(this::isMeant);
         } catch (DiskFullException full) {
             outbox.discard(entry -> entry.position() >= end);
             throw full;
