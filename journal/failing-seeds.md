@@ -11,10 +11,7 @@ On d8a37b6d about one seed in 370 failed. From 4250662c on, 3 of 14,400 failed. 
 | d8a37b6d | `--damage --seed 730000001488` | A small log causes one snapshot after another ([N94](bugs/N94-small-log-causes-one-snapshot-after-another.md)). |
 | 7e6941a9 | `--seed 28269119586` | It looks the same, and the depot's log is as small. It was not traced. |
 | 6251f03d | `--damage --seed 297219925436` | Replicas differ. Every depot is restoring, and a train that was restored and often damaged has the only copies of 100 writes. It has no signatures for some, so its depot refuses them and asks for `accept-loss`. How it lost the signatures was not traced, and there is no script. |
-| f3137286 | `--damage --seed 618145681906`, and 128206097771 | [N90](bugs/N90-loss-accepted-at-a-train-does-not-reach-its-depot.md). |
-| 1d3daa5f, before its rebase | `--seed 1200000168` | [N91](bugs/N91-accept-loss-lets-a-linked-thiefs-forgery-in.md). |
 | e58f0c25 | `--seed 962671882323` | The run does not end within 30 simulated minutes. It was not traced. |
-| 827f8de2 | `--damage --seed 632713266986` | A tag names a second write, just after `accept-loss` has run on what look like two copies of one train. It was not traced further. |
 
 ## Causes in the product
 
@@ -32,6 +29,14 @@ On d8a37b6d about one seed in 370 failed. From 4250662c on, 3 of 14,400 failed. 
 | `--revocations` 1400001076 | 563350ff | A depot said `current` too early. Its hub had stopped reporting a queue, and sent the grown target up to half a second later. |
 | `--damage` 598808481138 | 6b4d3448 | An answer to a roll call named a dead disk ([N96](bugs/N96-answer-for-a-distant-depot-names-a-dead-disk.md)). |
 | `--revocations` 977146452308 | 4250662c | The scrub raised an alarm while a fork was being found ([N97](bugs/N97-scrub-raises-an-alarm-while-a-fork-is-being-found.md)). |
+| `--damage` 618145681906 and 128206097771 | f3137286 | Writes that a train had freed lacked signatures ([N90](bugs/N90-loss-accepted-at-a-train-does-not-reach-its-depot.md)). |
+| `--damage` 281757709267 and 281757709313 | dee485f8 | The same. |
+| 1200000168 | 1d3daa5f, before its rebase | `accept-loss` let a forgery in ([N91](bugs/N91-accept-loss-lets-a-linked-thiefs-forgery-in.md)). |
+| `--damage` 632713266986 | 827f8de2 | Two clones gave one tag to different copies ([N220](bugs/N220-two-disks-of-one-name-give-one-tag-to-different-copies.md)). |
+| 195227422351 | dee485f8 | A wiped depot refused a snapshot of a train's own writes ([N22](bugs/N22-unsent-writes-in-an-old-backup-never-leave-the-restored-train.md)). |
+| `--damage` 2000000251 and 2100000654 | dee485f8 | Trains heard that a neighbour's writes were settled before they had a signed map of them, and the only depot was then wiped ([N146](bugs/N146-train-behind-a-depotless-neighbour-never-converges.md)). |
+| `--revocations` 676681822717 | 2f288284 | The same. |
+| `--revocations` 676681822505 | 2f288284 | Parked parcels waited for each other ([N222](bugs/N222-parked-parcels-wait-for-each-other.md)). |
 
 Most other failures were a replica that said `current` too early. The bug files on targets have those causes. No sweep since f560b0cf has shown one.
 

@@ -10,12 +10,13 @@ import tideline.sync.host.Signatures;
 import tideline.sync.model.Role;
 
 /** Signs with a hash of the certificate and the statement. No simulated thief signs under another's certificate. */
-record SimulatedSignatures(Signer self) implements Signatures {
+record SimulatedSignatures(Signer self, int authority) implements Signatures {
     private static final int SIGNATURE_BYTES = 8;
 
     @Override
     public Signature sign(byte[] statement) {
         byte[] certificate = new ByteWriter()
+                .oneByte(authority)
                 .string(self.name())
                 .string(self.role() == null ? "" : self.role().name())
                 .toBytes();
@@ -24,15 +25,17 @@ record SimulatedSignatures(Signer self) implements Signatures {
 
     @Override
     public boolean isFromAuthority(byte[] certificate) {
-        return true;
+        return certificate.length > 0 && certificate[0] == authority;
     }
 
     @Override
     public @Nullable Signer verify(byte[] statement, Signature signature) {
-        if (!Arrays.equals(signature.value(), hashOf(signature.certificate(), statement))) {
+        if (!isFromAuthority(signature.certificate())
+                || !Arrays.equals(signature.value(), hashOf(signature.certificate(), statement))) {
             return null;
         }
         var in = new ByteReader(signature.certificate());
+        in.oneByte();
         String name = in.string();
         String role = in.string();
         return new Signer(name, role.isEmpty() ? null : Role.valueOf(role));

@@ -66,8 +66,8 @@ public final class StolenTrain implements Connection {
         this.name = name;
         this.version = version;
         loop = victim.loop();
-        signatures =
-                new SimulatedSignatures(new Signer(name, forgery == Forgery.DEPOT_WITH_NO_ROLE ? null : Role.TRAIN));
+        signatures = new SimulatedSignatures(
+                new Signer(name, forgery == Forgery.DEPOT_WITH_NO_ROLE ? null : Role.TRAIN), victim.authority());
         loop.schedule(0, () -> listener = victim.replica().accept(this));
     }
 
@@ -152,7 +152,8 @@ public final class StolenTrain implements Connection {
     private void showMap(ClockMap claimed) {
         Signature signature = SignedMap.sign(claimed, signatures).signature();
         if (forgery == Forgery.BAD_SIGNATURE) {
-            Signature depots = new SimulatedSignatures(new Signer("depot-1", Role.DEPOT)).sign(new byte[0]);
+            Signature depots =
+                    new SimulatedSignatures(new Signer("depot-1", Role.DEPOT), victim.authority()).sign(new byte[0]);
             signature = new Signature(depots.certificate(), signature.value());
         }
         say(new TrustMessage.Signed(new SignedMapCoder(ClockMap.EMPTY)

@@ -18,7 +18,6 @@ import tideline.record.Merge;
 import tideline.record.Op;
 import tideline.simulator.model.Violation;
 import tideline.simulator.model.WriteSet;
-import tideline.simulator.scripted.ExpectedToFail;
 import tideline.simulator.scripted.Script;
 import tideline.sync.model.ProtocolVersions;
 
@@ -76,7 +75,6 @@ class OperatorTest extends Script {
         assertNull(read(depot, "parked"));
     }
 
-    @ExpectedToFail(bug = "N91", saying = "nobody made")
     @RepeatedTest(SEEDS)
     void acceptingALossLetsNoLinkedThiefsForgeryIn() {
         linkAThief();

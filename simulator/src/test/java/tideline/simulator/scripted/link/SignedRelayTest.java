@@ -237,6 +237,27 @@ class SignedRelayTest extends Script {
         finish();
     }
 
+    @RepeatedTest(SEEDS)
+    void aCarrierHasANeighboursWriteSignedAgainOnceTheAuthorityIsReplaced() {
+        fleet.issueCertificates();
+        near = fleet.addDepot("depot-1");
+        fleet.neighbours(List.of("train-1", "train-2"));
+        train = fleet.addTrain("train-1", "depot-1");
+        Machine neighbour = fleet.addTrain("train-2", "depot-1");
+        fleet.converge();
+        fleet.cutOffFromDepots(List.of(neighbour));
+        Runnable back = fleet.cutOffFromDepots(List.of(train));
+        save(neighbour, 2);
+        runUntilCaughtUp(train);
+
+        fleet.machines().forEach(Machine::replaceAuthority);
+        save(train, 2);
+        back.run();
+        fleet.runFor(ofSeconds(60));
+
+        assertEquals(fleet.clients().saved(), near.held());
+    }
+
     private void refillTheOnlyDepot(boolean isLogCut) {
         fleet.issueCertificates();
         near = fleet.addDepot("depot-1");
