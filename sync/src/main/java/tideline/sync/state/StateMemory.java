@@ -32,6 +32,8 @@ public final class StateMemory {
     private final Environment env;
     private final long run;
     private final ClockMap ownHeadsAtStart;
+    private final long firstClock;
+    private final boolean wasRestoredAtStart;
     private final Roster roster;
     private final OwnEntry own;
     private final RollCalls rollCalls;
@@ -71,6 +73,8 @@ public final class StateMemory {
         ownHeadsAtStart = env.newest().writtenBy(env.name(), env.lineage());
         roster = new Roster(env.host().revocations(), saved.roster());
         own = new OwnEntry(env, roster, saved.disk().entry(), saved.disk().accusers(), run);
+        firstClock = env.runningClock().id();
+        wasRestoredAtStart = own.isRestored();
         rollCalls = new RollCalls(roster, readable, saved.answers());
         boolean mayHaveCallers = env.isDepot() && env.settings().peers().isEmpty();
         depots = new PeerDepots(roster, env.name(), saved.hasUnnamedDepot() && mayHaveCallers);
@@ -335,8 +339,13 @@ public final class StateMemory {
         }
         ClockMap lacked = ClockMap.of(news.heads().stream()
                 .filter(head -> !env.logged().covers(head))
+                // A train may leave for hours before it has delivered them.
+                .filter(head -> peer.isDepot() || !isOfEarlierDisk(head.clock()))
                 .limit(MOST_OWN_HEADS)
                 .toList());
+        if (lacked.isEmpty()) {
+            return false;
+        }
         ownWrites.replace(targetOf(peer, lacked));
         // A disk that is joining learns from the roster whether its name is known, or has been retired.
         if (own.isLevel() && !expectsLateWrites) {
@@ -346,6 +355,19 @@ public final class StateMemory {
             own.proveOld(peer.certificate());
         }
         return true;
+    }
+
+    /**
+     * Whether an operator has accepted that this clock's writes come late, and this disk cannot have made and lost them. It may
+     * have, if it is an old image and the clock is either its last one or unknown to it.
+     */
+    private boolean isOfEarlierDisk(long clock) {
+        boolean mayBeLostByImage = wasRestoredAtStart
+                && (ownHeadsAtStart.headTick(clock) > 0 || !env.lineage().knows(clock));
+        // At a sign of a revert, the running clock forgets which clocks this run has opened.
+        boolean mayBeLostByRevert =
+                env.runningClock().isOfThisRun(clock) || !env.runningClock().isOfThisRun(firstClock);
+        return expectsLateWrites && own.isRestored() && !mayBeLostByImage && !mayBeLostByRevert;
     }
 
     private boolean wasBegunInThisRun(long clock) {

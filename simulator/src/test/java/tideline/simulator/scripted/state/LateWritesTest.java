@@ -1,14 +1,31 @@
 package tideline.simulator.scripted.state;
 
 import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static tideline.sync.model.ReplicaState.CURRENT;
 import static tideline.sync.model.ReplicaState.RESTORING;
 
+import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.RepeatedTest;
+import tideline.simulator.scripted.ExpectedToFail;
 import tideline.simulator.world.Machine;
+import tideline.simulator.world.NetworkRoute;
+import tideline.sync.model.ReplicaEvent;
 
 /** Writes of a depot's lost disk turn up after an operator has stopped waiting for them. */
 class LateWritesTest extends StateScript {
+    @RepeatedTest(SEEDS)
+    void aPassingTrainWithWritesOfARetiredDiskDoesNotStopItsSuccessorsReads() {
+        letATrainPassAReplacedDepotAfter(_ -> {});
+    }
+
+    @ExpectedToFail(bug = "N31", saying = "state is restoring")
+    @RepeatedTest(SEEDS)
+    void evenIfTheSuccessorHasRestartedAndNeverHeardOfTheirClock() {
+        letATrainPassAReplacedDepotAfter(depot -> depot.restartWith(depot.settings()));
+    }
+
     @RepeatedTest(SEEDS)
     void aRollCallThatAnOperatorEndedStaysClosedAfterARestart() {
         Machine depot = addDepotWithWitness();
@@ -33,5 +50,37 @@ class LateWritesTest extends StateScript {
 
         become(CURRENT, depot);
         stay(CURRENT, ofSeconds(30), depot);
+    }
+
+    private void letATrainPassAReplacedDepotAfter(Consumer<Machine> meanwhile) {
+        List<Machine> depots = addDepots(2);
+        Machine replaced = depots.getFirst();
+        Machine train = fleet.addTrain("train-1", "depot-1");
+        fleet.converge();
+        Runnable join = fleet.network().separate(replaced, depots.getLast());
+        saveBacklog(replaced);
+        runUntilCaughtUp(train);
+        Runnable exit = fleet.network().isolate(train);
+        replaced.kill();
+        fleet.runFor(ofSeconds(12));
+        fleet.retire("depot-1", depots.getLast());
+        join.run();
+        wipe(replaced);
+        become(CURRENT, replaced);
+        meanwhile.accept(replaced);
+        become(CURRENT, replaced);
+        fleet.network().setRoute(replaced, train, NetworkRoute.slow(1));
+        fleet.listen((machine, event) ->
+                assertFalse(machine == replaced && event instanceof ReplicaEvent.StateChanged, event::describe));
+
+        for (int pass = 0; pass < 2; pass++) {
+            exit.run();
+            runUntilMidDelta(replaced);
+            exit = fleet.network().isolate(train);
+            stay(CURRENT, ofSeconds(30), replaced);
+        }
+
+        assertFalse(replaced.shown().containsAll(fleet.clients().saved()));
+        finish();
     }
 }
