@@ -69,14 +69,13 @@ public final class PeerClaims {
         heardMillis = nowMillis;
     }
 
-    /** @param isLive whether it is a map from a depot that is not level to another, whose writes have the grace of live ones */
-    public void heard(TappedMessage tapped, boolean isLive, long nowMillis) {
+    public void heard(TappedMessage tapped, long nowMillis) {
         Message message = tapped.message();
         WriteSet announced = tapped.announced();
         if (message instanceof MapAnnouncement announcement) {
             boolean vouches = !announcement.restoring();
             isPeersMapMarked = announcement.restoring();
-            boolean isBacklog = !greeted && !isLive;
+            boolean isBacklog = !greeted;
             owed.add(new Owed(announced, nowMillis + (isBacklog ? 0 : GRACE_MILLIS), false, vouches));
             backlog = isBacklog ? announced : backlog;
             greeted = true;

@@ -32,6 +32,7 @@ final class WireTap {
     private final String name;
 
     private final SimulatedProcess process;
+    private final WriteSet ofRetiredDisks;
     private final String peerName;
     private final PeerClaims claims;
 
@@ -51,6 +52,7 @@ final class WireTap {
         this.name = machine.settings().name();
 
         this.process = process;
+        this.ofRetiredDisks = isToTrain ? fleet.writesBeforeRetirementOf(name) : WriteSet.EMPTY;
         this.hasEndWithoutDepot =
                 machine.settings().peers().isEmpty() || peer.settings().peers().isEmpty();
         this.peerName = peer.settings().name();
@@ -104,15 +106,10 @@ final class WireTap {
         if (tapped.message() instanceof Message.Request) {
             requesterHolds = tapped.announced();
         }
-        boolean isLive = !isOnTrain
-                && !isToTrain
-                && tapped.message() instanceof Message.MapAnnouncement map
-                && map.restoring()
-                && !map.urgent();
-        claims.heard(tapped, isLive, nowMillis);
+        claims.heard(tapped, nowMillis);
         if (tapped.message() instanceof Message.CommonHeads) {
-            process.stateAudit()
-                    .onLinkUp(claims, ledger.writtenBy(name, tapped.announced()).minus(process.held()));
+            WriteSet own = ledger.writtenBy(name, tapped.announced()).minus(ofRetiredDisks);
+            process.stateAudit().onLinkUp(claims, own.minus(process.held()));
         }
     }
 
