@@ -12,6 +12,7 @@ import tideline.simulator.scripted.ExpectedToFail;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
 import tideline.sync.model.ReplicaEvent;
+import tideline.sync.wire.Message;
 
 /** Writes of a depot's lost disk turn up after an operator has stopped waiting for them. */
 class LateWritesTest extends StateScript {
@@ -75,7 +76,8 @@ class LateWritesTest extends StateScript {
 
         for (int pass = 0; pass < 2; pass++) {
             exit.run();
-            runUntilMidDelta(replaced);
+            runUntilReceived(replaced, 1, Message.CommonHeads.class::isInstance);
+            fleet.runFor(ofSeconds(1));
             exit = fleet.network().isolate(train);
             stay(CURRENT, ofSeconds(30), replaced);
         }
