@@ -69,6 +69,7 @@ public final class UplinkScheduler {
     private int runningCount;
 
     private boolean awaitsTokens;
+    private boolean isResumeScheduled;
     private long movingUntilMillis = Long.MIN_VALUE;
     private final ReadTurns reads = new ReadTurns();
 
@@ -126,6 +127,8 @@ public final class UplinkScheduler {
 
     /** A sender has finished reading a message. */
     public void onRead() {
+        // The read may have taken far less than was set aside for it.
+        resumeAfterTokens();
         reads.wake();
     }
 
@@ -312,13 +315,21 @@ public final class UplinkScheduler {
         long reading =
                 ranked.stream().filter(backlog -> backlog.sender.isReading()).count();
         long waitMillis = statedRate.millisUntilRoom(reading * env.tuning().readBytes(), env.nowMillis());
-        if (waitMillis > 0) {
-            awaitsTokens = true;
+        awaitsTokens = waitMillis > 0;
+        if (awaitsTokens && !isResumeScheduled) {
+            isResumeScheduled = true;
             env.loop().schedule(waitMillis, () -> {
-                awaitsTokens = false;
-                ranked.forEach(backlog -> backlog.sender.pump());
+                isResumeScheduled = false;
+                resumeAfterTokens();
             });
         }
         return !awaitsTokens;
+    }
+
+    private void resumeAfterTokens() {
+        if (awaitsTokens) {
+            awaitsTokens = false;
+            ranked.forEach(backlog -> backlog.sender.pump());
+        }
     }
 }

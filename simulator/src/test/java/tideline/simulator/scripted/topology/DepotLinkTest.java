@@ -8,12 +8,16 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 import tideline.log.LogLimits;
+import tideline.record.Field;
+import tideline.record.Merge;
+import tideline.record.Op;
 import tideline.simulator.model.WriteSet;
 import tideline.simulator.scripted.Script;
 import tideline.simulator.scripted.Storm;
@@ -437,6 +441,35 @@ class DepotLinkTest extends Script {
                 .toList();
 
         assertTrue(fleet.timeline().runUntil(() -> snapshotsInstalled() > 0, 60_000), fleet::toString);
+    }
+
+    /** Each read is of a small chunk, though it might have taken two seconds' worth of the rate. */
+    @RepeatedTest(SEEDS)
+    void aCrowdsSnapshotsFillTheStatedRate() {
+        int rate = 500_000;
+        fleet.tune(new SyncTuning(10, 1 << 20, 1 << 20, 0, 8, 8, 45_000, 0).withUplink(rate));
+        depot = addDepots(2).getFirst();
+        fleet.converge();
+        for (int i = 0; i < 600; i++) {
+            byte[] noise = new byte[1_500];
+            fleet.random().nextBytes(noise);
+            save(
+                    depot,
+                    Op.PUT,
+                    Merge.LATEST,
+                    "photo-" + i,
+                    Field.of("v", '"' + Base64.getEncoder().encodeToString(noise) + '"'));
+        }
+        fleet.runFor(BEYOND_RETENTION);
+        long beganMillis = fleet.nowMillis();
+        trains = IntStream.range(0, 6)
+                .mapToObj(i -> fleet.addTrain("train-" + i, "depot-1"))
+                .toList();
+        fleet.runUntil(() -> snapshotsInstalled() == trains.size());
+
+        long tookMillis = fleet.nowMillis() - beganMillis;
+        double share = trains.size() * trains.getFirst().status().received().bytes() / (tookMillis / 1000.0 * rate);
+        assertTrue(share > 0.5, share + " of the rate");
     }
 
     private void returnBesideACrowd(int count, int liveWrites) {
