@@ -30,3 +30,9 @@ After the mend of S20, its mode `flapping` passed again (current after 28 s, wit
 ## Cost
 
 A source that is more than 10,000 restarts behind its peer in the middle of a link may send it writes that it has.
+
+## It came back as a slow start
+
+At d8a37b6d the script's depot, with 3.4 million clocks in its log, did not start within 300 s. `CausalContext` looked up two depths in the lineage for each comparison in its queues. Each entry now carries its depth, and the script's mode `wrote` passes on a busy machine, where the start took under three minutes. The rest of that time is spread over several passes through the outbox.
+
+No test in CI guards this. One that compared CPU times was too noisy to tell the two builds apart.

@@ -27,6 +27,11 @@ import org.jspecify.annotations.Nullable;
 public final class CausalContext {
     private static final Lineage NO_LINEAGE = new Lineage();
 
+    private static final Comparator<Filed> DEEPEST_FIRST = Comparator.comparingInt(filed -> -filed.depth());
+
+    /** It carries its depth, since a large lineage is on disk, and a queue would look that up for every comparison. */
+    private record Filed(long clock, int depth) {}
+
     private final Lineage lineage;
 
     /** How far each clock is held, as far as has been worked out. */
@@ -44,7 +49,7 @@ public final class CausalContext {
     private int lineageSizeWhenFiled;
 
     /** For each writer, the held clocks whose parents have not been followed, deepest first. */
-    private final Map<String, PriorityQueue<Long>> unfollowed = new HashMap<>();
+    private final Map<String, PriorityQueue<Filed>> unfollowed = new HashMap<>();
 
     public CausalContext(Lineage lineage, ClockMap map) {
         this(lineage, new LongTable(map.size()), new LongTable(0));
@@ -71,7 +76,7 @@ public final class CausalContext {
         copy.unfiledMap = unfiledMap;
         copy.unfiled.addAll(unfiled);
         copy.unfiled.addAll(unknown);
-        unfollowed.values().forEach(copy.unfiled::addAll);
+        unfollowed.values().forEach(held -> held.forEach(filed -> copy.unfiled.add(filed.clock())));
         return copy;
     }
 
@@ -231,7 +236,7 @@ public final class CausalContext {
         List<Tag> skipped = new ArrayList<>();
         List<Tag> reached = new ArrayList<>();
         unheld.forEach((writer, heads) -> {
-            PriorityQueue<Long> held = unfollowed.get(writer);
+            PriorityQueue<Filed> held = unfollowed.get(writer);
             if (held == null) {
                 writesSkipped.accept(lineage.countWrites(heads));
                 skipped.addAll(heads);
@@ -283,12 +288,12 @@ public final class CausalContext {
     }
 
     /** Where an unbranched line from this head meets what is held, or null. Nothing leaves such a writer's queue. */
-    private @Nullable Tag deepestBelow(Tag head, PriorityQueue<Long> held) {
-        if (held.isEmpty() || lineage.depthOf(held.element()) >= lineage.depthOf(head.clock())) {
+    private @Nullable Tag deepestBelow(Tag head, PriorityQueue<Filed> held) {
+        if (held.isEmpty() || held.element().depth() >= lineage.depthOf(head.clock())) {
             return null;
         }
-        long tick = lineage.tickPassedOn(held.element());
-        return tick == 0 ? null : new Tag(held.element(), tick);
+        long tick = lineage.tickPassedOn(held.element().clock());
+        return tick == 0 ? null : new Tag(held.element().clock(), tick);
     }
 
     private void markIfUnheld(long clock, BitSet ordinals) {
@@ -310,26 +315,30 @@ public final class CausalContext {
             return;
         }
         fileByWriter();
-        PriorityQueue<Long> held = unfollowed.get(lineage.writerOf(clock));
+        PriorityQueue<Filed> held = unfollowed.get(lineage.writerOf(clock));
         if (held == null) {
             return;
         }
         int depth = lineage.depthOf(clock);
-        while (!held.isEmpty() && lineage.depthOf(held.element()) > depth) {
+        while (!held.isEmpty() && held.element().depth() > depth) {
             long passedOn = lineage.tickPassedOn(clock);
             if (passedOn > 0) {
                 inherit(new Tag(clock, passedOn), held);
                 return;
             }
-            lineage.require(held.remove()).parents().forEach(parent -> inherit(parent, held));
+            lineage.require(held.remove().clock()).parents().forEach(parent -> inherit(parent, held));
         }
     }
 
-    private void inherit(Tag ancestor, PriorityQueue<Long> held) {
+    private void inherit(Tag ancestor, PriorityQueue<Filed> held) {
         inherited.raise(ancestor.clock(), ancestor.tick());
         if (ticks.raise(ancestor.clock(), ancestor.tick()) == 0) {
-            held.add(ancestor.clock());
+            held.add(filed(ancestor.clock()));
         }
+    }
+
+    private Filed filed(long clock) {
+        return new Filed(clock, lineage.depthOf(clock));
     }
 
     private void fileByWriter() {
@@ -345,12 +354,11 @@ public final class CausalContext {
             return;
         }
         lineageSizeWhenFiled = unknown.isEmpty() ? lineage.size() : lineageSizeWhenFiled;
-        Comparator<Long> deepestFirst = Comparator.comparingInt(clock -> -lineage.depthOf(clock));
         for (Long clock : unfiled) {
             if (lineage.writerOf(clock) instanceof String writer) {
                 unfollowed
-                        .computeIfAbsent(writer, _ -> new PriorityQueue<>(2, deepestFirst))
-                        .add(clock);
+                        .computeIfAbsent(writer, _ -> new PriorityQueue<>(2, DEEPEST_FIRST))
+                        .add(filed(clock));
             } else {
                 unknown.add(clock);
             }
