@@ -80,6 +80,7 @@ class RecoveryFromDamageTest {
         try (var depot = TestServer.depot(dir, "depot")) {
             before = sendSomeAndKeepSome(depot, 2, 1L << 30);
         }
+        Path mark = Files.createFile(file("store/mark"));
         Path refused = file(name);
         Path sound = Files.move(refused, dir.resolve("sound"));
         Files.createSymbolicLink(refused, refused);
@@ -88,7 +89,8 @@ class RecoveryFromDamageTest {
             try (var train = train(NOBODY)) {
                 passing.get();
                 assertEquals(before, export(train));
-                assertFalse(Files.exists(file("salvage")));
+                train.get("/v1/export").expect(200);
+                assertTrue(Files.exists(mark), "the store was set aside");
             }
         }
     }

@@ -26,10 +26,9 @@ class InstallOnAFullDiskTest extends Script {
         assertEquals(logged, train.process().log().extent().newest());
 
         train.kill();
-        train.repair();
         fleet.network().isolate(train);
         train.disk().lackRoomFor(_ -> true);
-        train.start();
+        train.repair();
         fleet.runFor(ofSeconds(5));
         assertTrue(train.isUp() && train.shown().containsAll(fleet.clients().saved()));
 
