@@ -2,7 +2,7 @@
 
 Status: partly mended
 
-Scripts: `retry-after-a-restore-is-saved-twice --empty --early`
+Scripts: `retry-after-a-restore-is-saved-twice --empty --early`, `retry-on-a-linked-new-disk-is-saved-twice`
 
 Found by: a model that tested d8a37b6d, on real processes.
 
@@ -28,10 +28,12 @@ The first draft made each keyed write wait for up to 5 s whenever a question was
 
 A retry is still saved again if the keys have not come back. That is so before the replica has linked, if their keeper is out of reach or runs an earlier build, or if the disk was lost after the write had left and before its receipt had. Before it links, a replica cannot tell a retry from a new request, and promise 5 forbids refusing both. The other cases could be narrowed by a second keeper.
 
+A tester found three more gaps. The wait ended while a slow answer was still coming, which is mended. The other two are open: a key is given to a keeper only once, so it is gone if the keeper's disk is replaced first, and keys from before the upgrade are given to nobody. Sending all keys again to each new run of a keeper would mend both, but a depot's restart would then draw up to 0.7 MB from each train, just as they all return. A keeper would have to say what it has.
+
 ## Test
 
 `KeyedRetriesTest.afterARestoreWithNoPeerInReach` and `onAnEmptyDisk`, and `SharedReceiptsTest`. The finder's script passes, and its `--early` shows what is left.
 
 ## Cost
 
-A new family of messages, which is sent only to peers that offer to take it. About 70 bytes cross a link for each keyed request. A depot keeps up to 1.5 MB on disk for each member that has given it keys. On a new or restored disk, keyed writes wait for up to 2 s after the start for a link, and once for up to 3 s for the answer.
+A new family of messages, which is sent only to peers that offer to take it. About 70 bytes cross a link for each keyed request. A depot keeps up to 1.5 MB on disk for each member that has given it keys. On a new or restored disk, keyed writes wait for up to 2 s after the start for a link, and then for the answer until it pauses for 3 s.

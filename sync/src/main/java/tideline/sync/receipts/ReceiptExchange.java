@@ -186,6 +186,10 @@ final class ReceiptExchange implements LinkFeature {
             isAsking = false;
             returned.noteAnswered(link.name());
         } else {
+            // A stolen train could hold writes up by answering slowly.
+            if (isDepot) {
+                returned.allowMoreTime();
+            }
             copies.forEach(copy -> returnedBytes += copy.length);
             returned.add(copies.stream().map(ReceiptCopy::parse).toList());
         }

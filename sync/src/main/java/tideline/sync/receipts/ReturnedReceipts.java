@@ -30,7 +30,7 @@ public final class ReturnedReceipts {
     private volatile boolean isAsking;
     private List<ReceiptCopy> copies;
     private boolean areWanted;
-    private volatile @Nullable Long firstAskedMillis;
+    private volatile @Nullable Long answerDueMillis;
     private volatile SortedMap<String, List<Receipt>> byKey;
 
     ReturnedReceipts(Environment env, BooleanSupplier mayLackAny) {
@@ -51,12 +51,12 @@ public final class ReturnedReceipts {
 
     /**
      * Whether a keyed write should wait a little. Peers get a moment to link after the start, and one moment in each run
-     * to answer. Writes must go on if they do not.
+     * to answer, which lasts while a depot's answer keeps coming. Writes must go on if they do not.
      */
     public boolean areWorthWaitingFor() {
         long now = env.nowMillis();
-        return firstAskedMillis instanceof Long asked
-                ? isAsking && now < asked + ANSWER_MILLIS
+        return answerDueMillis instanceof Long due
+                ? isAsking && now < due
                 : now < startMillis + LINK_MILLIS && mayLackAny.getAsBoolean();
     }
 
@@ -68,9 +68,13 @@ public final class ReturnedReceipts {
 
     void noteAsked() {
         countQuestions(1);
-        if (firstAskedMillis == null) {
-            firstAskedMillis = env.nowMillis();
+        if (answerDueMillis == null) {
+            allowMoreTime();
         }
+    }
+
+    void allowMoreTime() {
+        answerDueMillis = env.nowMillis() + ANSWER_MILLIS;
     }
 
     void noteQuestionLost() {

@@ -16,6 +16,7 @@ import tideline.record.Op;
 import tideline.simulator.scripted.Script;
 import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Machine;
+import tideline.simulator.world.NetworkRoute;
 import tideline.sync.commit.Receipt;
 import tideline.sync.model.ReplicaSettings;
 import tideline.sync.model.WriteOutcome;
@@ -73,6 +74,21 @@ class SharedReceiptsTest extends Script {
             fleet.runFor(ofMillis(1));
             assertFalse(depot.replica().returnedReceipts().areWorthWaitingFor());
         }
+    }
+
+    @RepeatedTest(SEEDS)
+    void keyedWritesWaitWhileASlowAnswerKeepsComing() {
+        Machine depot = addDepots(2).getFirst();
+        Machine train = fleet.addTrain("train-1", "depot-1");
+        fleet.converge();
+        saveKeyed(train, 2_000);
+        settle();
+        fleet.network().setRoute(depot, train, NetworkRoute.slow(30));
+        train.restore(DiskImage.blank());
+        train.start();
+
+        fleet.runUntil(() -> !train.replica().returnedReceipts().areWorthWaitingFor());
+        assertEquals(made, Set.copyOf(train.replica().returnedReceipts().startingWith("k")));
     }
 
     /** The keys are long, so that a few hundred fill the window. */
