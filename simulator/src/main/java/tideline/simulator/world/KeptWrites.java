@@ -18,8 +18,9 @@ import tideline.simulator.model.WriteSet;
  * from a copy of the disk, so the machine may be down, and no fault that lies in wait is set off.
  *
  * @param needs what a log must hold once it has taken these writes
+ * @param isAbandoned whether {@code accept-loss} has left them for {@code tideline salvage} to print
  */
-record KeptWrites(WriteSet writes, WriteSet needs) {
+record KeptWrites(WriteSet writes, WriteSet needs, boolean isAbandoned) {
     static List<KeptWrites> on(Machine machine, Ledger ledger) {
         return Stream.concat(parcelsOn(machine, ledger).stream(), salvageOn(machine, ledger))
                 .toList();
@@ -35,7 +36,7 @@ record KeptWrites(WriteSet writes, WriteSet needs) {
         try (Outbox outbox = Outbox.open(folder, new Lineage(), machine.limits().segmentBytes())) {
             outbox.forEach(entry -> {
                 Parcel parcel = entry.parcel();
-                parcels.add(of(parcel.blocks().stream(), parcel.needs().union(parcel.lastTags()), ledger));
+                parcels.add(of(parcel.blocks().stream(), parcel.needs().union(parcel.lastTags()), false, ledger));
             });
         }
         return parcels;
@@ -46,22 +47,23 @@ record KeptWrites(WriteSet writes, WriteSet needs) {
     }
 
     boolean canFollow(WriteSet held) {
-        return held.plus(writes).containsAll(needs);
+        return !isAbandoned && held.plus(writes).containsAll(needs);
     }
 
     private static Stream<KeptWrites> salvageOn(Machine machine, Ledger ledger) {
         var nothing = new CausalContext(new Lineage(), ClockMap.EMPTY);
         return machine.salvage().stream()
                 .map(disk -> new SalvagedLog(disk.copy()))
-                .map(log -> of(log.unplaced(nothing), log.known(), ledger));
+                .map(log -> of(log.unplaced(nothing), log.known(), log.isAbandoned(), ledger));
     }
 
-    private static KeptWrites of(Stream<Block> blocks, ClockMap needs, Ledger ledger) {
+    private static KeptWrites of(Stream<Block> blocks, ClockMap needs, boolean isAbandoned, Ledger ledger) {
         // A crash can leave a last commit that the ledger has yet to see on a disk. Nobody has been told of it.
         return new KeptWrites(
                 WriteSet.of(blocks.flatMap(block -> block.writes().stream())
                         .filter(write -> ledger.wasLogged(write.tag()))
                         .mapToInt(write -> ledger.numberOf(write.tag()))),
-                ledger.claimedBy(needs.where(ledger::wasLogged)));
+                ledger.claimedBy(needs.where(ledger::wasLogged)),
+                isAbandoned);
     }
 }
