@@ -24,6 +24,7 @@ import tideline.sync.model.ReplicaEvent;
  * <pre>
  * (none)    -> open       a comparison has found other writes under some of this replica's tags
  * open      -> reissued   the copies are logged. This is saved, since a second copy could undo a delete of the first.
+ * reissued  -> open       a caller showed the fork without the first set, and a depot has now been asked for that set
  * reissued  -> (none)     a peer has confirmed the clock's writes, and the store has been replaced if it had to be</pre>
  *
  * <p>An open fork is not saved. Nothing is confirmed meanwhile, so after a crash the next comparison finds it again.
@@ -33,6 +34,7 @@ public final class Forks {
     private static final int REISSUED = 1;
     private static final int LACKED = 2;
     private static final int MAY_BE_SHADOWED = 3;
+    private static final int UNVERIFIED = 4;
 
     /**
      * @param differing ticks that name other writes at the peer. All of this replica's from there on are copied.
@@ -56,6 +58,9 @@ public final class Forks {
     /** Likewise, the last whose other write this store lacks. */
     private ClockMap lacked = ClockMap.EMPTY;
 
+    /** Likewise, the first whose other write a caller claims to hold but could not give, and that no depot has been asked about. */
+    private ClockMap unverified = ClockMap.EMPTY;
+
     /** From a start with own writes that only the outbox has, until they are known not to be {@link ShadowedWrites}. */
     private boolean mayBeShadowed;
 
@@ -73,6 +78,7 @@ public final class Forks {
             // back.
             lacked = saved.value(LACKED, ClockMap::readFrom).headsIn(env.logged());
             mayBeShadowed |= saved.value(MAY_BE_SHADOWED, ByteReader::bool);
+            unverified = saved.optional(UNVERIFIED, ClockMap::readFrom).orElse(ClockMap.EMPTY);
         }
         save(reissued, lacked);
     }
@@ -85,6 +91,27 @@ public final class Forks {
     /** The last tick of a clock that need not be compared again, or 0. */
     public long reissuedTick(long clock) {
         return reissued.headTick(clock);
+    }
+
+    public boolean hasUnverified() {
+        return !unverified.isEmpty();
+    }
+
+    /** The reissued ticks that must still be compared with a depot, since a caller's word never costs this replica its store. */
+    public List<TickSpan> unverified() {
+        return unverified.heads().stream()
+                .map(first -> new TickSpan(first.clock(), first.tick() - 1, reissuedTick(first.clock())))
+                .toList();
+    }
+
+    /** A depot has answered for the ticks of a clock up to this one. */
+    public void noteVerified(Tag last) {
+        if (unverified.headTick(last.clock()) > 0) {
+            unverified = last.tick() < reissuedTick(last.clock())
+                    ? unverified.union(ClockMap.of(List.of(new Tag(last.clock(), last.tick() + 1))))
+                    : unverified.where(first -> first.clock() != last.clock());
+            save(reissued, lacked);
+        }
     }
 
     /** Whether the outbox must keep this replica's own parcels, though their tags are settled. */
@@ -130,7 +157,7 @@ public final class Forks {
      */
     public void review(BooleanSupplier cutLog) {
         if (lacked.isEmpty()) {
-            if (!reissued.isEmpty()) {
+            if (!reissued.isEmpty() && unverified.isEmpty()) {
                 save(ClockMap.EMPTY, ClockMap.EMPTY);
             }
         } else if (cutLog.getAsBoolean()
@@ -150,7 +177,13 @@ public final class Forks {
         TickSpan differing = fork.differing();
         ClockMap last = ClockMap.of(List.of(new Tag(differing.clock(), differing.lastTick())));
         boolean needsNewStore = fork.mayCostStore() && (fork.lacksTheirs() || leavesTrace);
+        if (!fork.mayCostStore() && fork.lacksTheirs() && unverified.headTick(differing.clock()) == 0) {
+            unverified = unverified.union(ClockMap.of(List.of(new Tag(differing.clock(), differing.afterTick() + 1))));
+        }
         save(reissued.union(last), needsNewStore ? lacked.union(last) : lacked);
+        if (fork.mayCostStore() && differing.afterTick() < unverified.headTick(differing.clock())) {
+            noteVerified(new Tag(differing.clock(), differing.lastTick()));
+        }
     }
 
     private void noteNoneShadowed() {
@@ -170,7 +203,8 @@ public final class Forks {
         new FieldWriter(out)
                 .value(REISSUED, reissued::writeTo)
                 .value(LACKED, lacked::writeTo)
-                .value(MAY_BE_SHADOWED, field -> field.bool(mayBeShadowed));
+                .value(MAY_BE_SHADOWED, field -> field.bool(mayBeShadowed))
+                .value(UNVERIFIED, unverified::writeTo);
         boolean isNeeded = !reissued.isEmpty() || mayBeShadowed;
         if (isNeeded || env.outbox().root().get(KEY) != null) {
             env.outbox().root().stage(KEY, isNeeded ? out.toBytes() : null);

@@ -6,6 +6,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import tideline.base.bytes.MalformedException;
+import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.clock.Tag;
 import tideline.record.block.Block;
@@ -31,6 +32,9 @@ import tideline.sync.wire.Peer;
  * <p>While all writes prove the same, each question covers twice as many as the last, by {@link PageDigests}. A page that is not
  * the same is asked about again, write by write.
  *
+ * <p>A depot is also asked about the {@linkplain Forks#unverified forks that only a caller has shown}. Only hashes can answer that,
+ * because the copies may already have removed the originals from the depot's records.
+ *
  * <pre>
  * Ready   -> Working   some ticks are unchecked, and no fork is open
  * Working -> Asked     the log has given their hashes, or for a peer whose log has moved on, the writes without their values
@@ -52,6 +56,8 @@ final class ForkCheck {
 
     /** @param writes how many, from the start of the span */
     private record Asked(TickSpan span, int writes, boolean isProbe) implements Phase {}
+
+    private record Verifying(Asked asked) implements Phase {}
 
     private record AskedPages(PageDigests question) implements Phase {}
 
@@ -81,8 +87,8 @@ final class ForkCheck {
         forks = confirmations.forks();
     }
 
-    void pump() {
-        if ((phase instanceof Asked || phase instanceof AskedPages)
+    void pump(Supplier<CausalContext> heldByPeer) {
+        if ((phase instanceof Asked || phase instanceof Verifying || phase instanceof AskedPages)
                 && env.nowMillis() - askedMillis >= PATIENCE_MILLIS) {
             peer.drop("it does not say which writes it holds");
         } else if (phase instanceof Ready && confirmations.isChecking(peer) && forks.open() == null) {
@@ -91,6 +97,11 @@ final class ForkCheck {
                     .filter(span -> !span.isEmpty())
                     .findFirst()
                     .ifPresentOrElse(this::compare, () -> confirmations.noteChecked(peer));
+        } else if (phase instanceof Ready && forks.open() == null && forks.hasUnverified() && !peer.isCaller()) {
+            forks.unverified().stream()
+                    .filter(span -> heldByPeer.get().covers(span.clock(), span.lastTick()))
+                    .findFirst()
+                    .ifPresent(this::verify);
         }
     }
 
@@ -100,13 +111,17 @@ final class ForkCheck {
             take(question, answer.same());
             return;
         }
-        if (!(phase instanceof Asked asked) || answer.same() + answer.different() > asked.writes()) {
+        boolean isVerifying = phase instanceof Verifying;
+        if (!((phase instanceof Verifying(var question) ? question : phase) instanceof Asked asked)
+                || answer.same() + answer.different() > asked.writes()) {
             throw new MalformedException("a comparison that nobody asked for");
         }
         long writesHere = env.countWrites(env.newest());
         work(() -> verified(answer, writesHere), copies -> {
             if (copies.size() < answer.copies().size()) {
                 peer.drop("it broke the protocol: bad copies of its writes");
+            } else if (isVerifying) {
+                takeVerdict(asked.span(), answer.same(), answer.different(), copies);
             } else if (answer.same() + answer.different() > 0) {
                 take(asked, answer, copies);
             } else if (asked.isProbe()) {
@@ -137,6 +152,36 @@ final class ForkCheck {
                 ask(span, hashes.size(), new CompareWrites(span.clock(), span.afterTick(), hashes));
             }
         });
+    }
+
+    private void verify(TickSpan span) {
+        work(() -> ForkWitness.hashesOfFirst(span, env), hashes -> {
+            if (hashes.isEmpty()) {
+                takeVerdict(span, 0, 0, List.of());
+            } else {
+                ask(
+                        new Verifying(new Asked(span, hashes.size(), false)),
+                        new CompareWrites(span.clock(), span.afterTick(), hashes));
+            }
+        });
+    }
+
+    /** If either log has moved on, the caller cannot be proved wrong, and only a new store is sure to have the first set. */
+    private void takeVerdict(TickSpan span, int same, int different, List<Block> theirs) {
+        // Another depot may have answered first.
+        if (forks.open() == null && forks.unverified().contains(span)) {
+            long agreedTick = span.afterTick() + same;
+            if (same > 0) {
+                forks.noteVerified(new Tag(span.clock(), agreedTick));
+            }
+            if (different > 0) {
+                forks.found(new Forks.Fork(
+                        new TickSpan(span.clock(), agreedTick, agreedTick + different), theirs, false, true));
+            } else if (same == 0) {
+                forks.found(new Forks.Fork(span, List.of(), true, true));
+            }
+        }
+        carryOn();
     }
 
     private void addPages(TickSpan span, List<Page> pages) {

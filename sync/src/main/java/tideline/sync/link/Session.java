@@ -431,7 +431,7 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
         features.forEach(LinkFeature::pump);
         revocations.pump();
         definitions.pump();
-        forkCheck.pump();
+        forkCheck.pump(this::heldByPeer);
         boolean isHeldBack =
                 confirmations.isChecking(link) || confirmations.forks().open() != null;
         inbound.pump(isStreaming() && !isHeldBack);

@@ -102,6 +102,30 @@ class ForksTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
+    void theDepotSuppliesTheFirstBranchIfANeighbourThatCannotHasShownTheFork() {
+        for (boolean restarts : List.of(false, true)) {
+            startAfresh();
+            fleet.limitLogs(new LogLimits(3_600_000, 1 << 30, 2_000));
+            Machine train = findAForkAtANeighbourWhoseLogHasMovedOn();
+            if (restarts) {
+                train.cutPower();
+            }
+
+            finish();
+            assertFalse(wasReported(ReplicaEvent.StoreGivenUp.class));
+        }
+    }
+
+    @RepeatedTest(SEEDS)
+    void aWriterGetsANewStoreIfNeitherThatNeighbourNorTheDepotCanSupplyIt() {
+        findAForkAtANeighbourWhoseLogHasMovedOn();
+
+        finish();
+
+        assertTrue(wasReported(ReplicaEvent.StoreGivenUp.class));
+    }
+
+    @RepeatedTest(SEEDS)
     void aRevertedDepotAndItsTrainEndUpWithBothBranches() {
         List<Machine> depots = addDepots(2);
         fleet.addTrain("train-1", "depot-1");
@@ -230,6 +254,22 @@ class ForksTest extends Script {
         fleet.addTrain("train-2", "depot-2");
         Machine train = fleet.addTrain("train-1", "depot-1");
         fleet.converge();
+        return train;
+    }
+
+    /** The neighbour then carries the writer's copies to the depots, which settle them before the writer links with one. */
+    private Machine findAForkAtANeighbourWhoseLogHasMovedOn() {
+        addDepots(2);
+        fleet.neighbours(List.of("train-1", "train-2"));
+        Machine train = fleet.addTrain("train-1", "depot-1");
+        fleet.limitLogs(new LogLimits(RETENTION.toMillis(), 1 << 30, 2_000));
+        fleet.addTrain("train-2", "depot-1");
+        fleet.converge();
+        Runnable exit = fork(train, BEYOND_RETENTION, 12);
+        fleet.cutOffFromDepots(List.of(train));
+        exit.run();
+        fleet.runUntil(() -> wasReported(ReplicaEvent.ForkFound.class));
+        fleet.runFor(ofSeconds(10));
         return train;
     }
 

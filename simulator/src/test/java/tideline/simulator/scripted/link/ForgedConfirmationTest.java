@@ -2,6 +2,8 @@ package tideline.simulator.scripted.link;
 
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
@@ -9,6 +11,7 @@ import tideline.clock.ClockMap;
 import tideline.clock.Tag;
 import tideline.simulator.scripted.Yard;
 import tideline.simulator.world.Machine;
+import tideline.sync.model.ReplicaEvent;
 import tideline.sync.model.Role;
 import tideline.sync.wire.Message;
 
@@ -42,6 +45,31 @@ class ForgedConfirmationTest extends Yard {
         fleet.runFor(ofSeconds(5));
 
         assertEquals(ClockMap.EMPTY, train.replica().maps().oldest());
+    }
+
+    @RepeatedTest(1)
+    void aForkThatANeighbourMakesUpDoesNotCostATrainItsStore() {
+        fleet.addDepot("depot-1");
+        Machine train = addYard(2, "depot-1").getFirst();
+        fleet.network().isolate(train);
+        fleet.runFor(ofSeconds(12));
+        ClockMap claimed = saveAndClaim(train);
+        var thief = new Thief(train, Role.TRAIN, 1);
+        for (Message lie : List.of(
+                new Message.MapAnnouncement(claimed, false, false, false),
+                new Message.WritesCompared(0, 0, List.of()),
+                new Message.WritesCompared(0, 20, List.of()))) {
+            thief.say(lie);
+            fleet.runFor(ofSeconds(1));
+        }
+        thief.hangUp();
+        assertTrue(wasReported(ReplicaEvent.ForkFound.class));
+
+        fleet.endFaults();
+        fleet.runFor(BEYOND_RETENTION);
+
+        finish();
+        assertFalse(wasReported(ReplicaEvent.StoreGivenUp.class));
     }
 
     private ClockMap saveAndClaim(Machine writer) {
