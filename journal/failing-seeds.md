@@ -10,8 +10,6 @@ On d8a37b6d about one seed in 370 failed. From 4250662c on, 3 of 14,400 failed. 
 |---|---|---|
 | d8a37b6d | `--damage --seed 730000001488` | A small log causes one snapshot after another ([N94](bugs/N94-small-log-causes-one-snapshot-after-another.md)). |
 | 7e6941a9 | `--seed 28269119586` | It looks the same, and the depot's log is as small. It was not traced. |
-| 6251f03d | `--damage --seed 297219925436` | Replicas differ. Every depot is restoring, and a train that was restored and often damaged has the only copies of 100 writes. It has no signatures for some, so its depot refuses them and asks for `accept-loss`. How it lost the signatures was not traced, and there is no script. |
-| e58f0c25 | `--seed 962671882323` | The run does not end within 30 simulated minutes. It was not traced. |
 
 ## Causes in the product
 
@@ -37,6 +35,9 @@ On d8a37b6d about one seed in 370 failed. From 4250662c on, 3 of 14,400 failed. 
 | `--damage` 2000000251 and 2100000654 | dee485f8 | Trains heard that a neighbour's writes were settled before they had a signed map of them, and the only depot was then wiped ([N146](bugs/N146-train-behind-a-depotless-neighbour-never-converges.md)). |
 | `--revocations` 676681822717 | 2f288284 | The same. |
 | `--revocations` 676681822505 | 2f288284 | Parked parcels waited for each other ([N222](bugs/N222-parked-parcels-wait-for-each-other.md)). |
+| 962671882323 | e58f0c25 | It ends in the same way, with commands that free nothing. Its parcels were not inspected. |
+| `--damage` 297219925436 | 6251f03d | A train had heard that a neighbour's writes were settled, and had no signed map of their clocks ([N145](bugs/N145-short-stay-leaves-a-train-unable-to-serve-neighbours.md)). |
+| 2210000515 | 176d65db, before its rebase | A signed map was never saved ([N223](bugs/N223-signed-map-that-meets-a-full-disk-is-never-saved.md)). |
 
 Most other failures were a replica that said `current` too early. The bug files on targets have those causes. No sweep since f560b0cf has shown one.
 

@@ -20,9 +20,12 @@ final class CarriedSignatures {
     /** The last map of a depot's heads, one of their ancestors, and a few to spare. */
     private static final int FEW_MAPS = 4;
 
+    private static final long RETRY_MILLIS = 500;
+
     private final Environment env;
     private final SignedMaps maps = new SignedMaps();
     private final SignedMapFile file;
+    private long saves;
     private long unreviewedMillis;
 
     CarriedSignatures(Environment env) {
@@ -42,9 +45,23 @@ final class CarriedSignatures {
         } else if (!maps.add(signed)) {
             return;
         }
-        List<SignedMap> all = maps.all();
-        env.runRetryable(Lane.COMMIT, "saving a signed map", () -> file.save(all), _ -> {});
+        save();
         env.changed();
+    }
+
+    /** No depot sends a map twice, and its writes are logged as soon as the disk has room for them. */
+    private void save() {
+        List<SignedMap> all = maps.all();
+        long attempt = ++saves;
+        env.runRetryable(Lane.COMMIT, "saving a signed map", () -> file.save(all), isSaved -> {
+            if (!isSaved) {
+                env.loop().schedule(RETRY_MILLIS, () -> {
+                    if (attempt == saves) {
+                        save();
+                    }
+                });
+            }
+        });
     }
 
     /** As the fleet begins to demand signatures. Until then neighbours took this train's writes without any. */

@@ -258,6 +258,27 @@ class SignedRelayTest extends Script {
         assertEquals(fleet.clients().saved(), near.held());
     }
 
+    @RepeatedTest(SEEDS)
+    void aSignedMapThatFoundTheDiskFullIsSavedOnceThereIsRoom() {
+        fleet.issueCertificates();
+        near = fleet.addDepot("depot-1");
+        train = fleet.addTrain("train-1", "depot-1");
+        fleet.converge();
+        save(near, 1);
+        fleet.converge();
+        train.leaveRoomFor(0);
+        save(near, 1);
+        fleet.runFor(ofSeconds(2));
+        train.freeDisk();
+        runUntilCaughtUp(train);
+        fleet.runFor(ofSeconds(3));
+
+        train.kill();
+        near.restore(DiskImage.blank());
+
+        finish();
+    }
+
     private void refillTheOnlyDepot(boolean isLogCut) {
         fleet.issueCertificates();
         near = fleet.addDepot("depot-1");

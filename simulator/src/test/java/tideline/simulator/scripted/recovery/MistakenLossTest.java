@@ -10,7 +10,9 @@ import org.junit.jupiter.api.RepeatedTest;
 import tideline.record.Field;
 import tideline.record.Merge;
 import tideline.record.Op;
+import tideline.simulator.scripted.ExpectedToFail;
 import tideline.simulator.scripted.Script;
+import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Machine;
 
 /**
@@ -118,6 +120,21 @@ class MistakenLossTest extends Script {
         fleet.runFor(ofSeconds(10));
 
         assertChangesStandAt(depot);
+    }
+
+    @RepeatedTest(SEEDS)
+    @ExpectedToFail(bug = "N3", saying = "expected: <null>")
+    void anAbsentTrainsDeleteReachesTheCopyThoughItsReissuerIsReplaced() {
+        reissueWithTheTrainAway();
+        changeRecordsAt(train);
+        train.kill();
+        fleet.network().heal();
+        fleet.runUntil(() -> fleet.at("depot-2").held().containsAll(depot.held()));
+        depot.restore(DiskImage.blank());
+
+        bringTheTrainBack();
+
+        assertChangesStandAt(train);
     }
 
     private void repeatTheCommandAsTheTrainLeaves() {
