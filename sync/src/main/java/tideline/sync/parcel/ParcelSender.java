@@ -253,9 +253,11 @@ final class ParcelSender {
             resends.noteSent(lastSent);
             return;
         }
+        if (position >= env.outbox().end()) {
+            sendAheadOfStream(new TickSet());
+        }
         if (readFromFront && position >= env.outbox().end()) {
             // They were settled and released meanwhile, or both their copies are damaged.
-            sendAheadOfStream(new TickSet());
             restUntilMillis = env.nowMillis() + INTERVAL_MILLIS;
         }
         seenRevision = -1;
