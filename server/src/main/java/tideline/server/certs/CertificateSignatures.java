@@ -31,6 +31,7 @@ final class CertificateSignatures implements Signatures {
     private final byte[] certificate;
     private final PrivateKey key;
     private final List<X509Certificate> authorities;
+    private final RecentVerifications recent = new RecentVerifications();
 
     /** By the hashes of their certificates, each of which would otherwise double the cost of verifying. */
     private final Map<ByteBuffer, Optional<Member>> members = new ConcurrentHashMap<>();
@@ -71,14 +72,20 @@ final class CertificateSignatures implements Signatures {
         if (!(memberOf(signature.certificate()).orElse(null) instanceof Member member)) {
             return null;
         }
+        return recent.isGood(statement, signature, () -> matches(statement, signature, member.key()))
+                ? member.signer()
+                : null;
+    }
+
+    private static boolean matches(byte[] statement, Signature signature, PublicKey key) {
         try {
-            var verifying = algorithmFor(member.key());
-            verifying.initVerify(member.key());
+            var verifying = algorithmFor(key);
+            verifying.initVerify(key);
             verifying.update(PURPOSE);
             verifying.update(statement);
-            return verifying.verify(signature.value()) ? member.signer() : null;
+            return verifying.verify(signature.value());
         } catch (GeneralSecurityException _) {
-            return null;
+            return false;
         }
     }
 

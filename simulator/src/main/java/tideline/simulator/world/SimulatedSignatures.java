@@ -10,8 +10,12 @@ import tideline.sync.host.Signatures;
 import tideline.sync.model.Role;
 
 /** Signs with a hash of the certificate and the statement. No simulated thief signs under another's certificate. */
-record SimulatedSignatures(Signer self, int authority) implements Signatures {
+record SimulatedSignatures(Signer self, int authority, Runnable onVerify) implements Signatures {
     private static final int SIGNATURE_BYTES = 8;
+
+    SimulatedSignatures(Signer self, int authority) {
+        this(self, authority, () -> {});
+    }
 
     @Override
     public Signature sign(byte[] statement) {
@@ -30,6 +34,7 @@ record SimulatedSignatures(Signer self, int authority) implements Signatures {
 
     @Override
     public @Nullable Signer verify(byte[] statement, Signature signature) {
+        onVerify.run();
         if (!isFromAuthority(signature.certificate())
                 || !Arrays.equals(signature.value(), hashOf(signature.certificate(), statement))) {
             return null;
