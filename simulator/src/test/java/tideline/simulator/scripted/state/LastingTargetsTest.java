@@ -15,6 +15,7 @@ import org.junit.jupiter.api.RepeatedTest;
 import tideline.clock.ClockMap;
 import tideline.clock.Tag;
 import tideline.simulator.model.WriteSet;
+import tideline.simulator.scripted.ExpectedToFail;
 import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
@@ -338,15 +339,34 @@ class LastingTargetsTest extends StateScript {
 
     @RepeatedTest(SEEDS)
     void aDepotThatIsRevertedWithItsMemoryEndsTheBacklogThatItsRunHasLost() {
+        revertTheHolderAfter(() -> cutShort(holder, train));
+    }
+
+    @ExpectedToFail(bug = "N256", saying = "[backlog:depot-1]")
+    @RepeatedTest(SEEDS)
+    void evenIfNoneOfThatBacklogHadLeftIt() {
+        revertTheHolderAfter(() -> {
+            train.leaveRoomFor(0);
+            saveBacklog(holder);
+            fleet.runFor(ofSeconds(8));
+            fleet.network().separate(train, holder);
+            train.kill();
+            train.freeDisk();
+            train.start();
+        });
+    }
+
+    private void revertTheHolderAfter(Runnable announceBacklog) {
         addFleet(3);
         var revert = new Revert(fleet, holder, 1);
-        cutShort(holder, train);
+        announceBacklog.run();
         arrive.run();
         fleet.runUntil(() -> sourceOf(train).equals("depot-2"));
         fleet.runFor(ofSeconds(3));
         stay(CATCHING_UP, ofSeconds(20), train);
 
         revert.revert();
+        fleet.runUntil(revert::areAllAnswered);
         fleet.network().heal();
         fleet.network().separate(train, holder);
 
