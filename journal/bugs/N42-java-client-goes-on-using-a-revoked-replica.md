@@ -14,8 +14,8 @@ The check was in the trust manager, which runs only in a full TLS handshake. A p
 
 ## Fix
 
-`ReplicaTrust.checkingEachRequest` checks the connection's certificate for revocation and expiry just before each request is written, and the check in the handshake is gone. A refusal also forgets the TLS sessions. Otherwise the client would keep resuming one with the old certificate, and refuse a replica that has since been given a new one.
-The commands use this client. A pinned certificate is exempt, as before. A stream that is already open stays open, since it sends nothing more. The TypeScript client leaves TLS to `fetch`, and has never read revocation lists.
+`CheckingExecutor` checks the connection's certificate for revocation and expiry just before each request is written, and the check in the handshake is gone. A refusal also forgets the TLS sessions. Otherwise the client would keep resuming one with the old certificate, and refuse a replica that has since been given a new one.
+The commands use this client. A pinned certificate is exempt, as before. Open streams were left out at first: see [N291](N291-java-feed-goes-on-following-a-revoked-replica.md). The TypeScript client leaves TLS to `fetch`, and has never read revocation lists.
 
 Giving connections a short life was rejected, because it leaves a window and does not stop resumption.
 

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.util.JsonParserDelegate;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.KeyDeserializer;
 import com.fasterxml.jackson.databind.deser.std.NumberDeserializers;
 import java.io.IOException;
 import java.math.BigInteger;
@@ -22,6 +23,18 @@ final class ExactNumbers extends JsonParserDelegate {
             return parser.hasToken(JsonToken.VALUE_NUMBER_FLOAT)
                     ? parser.getBigIntegerValue()
                     : NumberDeserializers.BigIntegerDeserializer.instance.deserialize(parser, context);
+        }
+    }
+
+    /** The key of a map is text, so it does not pass through {@link #getByteValue}. */
+    static final class ByteKeyReader extends KeyDeserializer {
+        @Override
+        public Object deserializeKey(String key, DeserializationContext context) throws IOException {
+            try {
+                return Byte.valueOf(key);
+            } catch (NumberFormatException e) {
+                throw JsonMappingException.from(context, "the key " + key + " is not a byte", e);
+            }
         }
     }
 

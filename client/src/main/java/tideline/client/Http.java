@@ -11,7 +11,9 @@ import org.apache.hc.client5.http.config.ConnectionConfig;
 import org.apache.hc.client5.http.config.RequestConfig;
 import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
 import org.apache.hc.client5.http.impl.classic.HttpClients;
+import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManager;
 import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManagerBuilder;
+import org.apache.hc.client5.http.protocol.HttpClientContext;
 import org.apache.hc.core5.http.ClassicHttpResponse;
 import org.apache.hc.core5.http.ContentType;
 import org.apache.hc.core5.http.Header;
@@ -41,21 +43,25 @@ final class Http implements AutoCloseable {
     private static final ContentType NDJSON = ContentType.create("application/x-ndjson", UTF_8);
 
     private final Endpoint endpoint;
+    private final CheckingExecutor executor;
+    private final PoolingHttpClientConnectionManager pool;
     private final CloseableHttpClient client;
 
     Http(Endpoint endpoint) {
         this.endpoint = endpoint;
-        client = HttpClients.custom()
-                .setConnectionManager(PoolingHttpClientConnectionManagerBuilder.create()
-                        .setMaxConnTotal(MOST_CONNECTIONS)
-                        .setMaxConnPerRoute(MOST_CONNECTIONS)
-                        .setTlsSocketStrategy(ReplicaTrust.of(endpoint))
-                        .setDefaultConnectionConfig(ConnectionConfig.custom()
-                                .setConnectTimeout(Timeout.ofSeconds(5))
-                                .setValidateAfterInactivity(TimeValue.ofMilliseconds(100))
-                                .build())
+        executor = new CheckingExecutor(endpoint);
+        pool = PoolingHttpClientConnectionManagerBuilder.create()
+                .setMaxConnTotal(MOST_CONNECTIONS)
+                .setMaxConnPerRoute(MOST_CONNECTIONS)
+                .setTlsSocketStrategy(ReplicaTrust.of(endpoint))
+                .setDefaultConnectionConfig(ConnectionConfig.custom()
+                        .setConnectTimeout(Timeout.ofSeconds(5))
+                        .setValidateAfterInactivity(TimeValue.ofMilliseconds(100))
                         .build())
-                .setRequestExecutor(ReplicaTrust.checkingEachRequest(endpoint))
+                .build();
+        client = HttpClients.custom()
+                .setConnectionManager(pool)
+                .setRequestExecutor(executor)
                 // Only the caller can judge whether a write may be made twice.
                 .disableAutomaticRetries()
                 .disableRedirectHandling()
@@ -91,7 +97,12 @@ final class Http implements AutoCloseable {
             request.setHeader("Last-Event-ID", lastEventId);
         }
         try {
-            return new Download(open(request).getEntity().getContent(), endpoint, request);
+            var context = HttpClientContext.create();
+            var body = open(request, context).getEntity().getContent();
+            // Whatever lost this connection has probably lost the idle ones too, and the next stream would wait on one.
+            var checked = new CheckedBody(
+                    body, executor, context.getSSLSession(), () -> pool.closeIdle(TimeValue.ZERO_MILLISECONDS));
+            return new Download(checked, endpoint, request);
         } catch (IOException e) {
             throw new NoAnswer(endpoint, e);
         }
@@ -152,15 +163,32 @@ final class Http implements AutoCloseable {
 
     private Answer exchange(HttpUriRequestBase request) {
         try {
-            ClassicHttpResponse response = open(request);
+            ClassicHttpResponse response = open(request, HttpClientContext.create());
             return new Answer(response.getCode(), readAndClose(response), entityTagOf(response));
         } catch (IOException e) {
             throw new NoAnswer(endpoint, e);
         }
     }
 
-    private ClassicHttpResponse open(HttpUriRequestBase request) throws IOException {
-        ClassicHttpResponse response = client.executeOpen(null, request, null);
+    /**
+     * A refused connection is closed, and says nothing of the certificate that the replica has now if it was pooled. Nor
+     * need the first new one, which may have resumed a session.
+     */
+    private ClassicHttpResponse sendOnce(HttpUriRequestBase request, HttpClientContext context) throws IOException {
+        int newConnections = 0;
+        while (true) {
+            try {
+                return client.executeOpen(null, request, context);
+            } catch (CheckingExecutor.NotSent refusal) {
+                if (!refusal.wasPooled() && ++newConnections == 2) {
+                    throw refusal;
+                }
+            }
+        }
+    }
+
+    private ClassicHttpResponse open(HttpUriRequestBase request, HttpClientContext context) throws IOException {
+        ClassicHttpResponse response = sendOnce(request, context);
         // A proxy may have passed a write on before it failed, and its 404 or its empty 200 says nothing of any record.
         if (!response.containsHeader("Tideline-State")) {
             request.cancel();
@@ -173,7 +201,12 @@ final class Http implements AutoCloseable {
             throw noAnswer("the answer was cut short, or does not say where it ends");
         }
         if (response.getCode() != 200 && response.getCode() != 202) {
-            throw refusal(response.getCode(), readAndClose(response));
+            Refused refused = refusal(response.getCode(), readAndClose(response));
+            Header keysKept = response.getFirstHeader("Tideline-Keys-Kept-Millis");
+            if (keysKept != null && keysKept.getValue().equals("0")) {
+                throw noAnswer("it may have saved this key's first request. It now says: " + refused.getMessage());
+            }
+            throw refused;
         }
         return response;
     }

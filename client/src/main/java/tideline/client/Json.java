@@ -86,6 +86,7 @@ public final class Json {
             .withCoercionConfig(byte.class, fromText(CoercionAction.Fail))
             .addModule(new SimpleModule()
                     .addDeserializer(BigInteger.class, new ExactNumbers.BigIntegerReader())
+                    .addKeyDeserializer(Byte.class, new ExactNumbers.ByteKeyReader())
                     .setDeserializerModifier(new RequiredPrimitives()))
             .build();
 

@@ -73,7 +73,7 @@ public final class Records<T> {
 
     /**
      * The query's result, of up to 10,000 records: as it is now, and again whenever it changes. Close the stream. If the
-     * connection breaks it throws or ends, and nothing is lost by watching anew.
+     * connection breaks, or is silent for 30 seconds, it throws or ends, and nothing is lost by watching anew.
      */
     public Stream<List<Stored<T>>> watch(Query query) {
         return reads.watch(collection, query).map(page -> typed(page).records());
@@ -193,6 +193,10 @@ public final class Records<T> {
 
     /** Only a field with conflicts says which write it shows. */
     private boolean showsTheSame(Stored<T> seen, Stored<Json> now, String field) {
+        // A record that has been serialised has lost its whole body, but not its ETag.
+        if (seen.etag() != null && seen.etag().equals(now.etag())) {
+            return true;
+        }
         if (!seen.conflictTags(field).containsAll(now.conflictTags(field))) {
             return false;
         }

@@ -10,27 +10,14 @@ import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
-import java.util.Collections;
-import java.util.Objects;
-import java.util.Optional;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLHandshakeException;
-import javax.net.ssl.SSLSession;
-import javax.net.ssl.SSLSessionContext;
 import org.apache.hc.client5.http.ssl.DefaultClientTlsStrategy;
 import org.apache.hc.client5.http.ssl.DefaultHostnameVerifier;
 import org.apache.hc.client5.http.ssl.HostnameVerificationPolicy;
 import org.apache.hc.client5.http.ssl.NoopHostnameVerifier;
 import org.apache.hc.client5.http.ssl.TlsSocketStrategy;
-import org.apache.hc.core5.http.ClassicHttpRequest;
-import org.apache.hc.core5.http.ClassicHttpResponse;
-import org.apache.hc.core5.http.HttpException;
-import org.apache.hc.core5.http.impl.io.HttpRequestExecutor;
-import org.apache.hc.core5.http.io.HttpClientConnection;
-import org.apache.hc.core5.http.io.HttpResponseInformationCallback;
-import org.apache.hc.core5.http.protocol.HttpContext;
 import org.apache.hc.core5.ssl.SSLContexts;
 import org.jspecify.annotations.Nullable;
 
@@ -47,50 +34,6 @@ final class ReplicaTrust {
         }
         return new DefaultClientTlsStrategy(
                 contextFor(endpoint), HostnameVerificationPolicy.CLIENT, new DefaultHostnameVerifier());
-    }
-
-    /**
-     * Sends a request only while the replica's certificate is neither revoked nor expired. A handshake is no place for
-     * that check, since a pooled connection makes none, and one that resumes a session looks at no certificate.
-     */
-    static HttpRequestExecutor checkingEachRequest(Endpoint endpoint) {
-        var revoked = new RevokedCertificates(endpoint);
-        return new HttpRequestExecutor() {
-            @Override
-            public ClassicHttpResponse execute(
-                    ClassicHttpRequest request,
-                    HttpClientConnection connection,
-                    HttpResponseInformationCallback callback,
-                    HttpContext context)
-                    throws IOException, HttpException {
-                SSLSession session = connection.getSSLSession();
-                if (session != null && endpoint.certificate() == null) {
-                    requireInForce((X509Certificate) session.getPeerCertificates()[0], revoked, session);
-                }
-                return super.execute(request, connection, callback, context);
-            }
-        };
-    }
-
-    private static void requireInForce(X509Certificate certificate, RevokedCertificates revoked, SSLSession session)
-            throws SSLHandshakeException {
-        try {
-            certificate.checkValidity();
-            revoked.requireAbsent(certificate);
-        } catch (CertificateException e) {
-            Optional.ofNullable(session.getSessionContext()).ifPresent(ReplicaTrust::forgetSessions);
-            var refusal = new SSLHandshakeException(e.getMessage());
-            refusal.initCause(e);
-            throw refusal;
-        }
-    }
-
-    /** The replica may have a new certificate by now, which only a full handshake shows. */
-    private static void forgetSessions(SSLSessionContext sessions) {
-        Collections.list(sessions.getIds()).stream()
-                .map(sessions::getSession)
-                .filter(Objects::nonNull)
-                .forEach(SSLSession::invalidate);
     }
 
     private static SSLContext acceptingOnly(X509Certificate pinned) {

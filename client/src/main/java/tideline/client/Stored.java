@@ -3,6 +3,8 @@ package tideline.client;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param writtenAtMillis when the write that {@code tag} names was made. The records of an export do not say.
  * @param etag for {@link Edit#ifUnchanged}. Only a record that was read alone has one, and not those of a scan.
  * @param wholeBody the JSON from which {@code body} was converted, with the members that its class lacks. Null if it
- *     was not converted.
+ *     was not converted. It is not serialised, since that would disclose the members that the class leaves out.
  */
 public record Stored<T>(
         String collection,
@@ -25,7 +27,8 @@ public record Stored<T>(
         Tag tag,
         Map<String, List<Conflict>> conflicts,
 
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Winner> winners,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        Map<String, Winner> winners,
 
         @JsonInclude(JsonInclude.Include.NON_NULL) @JsonProperty("written_at_millis") @Nullable
         Long writtenAtMillis,

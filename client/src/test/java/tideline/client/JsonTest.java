@@ -16,6 +16,18 @@ class JsonTest {
     record Reading(double wear) {}
 
     @Test
+    void aMapKeyIsNotWrappedIntoAByte() {
+        record Axles(Map<Byte, String> byNumber) {}
+
+        assertEquals(
+                Map.of((byte) -56, "worn"),
+                Json.parse("{\"byNumber\":{\"-56\":\"worn\"}}").as(Axles.class).byNumber());
+        assertThrows(
+                IllegalArgumentException.class,
+                () -> Json.parse("{\"byNumber\":{\"200\":\"worn\"}}").as(Axles.class));
+    }
+
+    @Test
     void aNumberThatJsonLacksIsRefusedWhereverItLies() {
         for (Object value : List.of(
                 Double.NaN,

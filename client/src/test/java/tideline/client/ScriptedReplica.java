@@ -9,7 +9,9 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
@@ -23,10 +25,17 @@ final class ScriptedReplica implements AutoCloseable {
         }
     }
 
-    private record Answer(int status, String body, boolean cutShort, boolean isProxys) {}
+    private enum End {
+        WHOLE,
+        CUT_SHORT,
+        NEVER
+    }
+
+    private record Answer(int status, String body, End end, boolean isProxys) {}
 
     final List<Request> requests = new CopyOnWriteArrayList<>();
     volatile String etagPrefix = "";
+    final Map<String, String> extraHeaders = new ConcurrentHashMap<>();
     final Tideline client;
 
     private final Queue<Answer> answers = new ConcurrentLinkedQueue<>();
@@ -39,15 +48,19 @@ final class ScriptedReplica implements AutoCloseable {
     }
 
     void answers(int status, String body) {
-        answers.add(new Answer(status, body, false, false));
+        answers.add(new Answer(status, body, End.WHOLE, false));
     }
 
     void aProxyAnswers(int status) {
-        answers.add(new Answer(status, "<html/>", false, true));
+        answers.add(new Answer(status, "<html/>", End.WHOLE, true));
     }
 
     void diesAfterSending(String body) {
-        answers.add(new Answer(200, body, true, false));
+        answers.add(new Answer(200, body, End.CUT_SHORT, false));
+    }
+
+    void fallsSilentAfterSending(String body) {
+        answers.add(new Answer(200, body, End.NEVER, false));
     }
 
     private void serve(HttpExchange exchange) throws IOException {
@@ -58,16 +71,19 @@ final class ScriptedReplica implements AutoCloseable {
                 new String(exchange.getRequestBody().readAllBytes(), UTF_8)));
         Answer answer = answers.remove();
         exchange.getResponseHeaders().set("ETag", etagPrefix + "e" + requests.size());
+        extraHeaders.forEach(exchange.getResponseHeaders()::set);
         if (!answer.isProxys()) {
             exchange.getResponseHeaders().set("Tideline-State", "current");
         }
         exchange.sendResponseHeaders(answer.status(), 0);
         exchange.getResponseBody().write(answer.body().getBytes(UTF_8));
         exchange.getResponseBody().flush();
-        if (answer.cutShort()) {
+        if (answer.end() == End.CUT_SHORT) {
             throw new IOException("dropping the connection before the last chunk");
         }
-        exchange.close();
+        if (answer.end() == End.WHOLE) {
+            exchange.close();
+        }
     }
 
     @Override

@@ -6,6 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.fasterxml.jackson.core.type.TypeReference;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
@@ -208,6 +210,40 @@ class TidelineTest {
         assertEquals(new Tag("a:1:3"), jobs.resolve(seen, "site", new Site(4)));
         assertTrue(assertThrows(Refused.class, () -> jobs.resolve(seen, "site", new Site(4)))
                 .isPreconditionFailure());
+    }
+
+    @Test
+    void aRecordThatWasKeptAsJsonCanStillBeResolved() throws Exception {
+        record Site(int km) {}
+        record Job(Site site) {}
+        String record =
+                "{\"id\":\"J1\",\"body\":{\"site\":{\"km\":3,\"hazard\":\"none\"}},\"tag\":\"a:1:2\",\"conflicts\":{}}";
+        replica.extraHeaders.put("ETag", "unchanged");
+        replica.answers(200, record);
+        replica.answers(200, record);
+        replica.answers(200, "{\"tags\":[\"a:1:3\"]}");
+        replica.answers(200, record.replace("none", "live rail"));
+        Records<Job> jobs = replica.client.records("jobs", Job.class);
+        var mapper = new ObjectMapper();
+        Stored<Job> seen =
+                mapper.readValue(mapper.writeValueAsString(jobs.get("J1").orElseThrow()), new TypeReference<>() {});
+
+        assertEquals(new Tag("a:1:3"), jobs.resolve(seen, "site", new Site(4)));
+        replica.extraHeaders.put("ETag", "changed");
+        assertTrue(assertThrows(Refused.class, () -> jobs.resolve(seen, "site", new Site(4)))
+                .isPreconditionFailure());
+    }
+
+    @Test
+    void aRetryIsNotSaidToBeRefusedIfItsFirstRequestMayHaveBeenSaved() {
+        Tideline keyed = replica.client.withIdempotencyKey("k");
+        replica.answers(503, "{}");
+        replica.answers(503, "{}");
+
+        replica.extraHeaders.put("Tideline-Keys-Kept-Millis", "1");
+        assertThrows(Refused.class, () -> keyed.write(Edit.delete("defects", "D1")));
+        replica.extraHeaders.put("Tideline-Keys-Kept-Millis", "0");
+        assertThrows(NoAnswer.class, () -> keyed.write(Edit.delete("defects", "D1")));
     }
 
     @Test

@@ -27,7 +27,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tideline.base.disk.FileTrees;
+import tideline.client.ChangeFeed;
 import tideline.client.Endpoint;
+import tideline.client.Json;
+import tideline.client.Query;
 import tideline.client.Tideline;
 import tideline.client.TidelineException.NoAnswer;
 import tideline.server.certs.CertificateAuthority;
@@ -230,13 +233,60 @@ class OperatorIT {
                         assertThrows(NoAnswer.class, client::status, connection).getMessage();
                 assertTrue(reason.contains("is revoked"), reason);
             }
-            for (Path file : FileTrees.children(authority.issue("train-1", List.of(), Duration.ofDays(1)))) {
-                Files.move(file, tls.resolve(file.getFileName()), StandardCopyOption.ATOMIC_MOVE);
-            }
-            assertTrue(
-                    processes.getLast().errorReader().lines().anyMatch(line -> line.contains("reloaded certificates")));
+            replaceKey(authority, tls);
             assertNotNull(client.status());
         }
+    }
+
+    @Test
+    void aRunningClientFailsNoCallAndMissesNoChangeOnceAKeyHasBeenReplaced() throws Exception {
+        CertificateAuthority authority = CertificateAuthority.open(dir.resolve("certs"));
+        Path tls = Files.move(dir.resolve("certs/train-1"), dir.resolve("tls"));
+        try (var client = clientOf(serve("--tls=tls"), dir.resolve("certs/ca.pem"));
+                var feed = client.changes(null)) {
+            client.status();
+            authority.revoke(List.of("train-1"));
+            replaceKey(authority, tls);
+
+            var saved = client.records("defects", Json.class).put("D1", Json.parse("{}"));
+
+            assertEquals(saved, ((ChangeFeed.Change) feed.next().orElseThrow()).tag());
+        }
+    }
+
+    @Test
+    void anOpenStreamTakesNothingMoreFromARevokedReplica() throws Exception {
+        CertificateAuthority authority = CertificateAuthority.open(dir.resolve("certs"));
+        Path tls = Files.move(dir.resolve("certs/train-1"), dir.resolve("tls"));
+        String address = serve("--tls=tls");
+        try (var client = clientOf(address, dir.resolve("certs/ca.pem"));
+                var unaware = clientOf(address, tls.resolve("ca.pem"));
+                var live = client.records("defects", Json.class).watchCount(Query.ALL)) {
+            var counts = live.iterator();
+            assertEquals(0, counts.next());
+
+            authority.revoke(List.of("train-1"));
+            // A stream looks at the list at most ten times a second.
+            Thread.sleep(200);
+            unaware.records("defects", Json.class).put("D1", Json.parse("{}"));
+
+            String reason = assertThrows(NoAnswer.class, counts::next).getMessage();
+            assertTrue(reason.contains("is revoked"), reason);
+        }
+    }
+
+    private static Tideline clientOf(String address, Path authority) {
+        return Tideline.connect(Endpoint.at("https://" + address)
+                        .withToken("admin-0123456789abcdef")
+                        .trusting(authority))
+                .allowingPartial();
+    }
+
+    private void replaceKey(CertificateAuthority authority, Path tls) throws Exception {
+        for (Path file : FileTrees.children(authority.issue("train-1", List.of(), Duration.ofDays(1)))) {
+            Files.move(file, tls.resolve(file.getFileName()), StandardCopyOption.ATOMIC_MOVE);
+        }
+        assertTrue(processes.getLast().errorReader().lines().anyMatch(line -> line.contains("reloaded certificates")));
     }
 
     @Test
