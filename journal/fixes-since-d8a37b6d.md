@@ -41,9 +41,6 @@ A catch-up shows no cost. By the medians, batches are 25% slower and single writ
 
 These were read or seen once, and not reproduced.
 
-- A query checks the state before it waits for an index or its turn. If the store is discarded meanwhile, a partial answer may say `current`.
-- TypeScript's `resolve` writes back rounded large integers. The status page sends no idempotency key. Java ignores `Tideline-Keys-Kept-Millis`, and reads the map key `"200"` as the byte -56.
 - A depot that is restored from a 0.3.0 backup knows no absent trains, and may raise the feature level early. Roll calls may skip a train whose key was replaced while it was offline.
 - Removing an old authority may revive members that were revoked but not retired. Backups omit `owed/`.
 - An old disk image can reissue writes under the same tags after `accept-loss`.
-- A request that reads `revoked.pem` while it is being overwritten may fail.

@@ -1,8 +1,8 @@
 import { conflictTags, fieldLosingUnseen, hasNull, wouldReplaceUnseen } from "./conflicts.js";
-import { isRefusal, Refused } from "./errors.js";
+import { isRefusal, NoAnswer, Refused } from "./errors.js";
 import { follow } from "./events.js";
 import { answerTo, type Http, paged, requireKnown, waiting, waitingToOpen } from "./http.js";
-import { queryAsJson } from "./json.js";
+import { queryAsJson, requireUnrounded } from "./json.js";
 import type { MatchOptions, Page, Path, Query, Selector } from "./query.js";
 import type { components, operations } from "./schema.js";
 import type { OpenStream } from "./streams.js";
@@ -30,8 +30,11 @@ type IndexRequest = {
 
 const PAGE_RECORDS = 1000;
 
-/** A live query says nothing while it runs, and one without an index may scan for minutes. */
-const LIVE_SILENCE_MILLIS = 300_000;
+/** A live query says something every ten seconds, even while it runs. */
+const LIVE_SILENCE_MILLIS = 30_000;
+
+/** But not while it waits for its condition, and on an earlier release, not during a scan that may take minutes. */
+const LIVE_OPENING_MILLIS = 300_000;
 
 /** The records of one collection. `T` is what you expect their bodies to be: the replica does not check it. */
 export class Collection<T extends object = Body> {
@@ -49,17 +52,24 @@ export class Collection<T extends object = Body> {
 
   /** Undefined if this replica has no such record. One that is still restoring cannot know, and refuses with 503. */
   async get(id: string, options: ReadOptions = {}): Promise<(Stored<T> & { etag: string }) | undefined> {
+    return (await this.#read(id, options))?.record;
+  }
+
+  /** The record, and the text that it was parsed from. */
+  async #read(id: string, options: ReadOptions) {
     if (["", ".", ".."].includes(id)) throw new RangeError(`fetch cannot put the id "${id}" in a path; scan for it`);
     const { signal } = options;
     const params = { path: { collection: this.name, id }, query: waiting(options) };
     try {
       const { data, response } = await answerTo(
-        this.#http.GET("/v1/records/{collection}/{id}", { params, signal }),
+        this.#http.GET("/v1/records/{collection}/{id}", { params, signal, parseAs: "text" }),
         signal,
       );
       // A proxy that compresses marks it as weak, and it would then match nothing.
-      return { ...(data as Stored<T>), etag: response.headers.get("ETag")?.replace(/^W\//, "") as string };
+      const etag = response.headers.get("ETag")?.replace(/^W\//, "") as string;
+      return { record: { ...(JSON.parse(data) as Stored<T>), etag }, text: data };
     } catch (error) {
+      if (error instanceof SyntaxError) throw new NoAnswer(error);
       // A proxy that changes the path gets a 404 too, which says nothing of the record.
       if (isRefusal(error, 404) && !(error as Refused).message.startsWith("There is no such call")) return undefined;
       throw error;
@@ -176,11 +186,12 @@ export class Collection<T extends object = Body> {
     const { signal, allowPartial } = options;
     const resolves = conflictTags(record, field);
     for (;;) {
-      const now = await this.get(record.id, { signal, allowPartial });
+      const { record: now, text = "" } = (await this.#read(record.id, { signal, allowPartial })) ?? {};
       if (!now || wouldReplaceUnseen(record, now, field)) {
         const what = `'${String(field)}' of ${this.name}/${record.id}`;
         throw new Refused(412, `Nothing was saved, because ${what} has changed. Read it, and decide again.`);
       }
+      requireUnrounded(value, text);
       const nulls = value === null && hasNull(now, field) ? [String(field)] : undefined;
       try {
         const conditional = { ...options, resolves, ifMatch: now.etag };
@@ -208,7 +219,8 @@ export class Collection<T extends object = Body> {
     const wait = waiting(options, "onDisconnect");
     const open = (lastEventId: string | undefined, signal: AbortSignal) =>
       this.#openStream({ path: "/v1/query/live", query: { q, ...waitingToOpen(wait, lastEventId) } }, signal);
-    for await (const { data } of follow(open, LIVE_SILENCE_MILLIS, options)) yield JSON.parse(data);
+    for await (const { data } of follow(open, LIVE_SILENCE_MILLIS, options, LIVE_OPENING_MILLIS))
+      yield JSON.parse(data);
   }
 
   async #changeIndex(

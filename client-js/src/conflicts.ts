@@ -1,3 +1,4 @@
+import { largeIntegersIn } from "./json.js";
 import type { Stored, Tag } from "./types.js";
 
 /**
@@ -8,7 +9,10 @@ export function choices<T>(record: Stored<T>): Map<keyof T, T[keyof T][]> {
   const byField = new Map<keyof T, T[keyof T][]>();
   for (const field of Object.keys(record.conflicts) as (keyof T)[]) {
     const values = [record.body[field] as T[keyof T], ...record.conflicts[field]!.map((conflict) => conflict.value)];
-    const distinct = new Map(values.map((value) => [JSON.stringify(value), value]));
+    // Two large integers may differ, and have been rounded to the same number.
+    const distinct = new Map(
+      values.map((value, place) => [largeIntegersIn(value).length ? place : JSON.stringify(value), value]),
+    );
     if (distinct.size > 1) byField.set(field, [...distinct.values()]);
   }
   return byField;

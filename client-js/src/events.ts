@@ -19,17 +19,25 @@ type Open = (lastEventId: string | undefined, signal: AbortSignal) => Promise<By
 /**
  * A stream's events, over as many connections as it takes. Only a refusal that would be repeated ends it. A connection
  * that is silent for `silenceMillis` is taken for dead.
+ *
+ * @param longestOpeningMillis how long the first bytes may take. After a loss, the next connection may well be dead too,
+ * so it starts with `silenceMillis`, and each further one gets twice as long, up to this.
  */
 export async function* follow(
   open: Open,
   silenceMillis: number,
   { signal, onDisconnect }: StreamOptions,
+  longestOpeningMillis = silenceMillis,
 ): AsyncGenerator<ServerEvent, void> {
   let lastEventId: string | undefined;
   let retryMillis = FIRST_RETRY_MILLIS;
+  let openingMillis = longestOpeningMillis;
   while (!signal?.aborted) {
+    const events = connection((closing) => open(lastEventId, closing), openingMillis, silenceMillis, signal);
+    openingMillis = Math.min(2 * openingMillis, longestOpeningMillis);
     try {
-      for await (const fields of connection((closing) => open(lastEventId, closing), silenceMillis, signal)) {
+      for await (const fields of events) {
+        openingMillis = silenceMillis;
         retryMillis = FIRST_RETRY_MILLIS;
         // An id also comes without an event, to move a quiet feed past the writes that it was not sent.
         lastEventId = fields.get("id") ?? lastEventId;
@@ -53,14 +61,16 @@ export async function* follow(
 /** The fields of each event on one connection. It ends by throwing, unless the caller leaves first. */
 async function* connection(
   open: (signal: AbortSignal) => ReturnType<Open>,
+  openingMillis: number,
   silenceMillis: number,
   signal?: AbortSignal,
 ) {
   const closing = new AbortController();
   const close = () => closing.abort();
+  let patienceMillis = openingMillis;
   // Only the waits are timed, so a caller that is slow to take an event does not lose its connection.
   const inTime = <T>(waiting: Promise<T>) => {
-    const timer = setTimeout(() => closing.abort(new NoAnswer("it fell silent")), silenceMillis);
+    const timer = setTimeout(() => closing.abort(new NoAnswer("it fell silent")), patienceMillis);
     return waiting.finally(() => clearTimeout(timer));
   };
   signal?.addEventListener("abort", close);
@@ -72,6 +82,7 @@ async function* connection(
     for (;;) {
       const { value } = await inTime(text.read());
       if (value === undefined) throw new NoAnswer("it closed the stream");
+      patienceMillis = silenceMillis;
       yield* parser.take(value);
     }
   } finally {

@@ -9,6 +9,30 @@ export function queryAsJson(query: { collection: string; selector?: unknown }): 
   return stringify(query, "asked", false);
 }
 
+/** Refuses a value with a number that `JSON.parse` made of some other integer in `source`. */
+export function requireUnrounded(value: unknown, source: string) {
+  const tokens = source.match(/"[^"\\]*(?:\\.[^"\\]*)*"|[-+.\deE]+/g) ?? [];
+  const rounded = tokens.filter((token) => /^-?\d{16,}$/.test(token) && String(Number(token)) !== token);
+  const originals = new Map<unknown, string>(rounded.map((token) => [Number(token), token]));
+  const original = largeIntegersIn(value)
+    .map((number) => originals.get(number))
+    .find(Boolean);
+  if (original)
+    throw new TypeError(
+      `Nothing was saved, because JavaScript would round ${original}. Use the status page or the command line.`,
+    );
+}
+
+/** Those beyond 2^53, at any depth. */
+export function largeIntegersIn(whole: unknown): unknown[] {
+  const found: unknown[] = [];
+  JSON.stringify(whole, (_, value: unknown) => {
+    if (Number.isInteger(value) && !Number.isSafeInteger(value)) found.push(value);
+    return value;
+  });
+  return found;
+}
+
 function stringify(whole: unknown, done: string, needsEveryMember: boolean): string {
   return JSON.stringify(whole, function (this: Record<string, unknown>, name, value: unknown) {
     const refuse = (what: unknown) => {

@@ -3,7 +3,8 @@ import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import { type AddressInfo, createServer } from "node:net";
 import { test } from "node:test";
-import { Tideline } from "tideline-client";
+import { runInNewContext } from "node:vm";
+import { choices, Tideline } from "tideline-client";
 import { Replica, TOKEN } from "./replica.js";
 
 const write = (url: string) => new Tideline({ url }).collection("notes").put("N1", {});
@@ -197,6 +198,85 @@ test("a stream waits for current until its first event, and not when it reconnec
     await stream.return();
     assert.deepEqual(waits, ["current", "current", null]);
   }
+});
+
+test("a live query that falls silent is opened again, and a slow one is given ever longer", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  const pass = async (seconds: number) => {
+    for (let second = 0; second < seconds; second++) {
+      await new Promise(setImmediate);
+      t.mock.timers.tick(1000);
+    }
+  };
+  let opened = 0;
+  const fetch = async () => {
+    const event = new TextEncoder().encode(`data: {"count":${++opened}}\n\n`);
+    const { readable, writable } = new TransformStream<Uint8Array, Uint8Array>();
+    const send = () =>
+      void writable
+        .getWriter()
+        .write(event)
+        .catch(() => {});
+    // As a replica of an earlier release, which says nothing during a run.
+    setTimeout(send, opened === 1 ? 0 : 45_000);
+    return new Response(readable, { headers: { "Tideline-State": "current" } });
+  };
+  const seen: unknown[] = [];
+  const stop = new AbortController();
+  const options = { signal: stop.signal, onDisconnect: () => seen.push("lost") };
+  const watching = (async () => {
+    for await (const result of new Tideline({ url: "http://replica", fetch }).collection("notes").live({}, options))
+      seen.push(result);
+  })();
+
+  await pass(35);
+  assert.deepEqual(seen, [{ count: 1 }, "lost"]);
+  await pass(85);
+  assert.deepEqual(seen, [{ count: 1 }, "lost", "lost", { count: 3 }]);
+  stop.abort();
+  await watching;
+});
+
+test("resolving writes back no integer that was rounded when it was read", async () => {
+  const record = `{"id":"N1","tag":"a:1:1","body":{"serial":9007199254740993,"note":"\\" 9007199254740997"},
+    "conflicts":{"serial":[{"value":9007199254740992,"tag":"b:1:1"}]}}`;
+  let writes = 0;
+  const fetch = async ({ method }: Request) =>
+    new Response(method === "GET" ? record : `{"tags":["a:1:${++writes}"]}`, {
+      headers: { "Tideline-State": "current", ETag: "e" },
+    });
+  const notes = new Tideline({ url: "http://replica", fetch }).collection<{ serial: number }>("notes");
+  const seen = (await notes.get("N1"))!;
+
+  await assert.rejects(notes.resolve(seen, "serial", seen.body.serial!), {
+    name: "TypeError",
+    message: /9007199254740993/,
+  });
+  assert.equal(writes, 0);
+  assert.equal(choices(seen).get("serial")?.length, 2);
+  await notes.resolve(seen, "serial", 9007199254740996);
+  assert.equal(writes, 1);
+});
+
+test("the status page sends each write under a key of its own", async () => {
+  const source = readFileSync(
+    new URL("../../server/src/main/resources/tideline/server/page/api.js", import.meta.url),
+    "utf8",
+  );
+  const keys: (string | null)[] = [];
+  const fetch = async (_: string, request: RequestInit) => {
+    keys.push(new Headers(request.headers).get("Idempotency-Key"));
+    return Response.json({}, { headers: { "Tideline-State": "current" } });
+  };
+  const browser = {
+    fetch,
+    crypto,
+    AbortSignal,
+    sessionStorage: { getItem: () => null },
+    JSON: { stringify: JSON.stringify, rawJSON: String },
+  };
+  await runInNewContext(`${source.replace(/^(import .*|export )/gm, "")}; write({}).then(() => write({}))`, browser);
+  assert.equal(new Set(keys).size, 2);
 });
 
 test("the crews' page sends each write under a key of its own", async (t) => {

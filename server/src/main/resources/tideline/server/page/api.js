@@ -55,7 +55,9 @@ function withoutDepths(text) {
 export async function write(edit) {
   if (!JSON.rawJSON) throw new Refusal("This browser would round large numbers. Use a newer one, or the command line.");
   if (JSON.stringify(edit).includes(TOO_DEEP)) throw new Refusal("That value is not shown whole. Use the command line.");
-  await call("v1/batch", { method: "POST", body: `${JSON.stringify(edit)}\n` }, { "Content-Type": "application/x-ndjson" });
+  // A browser resends a request, unseen, if its connection is reset. The replica knows the copy by its key.
+  const key = crypto.getRandomValues(new Uint32Array(4)).join("-");
+  await call("v1/batch", { method: "POST", body: `${JSON.stringify(edit)}\n` }, { "Content-Type": "application/x-ndjson", "Idempotency-Key": key });
 }
 
 export function onSignIn(action) {

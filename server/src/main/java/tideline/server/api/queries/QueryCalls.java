@@ -84,8 +84,12 @@ public final class QueryCalls {
         Request request = call.request();
         request.join(liveQueries);
         var query = new PendingQuery(text.getBytes(UTF_8), request, scheduler);
-        return Response.ofEvents(
-                out -> new LiveQuery(replica, call, out).follow(receiver -> run(query, request, receiver, out)));
+        return Response.ofEvents(client -> {
+                    try (var out = KeptAliveStream.over(client, KeptAliveStream.INTERVAL)) {
+                        new LiveQuery(replica, call, out).follow(receiver -> run(query, request, receiver, out));
+                    }
+                })
+                .header(KeptAliveStream.HEADER, Long.toString(KeptAliveStream.INTERVAL.toMillis()));
     }
 
     public Response conflicts(Call call) throws IOException {

@@ -135,6 +135,22 @@ class QueryCallsTest {
     }
 
     @Test
+    void aLiveQueryIsKeptAliveWhileItRuns() throws Exception {
+        for (int i = 0; i < 20; i++) {
+            put("essays", "E" + i, "{'text':'" + "a".repeat(1_000_000) + "'}");
+        }
+        String slow = "{'collection':'essays','selector':{'text':{'$regex':'(?:.*){990}b'}}}".replace('\'', '"');
+        var request = HttpRequest.newBuilder(depot.uri("/v1/query/live?q=" + URLEncoder.encode(slow, UTF_8)));
+
+        var answer = TestServer.HTTP.send(request.build(), BodyHandlers.ofInputStream());
+
+        try (var body = answer.body()) {
+            assertEquals(List.of("10000"), answer.headers().allValues("Tideline-Keep-Alive-Millis"));
+            assertEquals('\n', body.read());
+        }
+    }
+
+    @Test
     void slowPatternsHoldUpNoOtherLongRead() throws Exception {
         put("reports", "long", "{'text':'" + "a".repeat(1_000_000) + "'}");
         String slow = "{\"text\":{\"$regex\":\"(?:.*){990}b\"}}";
