@@ -69,12 +69,11 @@ final class RollCallAudit {
         }
     }
 
-    /** A namesake may answer for a clone, and nobody waits for a member that is retired, revoked or of the previous release. */
+    /** A namesake may answer for a clone, and nobody waits for a member that is retired or of the previous release. */
     private boolean takesPart(Machine member) {
         return member.isUpgraded()
                 && !fleet.isCloned(member.toString())
-                && !fleet.retired().contains(member.toString())
-                && !fleet.revocations().isRevoked(member.certificate());
+                && !fleet.retired().contains(member.toString());
     }
 
     private static boolean lists(Machine machine, Machine peer) {

@@ -135,8 +135,8 @@ public final class PreviousMembers {
     }
 
     /**
-     * An entry with a replaced certificate would stop counting when that one is revoked. A train leaves a depot's entry alone
-     * until then, because its edition would end that depot's targets.
+     * A depot whose entry has a replaced certificate would stop holding reclaiming back when that one is revoked. A train
+     * leaves a depot's entry alone, because its edition would end that depot's targets.
      */
     private boolean needsNewLabel(Member disk, Session session) {
         return disk.isStandIn()

@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import tideline.sync.host.Revocations;
 
 /** The roster's other depots, and which of them this replica can reach. */
 public final class PeerDepots {
@@ -11,6 +12,7 @@ public final class PeerDepots {
     public static final String UNNAMED = "unnamed-depot";
 
     private final Roster roster;
+    private final Revocations revocations;
     private final String self;
     private boolean hasUnnamed;
     private List<String> names = List.of();
@@ -19,15 +21,18 @@ public final class PeerDepots {
     private List<String> heard = List.of();
     private List<Long> heardRuns = List.of();
     private Set<String> reported = Set.of();
+    private List<String> revoked;
 
-    public PeerDepots(Roster roster, String self, boolean hasUnnamed) {
+    public PeerDepots(Roster roster, Revocations revocations, String self, boolean hasUnnamed) {
         this.roster = roster;
+        this.revocations = revocations;
         this.self = self;
         this.hasUnnamed = hasUnnamed;
         refresh();
+        revoked = findRevoked();
     }
 
-    /** Those that are neither retired nor revoked. */
+    /** Those that are not retired. */
     public List<String> names() {
         if (revisionSeen != roster.depotsRevision()) {
             refresh();
@@ -82,11 +87,9 @@ public final class PeerDepots {
      */
     public List<String> tick(Collection<String> inReach) {
         reported = Set.copyOf(inReach);
-        List<String> before = names;
-        refresh();
-        return before.stream()
-                .filter(name -> !names.contains(name) && roster.knows(name) && !roster.isNoLongerDepot(name))
-                .toList();
+        List<String> before = revoked;
+        revoked = findRevoked();
+        return revoked.stream().filter(name -> !before.contains(name)).toList();
     }
 
     public boolean hasUnnamed() {
@@ -97,6 +100,12 @@ public final class PeerDepots {
     public void forgetUnnamed() {
         hasUnnamed = false;
         refresh();
+    }
+
+    private List<String> findRevoked() {
+        return roster.depotNames().stream()
+                .filter(name -> roster.disksOf(name).stream().allMatch(disk -> revocations.isRevoked(disk.certificate())))
+                .toList();
     }
 
     private void refresh() {

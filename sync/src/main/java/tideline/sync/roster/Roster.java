@@ -12,7 +12,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import tideline.sync.host.Revocations;
 import tideline.sync.wire.Listing;
 import tideline.sync.wire.Member;
 import tideline.sync.wire.StateMessage;
@@ -24,6 +23,8 @@ import tideline.sync.wire.Target;
  *
  * <p>Two replicas that meet compare a hash for each bucket of names, and swap the buckets that differ. After that each
  * sends only what has changed, for which it numbers its changes.
+ *
+ * <p>Only a retirement ends a membership. A member whose certificate is revoked may be working under a new key, out of reach.
  */
 public final class Roster {
     /** @param source the link that brought just this listing, and so need not be sent it */
@@ -33,7 +34,6 @@ public final class Roster {
             long revision,
             @Nullable Object source) {}
 
-    private final Revocations revocations;
     private final SortedMap<String, Change> byName = new TreeMap<>();
 
     /** The same changes, so each name is here once, under its latest. */
@@ -51,8 +51,7 @@ public final class Roster {
     private long callsRevision;
     private @Nullable List<Listing> all;
 
-    public Roster(Revocations revocations, List<Listing> saved) {
-        this.revocations = revocations;
+    public Roster(List<Listing> saved) {
         saved.forEach(this::merge);
     }
 
@@ -99,25 +98,23 @@ public final class Roster {
         return listingOf(name).isRetired();
     }
 
-    /** The name's latest disks, unless they are retired or revoked. There are several only for clones. */
+    /** The name's latest disks, unless they are retired. There are several only for clones. */
     public List<Member> disksOf(String name) {
-        return listingOf(name).current().stream()
-                .filter(disk -> !revocations.isRevoked(disk.certificate()))
-                .toList();
+        return listingOf(name).current();
     }
 
     /**
-     * The disk with the name's latest edition, unless that is retired or revoked. The generation will not do, since a train may
+     * The disk with the name's latest edition, unless that is retired. The generation will not do, since a train may
      * know of a dead disk that its successor has never heard of.
      */
     public Optional<Member> latestDiskOf(String name) {
         Listing listing = listingOf(name);
         return listing.disks().stream()
                 .max(Comparator.comparingLong(Member::sequence))
-                .filter(disk -> !listing.isRetired(disk) && !revocations.isRevoked(disk.certificate()));
+                .filter(disk -> !listing.isRetired(disk));
     }
 
-    /** The listings of all members that are neither retired nor revoked. */
+    /** The listings of all members that are not retired. */
     public List<Listing> members() {
         return all().stream().filter(each -> !disksOf(each.name()).isEmpty()).toList();
     }

@@ -71,13 +71,13 @@ public final class StateMemory {
         SavedState saved = metadata == null ? SavedState.BLANK : metadata.state();
         run = env.host().random().nextLong();
         ownHeadsAtStart = env.newest().writtenBy(env.name(), env.lineage());
-        roster = new Roster(env.host().revocations(), saved.roster());
+        roster = new Roster(saved.roster());
         own = new OwnEntry(env, roster, saved.disk().entry(), saved.disk().accusers(), run);
         firstClock = env.runningClock().id();
         wasRestoredAtStart = own.isRestored();
         rollCalls = new RollCalls(roster, readable, saved.answers());
         boolean mayHaveCallers = env.isDepot() && env.settings().peers().isEmpty();
-        depots = new PeerDepots(roster, env.name(), saved.hasUnnamedDepot() && mayHaveCallers);
+        depots = new PeerDepots(roster, env.host().revocations(), env.name(), saved.hasUnnamedDepot() && mayHaveCallers);
         runs = new DepotRuns(roster);
         backlogs = new Targets(env, roster, readable, this::hasEnded, saved.backlogs());
         ownWrites = new Targets(env, roster, readable, this::hasEnded, saved.ownWrites());

@@ -118,7 +118,6 @@ final class LevelReview {
                 .toList();
     }
 
-    /** A member whose key is revoked counts until it is retired, because it may come back with a new key. */
     static List<String> membersWith(Roster roster, Predicate<Member> test) {
         return roster.all().stream()
                 .filter(listing -> listing.current().stream().anyMatch(test))

@@ -10,7 +10,6 @@ import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.clock.Tag;
 import tideline.sync.commit.TrackedMap;
-import tideline.sync.host.Revocations;
 import tideline.sync.model.Role;
 import tideline.sync.wire.Answer;
 import tideline.sync.wire.Listing;
@@ -20,7 +19,7 @@ import tideline.sync.wire.StateMessage.Answers;
 class RollCallsTest {
     private static final long CALL = 11;
 
-    private final Roster roster = new Roster(Revocations.NONE, List.of());
+    private final Roster roster = new Roster(List.of());
     private ClockMap readable = ClockMap.EMPTY;
     private final RollCalls calls = new RollCalls(roster, new TrackedMap(new Lineage(), () -> readable), List.of());
 

@@ -11,7 +11,6 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import tideline.sync.host.Revocations;
 import tideline.sync.model.Role;
 import tideline.sync.wire.Answer;
 import tideline.sync.wire.Listing;
@@ -20,7 +19,7 @@ import tideline.sync.wire.Member;
 class RosterTest {
     private static final Object LINK = new Object();
 
-    private final Roster roster = new Roster(Revocations.NONE, List.of());
+    private final Roster roster = new Roster(List.of());
 
     @Test
     void theSameNewsInAnyOrderGivesTheSameRoster() {
@@ -38,7 +37,7 @@ class RosterTest {
 
         for (int i = 0; i < 200; i++) {
             Collections.shuffle(news, random);
-            assertEquals(roster.digest(), new Roster(Revocations.NONE, news).digest());
+            assertEquals(roster.digest(), new Roster(news).digest());
         }
         assertEquals(
                 List.of(3L, 2L),
@@ -49,7 +48,7 @@ class RosterTest {
     void rostersOfAWholeFleetThatDifferInOneNameSwapOneBucket() {
         IntStream.range(0, 2_400)
                 .forEach(i -> roster.merge(Listing.of("train-" + i, member(Role.TRAIN, i, 1, 1, false))));
-        var other = new Roster(Revocations.NONE, roster.all());
+        var other = new Roster(roster.all());
         assertEquals(List.of(), roster.differingFrom(other.digest()));
 
         roster.merge(Listing.of("train-7", member(Role.TRAIN, 7, 1, 2, false, "depot-1")));

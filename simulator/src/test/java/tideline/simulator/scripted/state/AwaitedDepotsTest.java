@@ -158,9 +158,9 @@ class AwaitedDepotsTest extends StateScript {
         become(CURRENT, depots.getFirst());
     }
 
-    /** So a thief that has passed for a depot holds nobody up once it is revoked. */
+    /** So a thief that has passed for a depot holds nobody up once the runbook has been followed. */
     @RepeatedTest(SEEDS)
-    void orRevoked() {
+    void orRevokedAndThenRetired() {
         List<Machine> depots = addDepots(3);
         Machine caller = fleet.addDepot("stolen", "depot-3");
         foundWithWrites();
@@ -170,6 +170,8 @@ class AwaitedDepotsTest extends StateScript {
         stay(RESTORING, ofSeconds(20), depots.getFirst());
 
         fleet.revokeWithNewDigest(certificate);
+        stay(RESTORING, ofSeconds(20), depots.getFirst());
+        fleet.retire("stolen", depots.getLast());
 
         become(CURRENT, depots.getFirst());
     }
