@@ -56,7 +56,7 @@ public final class SessionFactory {
                 owner,
                 link,
                 maps.sent(),
-                new PeerAnnouncements(env, link.role(), maps.received(), logged, readable, applier),
+                new PeerAnnouncements(env, link.role(), maps.received(), env.nowMillis() - link.ageMillis(), logged, readable, applier),
                 listener -> inbounds.apply(link, listener),
                 outbound,
                 new DefinitionExchange(env, link, outbound, holes),

@@ -33,13 +33,13 @@ public final class CatchUpDeadlines {
         int firstUnlogged;
         int firstUnreadable;
 
-        MapTarget(ClockMap map, long position, boolean vouches, long announcedMillis, long dueMillis) {
+        MapTarget(ClockMap map, long position, boolean vouches, long announcedMillis, long arrivedMillis, long dueMillis) {
             this.map = map;
             this.position = position;
             this.vouches = vouches;
             this.announcedMillis = announcedMillis;
             this.dueMillis = dueMillis;
-            this.stallDetector = new StallDetector(map, announcedMillis);
+            this.stallDetector = new StallDetector(map, arrivedMillis);
         }
     }
 
@@ -56,9 +56,12 @@ public final class CatchUpDeadlines {
     private long metMillis = Long.MIN_VALUE;
     private boolean vouched;
 
-    /** @param vouches whether the peer was level when it gave this map */
-    void announce(ClockMap map, boolean vouches, long announcedMillis, long dueMillis) {
-        maps.add(new MapTarget(map, lastPosition, vouches, announcedMillis, dueMillis));
+    /**
+     * @param vouches whether the peer was level when it gave this map
+     * @param announcedMillis the map left the peer no earlier than this
+     */
+    void announce(ClockMap map, boolean vouches, long announcedMillis, long arrivedMillis, long dueMillis) {
+        maps.add(new MapTarget(map, lastPosition, vouches, announcedMillis, arrivedMillis, dueMillis));
         if (maps.size() > MOST_KEPT) {
             MapTarget oldest = maps.remove();
             maps.element().stallDetector = new StallDetector(maps.element().map, oldest.stallDetector.sinceMillis());

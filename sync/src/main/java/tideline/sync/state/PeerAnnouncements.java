@@ -50,7 +50,10 @@ public final class PeerAnnouncements {
     /** When the last heartbeat left, by this replica's clock. */
     private long sentMillis;
 
-    /** When the last heartbeat left, as of the last time that nothing which the peer had announced was missing. */
+    /** The last heartbeat and all that follows it left no earlier than this. It is the link's opening until an echo dates one. */
+    private long earliestSentMillis;
+
+    /** That time, as of the last time that nothing which the peer had announced was missing. */
     private long quietMillis = Long.MIN_VALUE;
 
     /** The most that this replica's clock is known to be ahead of the peer's. */
@@ -60,6 +63,7 @@ public final class PeerAnnouncements {
             Environment env,
             Role role,
             MapAnnouncement first,
+            long openedMillis,
             TrackedMap logged,
             TrackedMap readable,
             Applier applier) {
@@ -69,6 +73,7 @@ public final class PeerAnnouncements {
         this.env = env;
         this.role = role;
         this.announcement = first;
+        earliestSentMillis = openedMillis;
         on(new MapAnnouncement(first.newest(), first.restoring(), true, first.needsSnapshot()));
     }
 
@@ -79,7 +84,7 @@ public final class PeerAnnouncements {
         // It may have queued behind data, but it left before the next heartbeat did.
         long leftMillis = heartbeat == null ? nowMillis : Math.min(nowMillis, sentMillis + Heartbeat.INTERVAL_MILLIS);
         long dueMillis = latest.urgent() ? nowMillis : leftMillis + GRACE_MILLIS;
-        deadlines.announce(latest.newest(), !latest.restoring(), nowMillis, dueMillis);
+        deadlines.announce(latest.newest(), !latest.restoring(), earliestSentMillis, nowMillis, dueMillis);
         keepIfDue(latest.newest(), latest.urgent() ? Long.MIN_VALUE : dueMillis);
     }
 
@@ -90,10 +95,13 @@ public final class PeerAnnouncements {
     public void on(Heartbeat latest, boolean streaming) {
         long nowMillis = env.nowMillis();
         sentMillis = departureOf(latest);
+        if (offsetMillis != null) {
+            earliestSentMillis = Math.clamp(latest.sentMillis() + offsetMillis, earliestSentMillis, nowMillis);
+        }
         if (streaming) {
             // What a depot has just caught up on is no fresh news, and gets no grace.
             boolean urgent = hasLags() || (!env.isDepot() && (heartbeat == null || isCutOff() || isRestoringDepot()));
-            deadlines.announce(latest.logEnd(), sentMillis, urgent ? nowMillis : sentMillis + GRACE_MILLIS);
+            deadlines.announce(latest.logEnd(), earliestSentMillis, urgent ? nowMillis : sentMillis + GRACE_MILLIS);
         }
         heartbeat = latest;
         heartbeatMillis = nowMillis;
@@ -109,7 +117,7 @@ public final class PeerAnnouncements {
         deadlines.update(logged, readable, applier);
         wereLagsStreamed |= streaming;
         if (heartbeat != null && deadlines.areAllMet()) {
-            quietMillis = sentMillis;
+            quietMillis = earliestSentMillis;
         }
     }
 

@@ -9,13 +9,17 @@ import static tideline.sync.model.ReplicaState.CATCHING_UP;
 import static tideline.sync.model.ReplicaState.CURRENT;
 
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.junit.jupiter.api.RepeatedTest;
 import tideline.clock.ClockMap;
 import tideline.clock.Tag;
 import tideline.record.Field;
 import tideline.record.Merge;
 import tideline.record.Op;
+import tideline.simulator.model.WriteSet;
 import tideline.simulator.world.Machine;
+import tideline.simulator.world.NetworkRoute;
 import tideline.sync.wire.Message;
 import tideline.sync.wire.StateMessage;
 
@@ -35,6 +39,27 @@ class FreshnessTest extends StateScript {
         assertFalse(middle.shown().containsAll(fleet.clients().saved()));
         assertTrue(middle.status().currentAsOfMillis() <= announcedMillis);
         finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void aMapThatWasLongOnItsWayCountsFromWhenItLeft() {
+        List<Machine> depots = addDepots(2);
+        Machine writer = depots.getFirst();
+        Machine reader = depots.getLast();
+        fleet.converge();
+        fleet.network().setRoute(writer, reader, new NetworkRoute(1_800, 1_000, 64 * 1024));
+        keepWriting(writer);
+        NavigableMap<Long, WriteSet> announcedBy = new TreeMap<>();
+        announcedBy.put(Long.MIN_VALUE, WriteSet.EMPTY);
+
+        for (int step = 0; step < 400; step++) {
+            fleet.runFor(ofMillis(50));
+            announcedBy.put(reader.wallMillis() + Message.Heartbeat.INTERVAL_MILLIS + 100, fleet.clients().saved());
+            WriteSet claimed = announcedBy.floorEntry(reader.status().currentAsOfMillis()).getValue();
+            assertTrue(reader.shown().containsAll(claimed), fleet::toString);
+        }
+
+        assertTrue(reader.wallMillis() - reader.status().currentAsOfMillis() < 10_000, fleet::toString);
     }
 
     @RepeatedTest(SEEDS)
