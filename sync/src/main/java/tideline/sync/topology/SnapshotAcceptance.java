@@ -67,7 +67,9 @@ final class SnapshotAcceptance {
         List<Session> others = sessions.stream()
                 .filter(other -> other != offering && other.isDepot())
                 .toList();
-        if (!dialler.hasHeardFromAll() && env.nowMillis() - firstUpMillis < DepotTree.GRAFT_MILLIS) {
+        // A depot that this one does not list may be about to dial it.
+        boolean areAllLinked = dialler.hasHeardFromAll() && depots.names().stream().allMatch(depots::isLinked);
+        if (!areAllLinked && env.nowMillis() - firstUpMillis < DepotTree.GRAFT_MILLIS) {
             return false;
         }
         if (offering.isDepot()) {
