@@ -282,7 +282,13 @@ public final class OwnEntry {
                 && listed.generation() >= generation
                 && listed.isLevel() == isLevel()
                 && listed.isCalling() == isCalling()
+                && (listed.answersEveryDepot() || !mayMeetAnyDepot())
                 && listed.contacts().containsAll(contacts);
+    }
+
+    /** A proxy or a DNS name may take a train to a depot that it has never met, and that alone hears of it. */
+    private boolean mayMeetAnyDepot() {
+        return !env.isDepot() && !env.settings().peers().isEmpty();
     }
 
     private Member describe(long sequence) {
@@ -298,6 +304,7 @@ public final class OwnEntry {
                 featureLevel,
                 certificate,
                 List.copyOf(contacts),
-                List.copyOf(metAddresses));
+                List.copyOf(metAddresses),
+mayMeetAnyDepot());
     }
 }

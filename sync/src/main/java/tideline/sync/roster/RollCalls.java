@@ -26,8 +26,9 @@ import tideline.sync.wire.StateMessage.Answers;
  * The answers that this replica has to the fleet's open roll calls, its own and others'.
  *
  * <p>A member that has lost its disk may have given writes to any of its contacts, so it asks them all. A depot's contacts
- * are the other depots and the trains that list it. A train's are those that its entries list. If a contact is calling
- * too, it may have lost those writes in turn, so its own contacts must have answered it.
+ * are the other depots and the trains that list any depot, since no train knows where an address will lead next. A
+ * train's are those that its entries list. If a contact is calling too, it may have lost those writes in turn, so its
+ * own contacts must have answered it.
  */
 public final class RollCalls {
     /** Each waiting offer has a map of the whole fleet. This comes to some 30 MB. */
@@ -222,7 +223,11 @@ public final class RollCalls {
     private static boolean isAsked(Listing caller, Listing member) {
         return contactsIn(caller).anyMatch(member.name()::equals)
                 || (isDepotIn(caller)
-                        && (isDepotIn(member) || contactsIn(member).anyMatch(caller.name()::equals)));
+                        && (isDepotIn(member) || answersEveryDepot(member) || contactsIn(member).anyMatch(caller.name()::equals)));
+    }
+
+    private static boolean answersEveryDepot(Listing listing) {
+        return listing.current().stream().anyMatch(Member::answersEveryDepot);
     }
 
     private static boolean isDepotIn(Listing listing) {

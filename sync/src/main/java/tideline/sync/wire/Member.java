@@ -27,6 +27,8 @@ import tideline.sync.model.Role;
  * @param certificate as a depot last saw it, or empty
  * @param contacts for a train, the members that it may have given writes to, sorted. A depot lists none.
  * @param metAddresses for a depot, the peers' addresses at which this disk or an earlier one has found a member
+ * @param answersEveryDepot whether this is a train that answers the roll call of any depot, because an address that it lists
+ *     may lead to any. A train of an earlier release answers only its contacts.
  */
 public record Member(
         Role role,
@@ -40,7 +42,8 @@ public record Member(
         int featureLevel,
         String certificate,
         List<String> contacts,
-        List<String> metAddresses) {
+        List<String> metAddresses,
+        boolean answersEveryDepot) {
     public static final int MOST_CONTACTS = 512;
 
     /** For each counter. Only a made-up entry comes near it. */
@@ -51,7 +54,7 @@ public record Member(
     /** The entry that others write for a member which runs a release without a roster. */
     public static Member standIn(String name, Role role, long sequence, long run, String certificate) {
         return new Member(
-                role, standInDisk(name), 0, sequence, run, true, false, false, 0, certificate, List.of(), List.of());
+                role, standInDisk(name), 0, sequence, run, true, false, false, 0, certificate, List.of(), List.of(), false);
     }
 
     public static long standInDisk(String name) {
@@ -85,7 +88,8 @@ public record Member(
                 featureLevel,
                 certificate,
                 contacts,
-                metAddresses);
+                metAddresses,
+ answersEveryDepot);
     }
 
     public void writeTo(FieldWriter out) {
@@ -100,7 +104,8 @@ public record Member(
                 .number(9, featureLevel)
                 .string(10, certificate)
                 .values(11, contacts, (name, to) -> to.string(name))
-                .values(12, metAddresses, (address, to) -> to.string(address));
+                .values(12, metAddresses, (address, to) -> to.string(address))
+.flag(13, answersEveryDepot);
     }
 
     public static Member readFrom(FieldReader in) {
@@ -116,7 +121,8 @@ public record Member(
                 (int) in.numberUpTo(9, Short.MAX_VALUE),
                 readCertificate(in, 10),
                 in.values(11, MOST_CONTACTS, Clock::readWriter),
-                in.values(12, MOST_CONTACTS, ByteReader::string));
+                in.values(12, MOST_CONTACTS, ByteReader::string),
+in.flag(13));
     }
 
     /** See {@link tideline.sync.host.Connection#certificate}. */

@@ -117,8 +117,23 @@ class RosterTest {
         assertEquals(256, roster.all().size());
     }
 
+    @Test
+    void anEditionOutranksItsCopyFromAReleaseThatKnowsFewerFields() {
+        for (long disk = 0; disk < 20; disk++) {
+            Listing whole = trainListing(disk, true);
+            Listing copy = trainListing(disk, false);
+
+            assertEquals(whole, whole.merge(copy));
+            assertEquals(whole, copy.merge(whole));
+        }
+    }
+
+    private static Listing trainListing(long disk, boolean answersEveryDepot) {
+        return Listing.of("train-1", new Member(Role.TRAIN, disk, 1, 1, 0, true, false, false, 1, "", List.of(), List.of(), answersEveryDepot));
+    }
+
     static Member member(Role role, long disk, long generation, long sequence, boolean isCalling, String... contacts) {
         return new Member(
-                role, disk, generation, sequence, 0, true, isCalling, false, 1, "", List.of(contacts), List.of());
+                role, disk, generation, sequence, 0, true, isCalling, false, 1, "", List.of(contacts), List.of(), false);
     }
 }

@@ -57,6 +57,27 @@ class RollCallTest extends StateScript {
     }
 
     @RepeatedTest(SEEDS)
+    void aWipedDepotWaitsForATrainWhoseOnlyAddressFailedOverToIt() {
+        List<Machine> depots = addDepots(2);
+        Machine lost = depots.getLast();
+        fleet.forward("proxy:7400", depots.getFirst());
+        Machine train = fleet.addTrain("train-1", "proxy:7400");
+        settle();
+        depots.getFirst().kill();
+        fleet.forward("proxy:7400", lost);
+        handWritesOnlyTo(train, lost);
+        Runnable back = fleet.network().isolate(train);
+
+        wipe(lost);
+        depots.getFirst().start();
+
+        waitsFor(lost, "train-1");
+        fleet.forward("proxy:7400", depots.getFirst());
+        back.run();
+        isRestoredWhole(lost);
+    }
+
+    @RepeatedTest(SEEDS)
     void aContactAnswersThroughAnyDepotAndTheAnswerOutlastsARestart() {
         List<Machine> depots = addChain(3);
         Machine lost = depots.getFirst();
@@ -231,13 +252,14 @@ class RollCallTest extends StateScript {
         List<Machine> depots = addDepots(2);
         List<Machine> parked = List.of(fleet.addTrain("train-1", "depot-1"), fleet.addTrain("train-2", "depot-2"));
         settle();
-        parked.forEach(fleet::scrap);
+        fleet.scrap(parked.getFirst());
         wipe(depots.getFirst());
         waitsFor(depots.getFirst(), "train-1");
 
         fleet.retire("train-1", depots.getLast());
         become(CURRENT, depots.getFirst());
 
+        fleet.scrap(parked.getLast());
         wipe(depots.getLast());
         waitsFor(depots.getLast(), "train-2");
         depots.getLast().acceptLoss();
