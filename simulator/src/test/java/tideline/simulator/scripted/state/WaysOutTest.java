@@ -241,7 +241,15 @@ class WaysOutTest extends StateScript {
         fleet.runFor(ofSeconds(3));
 
         stay(CATCHING_UP, ofSeconds(30), train);
+        assertTrue(train.status().waitingFor().contains(Wait.forBacklog("depot-1")), fleet::toString);
+        // If depot-1 was behind for over a second, it has told the train of that backlog too.
+        List<Wait> otherWaits = train.status().waitingFor().stream()
+                .filter(Wait.forBacklog("depot-4")::equals)
+                .toList();
         fleet.retire("depot-1", depots.get(2));
+        fleet.runFor(ofSeconds(10));
+        assertEquals(otherWaits, train.status().waitingFor());
+        otherWaits.forEach(_ -> fleet.retire("depot-4", depots.get(2)));
         become(CURRENT, train);
     }
 
