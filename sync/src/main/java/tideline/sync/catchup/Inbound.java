@@ -41,6 +41,7 @@ import tideline.sync.wire.Message.KeyReached;
 import tideline.sync.wire.Message.Offer;
 import tideline.sync.wire.Message.PlanChosen;
 import tideline.sync.wire.Message.Queued;
+import tideline.sync.state.PeerAnnouncements;
 import tideline.sync.wire.Message.Request;
 import tideline.sync.wire.Message.Resume;
 import tideline.sync.wire.Message.ResumeHints;
@@ -75,6 +76,8 @@ public final class Inbound implements CatchUpPermit.Holder {
     /** What a stream needs from the rest of its link. */
     public interface Listener extends DeltaReceiver.Listener {
         CausalContext heldByPeer();
+
+        PeerAnnouncements heard();
 
         /** False while there is hope of a delta from another peer. This one has offered none since that time. */
         boolean settlesForSnapshot(long offeredMillis);
@@ -608,7 +611,7 @@ public final class Inbound implements CatchUpPermit.Holder {
         if (!needsPermit) {
             claim.settle();
         }
-        if (stages && !mayStage(belowCutoff)) {
+        if (stages && (!mayStage(belowCutoff) || (plan == TransferPlan.DIVERGED && maySourceCatchUp()))) {
             nextAskMillis = env.nowMillis() + SNAPSHOT_RETRY_MILLIS;
             cancel();
         } else if (belowCutoff && staged.isComplete()) {
@@ -633,10 +636,17 @@ public final class Inbound implements CatchUpPermit.Holder {
                 && ((!belowCutoff && peer.role() == Role.DEPOT) || link.settlesForSnapshot(belowCutoffSinceMillis));
     }
 
+    private boolean maySourceCatchUp() {
+        return peer.role() == Role.DEPOT && installation.laggingSource().mayCatchUp(link.heard().status(), env.nowMillis());
+    }
+
     /** @param continues whether the source has taken account of what is staged */
     private void follow(TransferPlan plan, VerdictReply given, boolean continues) {
         if (continues && plan != TransferPlan.DELTA && !staged.isEmpty()) {
             env.report(new ReplicaEvent.TransferResumed(peer.name(), plan));
+        }
+        if (plan != TransferPlan.DELTA) {
+            installation.laggingSource().endWait();
         }
         switch (plan) {
             case DELTA ->

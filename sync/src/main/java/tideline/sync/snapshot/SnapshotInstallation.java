@@ -69,6 +69,7 @@ public final class SnapshotInstallation {
     private final VisibleMap visible;
     private final StagedTransfer staged;
     private final Listener listener;
+    private final LaggingSource laggingSource = new LaggingSource();
     private Phase phase = Phase.IDLE;
     private byte[] startedAtKey = {};
     private int fruitlessStarts;
@@ -166,6 +167,10 @@ public final class SnapshotInstallation {
 
     public boolean wantsRoom() {
         return staged.wantsRoom();
+    }
+
+    public LaggingSource laggingSource() {
+        return laggingSource;
     }
 
     public StagedTransfer staged() {

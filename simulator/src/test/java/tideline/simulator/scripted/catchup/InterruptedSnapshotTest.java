@@ -172,6 +172,31 @@ class InterruptedSnapshotTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
+    void aDepotThatIsSomeSecondsBehindIsWaitedFor() {
+        Machine lagging = moveToADepotThatIsBehind();
+        fleet.runFor(ofSeconds(15));
+        lagging.freeDisk();
+        fleet.runUntil(() -> snapshotsInstalled() == 1);
+
+        assertEquals(0, fleet.milestones().of(Milestone.TRANSFER_DIVERGED));
+        assertTrue(recordsReceived < RECORDS * 1.1, recordsReceived + " records");
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void butNotForEverThoughTheLinkComesAndGoes() {
+        moveToADepotThatIsBehind();
+
+        for (int link = 0; link < 20; link++) {
+            fleet.runFor(ofSeconds(3));
+            List.copyOf(train.sockets()).forEach(Socket::reset);
+        }
+
+        assertEquals(1, fleet.milestones().of(Milestone.TRANSFER_DIVERGED));
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
     void writesThatATrainHasOnlyStagedAreNotSafeOnIt() {
         returnTooLate(1);
         Machine depot = depots.getFirst();
@@ -262,6 +287,20 @@ class InterruptedSnapshotTest extends Script {
             case Message.Chunk _ -> 1;
             default -> 0;
         };
+    }
+
+    private Machine moveToADepotThatIsBehind() {
+        returnTooLate(2);
+        Machine lagging = depots.getLast();
+        Runnable exit = fleet.network().isolate(train);
+        lagging.leaveRoomFor(0);
+        save(depots.getFirst(), Op.PUT, Merge.KEEP, "r000", Field.of("v", "1"));
+        Runnable reachable = leave(lagging);
+        exit.run();
+        runUntilReceived(train, RECORDS / 2, Message.Chunk.class::isInstance);
+        leave(depots.getFirst());
+        reachable.run();
+        return lagging;
     }
 
     private Runnable leave(Machine depot) {
