@@ -16,7 +16,7 @@ In a mixed fleet, an old depot's key was revoked and replaced, and it linked aga
 
 A link with another certificate makes a new edition of the entry. With only that, the false `current` was gone, but the level still rose between the revocation and the new link. So a revoked member now holds the level back until it is retired.
 
-Between the revocation and the new link, the fellow still counts itself as the only depot and says `current`, as after any revocation. The simulator's audit does not allow for that, so the test delivers the revocation after the new link. The case on real processes has the other order.
+Between the revocation and the new link, the fellow still counted itself as the only depot, until [N280](N280-member-with-a-replaced-key-counts-as-retired.md) was mended.
 
 ## Test
 

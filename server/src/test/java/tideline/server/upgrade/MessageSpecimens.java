@@ -135,7 +135,8 @@ final class MessageSpecimens {
             new StateMessage.RosterDigest(List.of(new StateMessage.RosterDigest.Bucket(200, -3))),
             new StateMessage.Listings(List.of(new Listing(
                     "a",
-                    List.of(new Member(Role.TRAIN, -1, 2, 3, 4, true, true, true, 1, "1f ca", List.of("b"), List.of(), false)),
+                    List.of(new Member(
+                            Role.TRAIN, -1, 2, 3, 4, true, true, true, 1, "1f ca", List.of("b"), List.of(), false)),
                     2))),
             new StateMessage.Unmet(new Target("a", 3, 0, "1f ca", ClockMap.of(List.of(new Tag(2, 301))))),
             new StateMessage.Answers(List.of(new Answer(-1, 2, true)), ClockMap.of(List.of(new Tag(2, 301)))),

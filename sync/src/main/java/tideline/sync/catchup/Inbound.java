@@ -28,6 +28,7 @@ import tideline.sync.snapshot.SnapshotReceiver;
 import tideline.sync.snapshot.TailReceiver;
 import tideline.sync.snapshot.staging.SpoolEntry;
 import tideline.sync.snapshot.staging.StagedTransfer;
+import tideline.sync.state.PeerAnnouncements;
 import tideline.sync.stream.StreamReceiver;
 import tideline.sync.stream.UnloggedBytes;
 import tideline.sync.stream.WriteReceiver;
@@ -41,7 +42,6 @@ import tideline.sync.wire.Message.KeyReached;
 import tideline.sync.wire.Message.Offer;
 import tideline.sync.wire.Message.PlanChosen;
 import tideline.sync.wire.Message.Queued;
-import tideline.sync.state.PeerAnnouncements;
 import tideline.sync.wire.Message.Request;
 import tideline.sync.wire.Message.Resume;
 import tideline.sync.wire.Message.ResumeHints;
@@ -637,7 +637,8 @@ public final class Inbound implements CatchUpPermit.Holder {
     }
 
     private boolean maySourceCatchUp() {
-        return peer.role() == Role.DEPOT && installation.laggingSource().mayCatchUp(link.heard().status(), env.nowMillis());
+        return peer.role() == Role.DEPOT
+                && installation.laggingSource().mayCatchUp(link.heard().status(), env.nowMillis());
     }
 
     /** @param continues whether the source has taken account of what is staged */

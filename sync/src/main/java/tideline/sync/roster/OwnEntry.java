@@ -305,6 +305,6 @@ public final class OwnEntry {
                 certificate,
                 List.copyOf(contacts),
                 List.copyOf(metAddresses),
-mayMeetAnyDepot());
+                mayMeetAnyDepot());
     }
 }

@@ -104,7 +104,8 @@ public final class PeerDepots {
 
     private List<String> findRevoked() {
         return roster.depotNames().stream()
-                .filter(name -> roster.disksOf(name).stream().allMatch(disk -> revocations.isRevoked(disk.certificate())))
+                .filter(name ->
+                        roster.disksOf(name).stream().allMatch(disk -> revocations.isRevoked(disk.certificate())))
                 .toList();
     }
 

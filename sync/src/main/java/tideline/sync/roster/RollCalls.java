@@ -223,7 +223,9 @@ public final class RollCalls {
     private static boolean isAsked(Listing caller, Listing member) {
         return contactsIn(caller).anyMatch(member.name()::equals)
                 || (isDepotIn(caller)
-                        && (isDepotIn(member) || answersEveryDepot(member) || contactsIn(member).anyMatch(caller.name()::equals)));
+                        && (isDepotIn(member)
+                                || answersEveryDepot(member)
+                                || contactsIn(member).anyMatch(caller.name()::equals)));
     }
 
     private static boolean answersEveryDepot(Listing listing) {

@@ -33,7 +33,13 @@ public final class CatchUpDeadlines {
         int firstUnlogged;
         int firstUnreadable;
 
-        MapTarget(ClockMap map, long position, boolean vouches, long announcedMillis, long arrivedMillis, long dueMillis) {
+        MapTarget(
+                ClockMap map,
+                long position,
+                boolean vouches,
+                long announcedMillis,
+                long arrivedMillis,
+                long dueMillis) {
             this.map = map;
             this.position = position;
             this.vouches = vouches;

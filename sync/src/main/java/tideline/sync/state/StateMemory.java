@@ -77,7 +77,8 @@ public final class StateMemory {
         wasRestoredAtStart = own.isRestored();
         rollCalls = new RollCalls(roster, readable, saved.answers());
         boolean mayHaveCallers = env.isDepot() && env.settings().peers().isEmpty();
-        depots = new PeerDepots(roster, env.host().revocations(), env.name(), saved.hasUnnamedDepot() && mayHaveCallers);
+        depots =
+                new PeerDepots(roster, env.host().revocations(), env.name(), saved.hasUnnamedDepot() && mayHaveCallers);
         runs = new DepotRuns(roster);
         backlogs = new Targets(env, roster, readable, this::hasEnded, saved.backlogs());
         ownWrites = new Targets(env, roster, readable, this::hasEnded, saved.ownWrites());

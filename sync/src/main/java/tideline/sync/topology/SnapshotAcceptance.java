@@ -68,7 +68,8 @@ final class SnapshotAcceptance {
                 .filter(other -> other != offering && other.isDepot())
                 .toList();
         // A depot that this one does not list may be about to dial it.
-        boolean areAllLinked = dialler.hasHeardFromAll() && depots.names().stream().allMatch(depots::isLinked);
+        boolean areAllLinked =
+                dialler.hasHeardFromAll() && depots.names().stream().allMatch(depots::isLinked);
         if (!areAllLinked && env.nowMillis() - firstUpMillis < DepotTree.GRAFT_MILLIS) {
             return false;
         }

@@ -54,7 +54,19 @@ public record Member(
     /** The entry that others write for a member which runs a release without a roster. */
     public static Member standIn(String name, Role role, long sequence, long run, String certificate) {
         return new Member(
-                role, standInDisk(name), 0, sequence, run, true, false, false, 0, certificate, List.of(), List.of(), false);
+                role,
+                standInDisk(name),
+                0,
+                sequence,
+                run,
+                true,
+                false,
+                false,
+                0,
+                certificate,
+                List.of(),
+                List.of(),
+                false);
     }
 
     public static long standInDisk(String name) {
@@ -89,7 +101,7 @@ public record Member(
                 certificate,
                 contacts,
                 metAddresses,
- answersEveryDepot);
+                answersEveryDepot);
     }
 
     public void writeTo(FieldWriter out) {
@@ -105,7 +117,7 @@ public record Member(
                 .string(10, certificate)
                 .values(11, contacts, (name, to) -> to.string(name))
                 .values(12, metAddresses, (address, to) -> to.string(address))
-.flag(13, answersEveryDepot);
+                .flag(13, answersEveryDepot);
     }
 
     public static Member readFrom(FieldReader in) {
@@ -122,7 +134,7 @@ public record Member(
                 readCertificate(in, 10),
                 in.values(11, MOST_CONTACTS, Clock::readWriter),
                 in.values(12, MOST_CONTACTS, ByteReader::string),
-in.flag(13));
+                in.flag(13));
     }
 
     /** See {@link tideline.sync.host.Connection#certificate}. */

@@ -129,11 +129,26 @@ class RosterTest {
     }
 
     private static Listing trainListing(long disk, boolean answersEveryDepot) {
-        return Listing.of("train-1", new Member(Role.TRAIN, disk, 1, 1, 0, true, false, false, 1, "", List.of(), List.of(), answersEveryDepot));
+        return Listing.of(
+                "train-1",
+                new Member(
+                        Role.TRAIN, disk, 1, 1, 0, true, false, false, 1, "", List.of(), List.of(), answersEveryDepot));
     }
 
     static Member member(Role role, long disk, long generation, long sequence, boolean isCalling, String... contacts) {
         return new Member(
-                role, disk, generation, sequence, 0, true, isCalling, false, 1, "", List.of(contacts), List.of(), false);
+                role,
+                disk,
+                generation,
+                sequence,
+                0,
+                true,
+                isCalling,
+                false,
+                1,
+                "",
+                List.of(contacts),
+                List.of(),
+                false);
     }
 }

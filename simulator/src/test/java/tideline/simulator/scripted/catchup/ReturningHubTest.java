@@ -4,10 +4,10 @@ import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import org.junit.jupiter.api.RepeatedTest;
+import tideline.log.LogLimits;
 import tideline.simulator.scripted.Script;
 import tideline.simulator.world.Machine;
 import tideline.sync.wire.Message;
-import tideline.log.LogLimits;
 
 /** A depot that lists no peers still gives the others their chance to offer a delta. */
 class ReturningHubTest extends Script {

@@ -54,8 +54,11 @@ class FreshnessTest extends StateScript {
 
         for (int step = 0; step < 400; step++) {
             fleet.runFor(ofMillis(50));
-            announcedBy.put(reader.wallMillis() + Message.Heartbeat.INTERVAL_MILLIS + 100, fleet.clients().saved());
-            WriteSet claimed = announcedBy.floorEntry(reader.status().currentAsOfMillis()).getValue();
+            announcedBy.put(
+                    reader.wallMillis() + Message.Heartbeat.INTERVAL_MILLIS + 100,
+                    fleet.clients().saved());
+            WriteSet claimed =
+                    announcedBy.floorEntry(reader.status().currentAsOfMillis()).getValue();
             assertTrue(reader.shown().containsAll(claimed), fleet::toString);
         }
 

@@ -1,0 +1,27 @@
+# N281. A replaced depot behind a shared address denies a confirmed write
+
+Status: mended
+
+Found by: a model that tested dee485f8 on real processes. d8a37b6d has the bug too.
+
+## How it showed
+
+A train listed one address, which was a TCP proxy that had always led to depot-1. depot-1 stopped, the proxy failed over, and the train confirmed a write of depot-2. The train entered a tunnel, and depot-2 lost its disk. Within a second of its start, depot-2 said `current` and answered 404 for the write.
+
+## Cause
+
+A depot asked only the trains whose entries named it. A train greets each address that it lists, which assumes that an address always leads to one depot. Only the lost disk had the entry that named depot-2.
+
+## Fix
+
+A depot asks every train that lists any depot. Remembering each depot that an address has led to would not do, since this was the first failover, and no replica in reach had seen it.
+
+A train of d8a37b6d or dee485f8 answers only the depots that its entry names, so any other would wait for it for ever. A train's entry therefore says that it answers every depot, and the others are asked as before, until they are upgraded. Those releases drop the field as they pass an entry on, so of two copies of one edition, the copy that has the field wins.
+
+## Test
+
+`RollCallTest.aWipedDepotWaitsForATrainWhoseOnlyAddressFailedOverToIt`, and `RosterTest.anEditionOutranksItsCopy…`.
+
+## Cost
+
+A depot that holds a roll call refuses its clients' reads until every train of the fleet has linked with some depot, and no longer just its own trains. Its status names those that are missing. Retiring the depot before it is replaced still avoids the roll call, and `accept-loss` ends it. A roster entry has one more numbered field.
