@@ -18,6 +18,8 @@ A train signs each parcel that it gives to a neighbour, so each single write has
 
 `ParcelReceiver` no longer verifies a parcel whose writes are held. We expected that to remove the repeats, but verifying still took two fifths of the depot's profile. Trains bring the same parcels at the same moment, before any is held. So `RecentVerifications` also shares each verdict between the links.
 
+That helped little. With six replicas on four shared cores, 24,000 writes took 27 s after the first change, and 60,000 took 56 s after both. Each is one run.
+
 ## Test
 
 `SingleWritesTest.aParcelThatIsAlreadyHeldIsNotVerified` and `RecentVerificationsTest`. `SingleWritesTest.aLongTunnelCostsFewerSignaturesThanWrites` is expected to fail.
