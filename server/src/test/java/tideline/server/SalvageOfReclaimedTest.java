@@ -57,6 +57,22 @@ class SalvageOfReclaimedTest {
         assertEquals(before, afterTheRunbook());
     }
 
+    @Test
+    void evenIfItHasLostItsManifest() throws Exception {
+        loseManifest();
+
+        assertEquals(before, afterTheRunbook());
+    }
+
+    @Test
+    void aValueInAnOldTableIsNotPrintedThoughTheManifestIsLost() throws Exception {
+        FileTrees.delete(dir.resolve("depot"));
+        TestServer.depot(dir, "depot").close();
+        loseManifest();
+
+        assertEquals(before, afterTheRunbook());
+    }
+
     /** As after a kill that came before its first flush. */
     @Test
     void evenFromRecordsThatOnlyTheDepotsLogHas() throws Exception {
@@ -92,6 +108,24 @@ class SalvageOfReclaimedTest {
         }
 
         assertEquals("untouched " + OPEN + " {}", afterTheRunbook().getLast());
+    }
+
+    @Test
+    void norWhatMayLieInAMissingTableWhenBothListsAreLost() throws Exception {
+        Files.delete(store.resolve("list-copy"));
+
+        butWhatMayLieInAMissingTableIsNotTakenForRemoved(false, true);
+    }
+
+    @Test
+    void norWhatMayLieInABadBlockThen() throws Exception {
+        Files.delete(store.resolve("list-copy"));
+
+        norIsWhatMayLieInABadBlock(false);
+    }
+
+    private void loseManifest() throws Exception {
+        Files.write(store.resolve(Files.readString(store.resolve("CURRENT")).strip()), new byte[64]);
     }
 
     private List<String> afterTheRunbook() throws Exception {

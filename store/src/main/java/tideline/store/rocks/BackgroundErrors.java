@@ -6,7 +6,6 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandles;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -29,6 +28,10 @@ final class BackgroundErrors {
     private static final long ON_ERROR =
             RocksCApi.pointerTo(MethodHandles.lookup(), "onError", long.class, int.class, long.class);
 
+    private static final long ON_COMPACTED =
+            RocksCApi.pointerTo(MethodHandles.lookup(), "onCompacted", long.class, long.class, long.class);
+    private static final Map<Long, Runnable> AFTER_COMPACTIONS = new ConcurrentHashMap<>();
+
     /** By the address of their state, which is all that RocksDB's threads are given. */
     private static final Map<Long, Consumer<StoreDamagedException>> LISTENERS = new ConcurrentHashMap<>();
 
@@ -39,7 +42,7 @@ final class BackgroundErrors {
         // Each event needs a function, and this one does nothing with its arguments.
         long ignore = RocksCApi.addressOf("getpid");
         List<Object> arguments = new ArrayList<>(List.of(state, RocksCApi.addressOf("free")));
-        arguments.addAll(Collections.nCopies(7, ignore));
+        arguments.addAll(List.of(ignore, ignore, ignore, ON_COMPACTED, ignore, ignore, ignore));
         arguments.addAll(List.of(ON_ERROR, ignore, ignore));
         Object listener = RocksCApi.call(
                 RocksCApi.function("rocksdb_eventlistener_create", arguments.size()), arguments.toArray());
@@ -52,8 +55,14 @@ final class BackgroundErrors {
         LISTENERS.put(state, listener);
     }
 
+    /** Likewise, once the list of tables has the outcome of each compaction. */
+    void afterCompactions(Runnable listener) {
+        AFTER_COMPACTIONS.put(state, listener);
+    }
+
     /** Before its options are closed. */
     void stopListening() {
+        AFTER_COMPACTIONS.remove(state);
         LISTENERS.remove(state);
     }
 
@@ -82,6 +91,13 @@ final class BackgroundErrors {
         }
         long counter = state + (reason == COMPACTION ? FAILED_COMPACTIONS : STOPPED);
         RocksCApi.MEMORY.set(JAVA_LONG, counter, RocksCApi.MEMORY.get(JAVA_LONG, counter) + 1);
+        return 0;
+    }
+
+    static long onCompacted(long state, long database, long compaction) {
+        if (AFTER_COMPACTIONS.get(state) instanceof Runnable listener) {
+            listener.run();
+        }
         return 0;
     }
 

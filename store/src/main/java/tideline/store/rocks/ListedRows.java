@@ -1,12 +1,16 @@
 package tideline.store.rocks;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import tideline.base.disk.FileTrees;
 import tideline.store.api.StoreDamagedException;
 
 /**
@@ -14,8 +18,11 @@ import tideline.store.api.StoreDamagedException;
  * whether a sweep has replaced a row, or deleted it. Changes nothing. For one thread.
  */
 final class ListedRows implements AutoCloseable {
+    private static final String LINKED_LIST = "MANIFEST-000001";
+
     private final RocksOptions options;
     private final RocksDB db;
+    private @Nullable Path links;
 
     private ListedRows(RocksOptions options, RocksDB db) {
         this.options = options;
@@ -32,6 +39,29 @@ final class ListedRows implements AutoCloseable {
         } catch (RocksDBException | StoreDamagedException _) {
             options.close();
             return null;
+        }
+    }
+
+    /** The same by the {@link ManifestCopy}, through a temporary folder of links. */
+    static @Nullable ListedRows openCopy(Path folder) {
+        try {
+            Path links = Files.createTempDirectory("tideline-salvage");
+            for (Path table : TableRemains.tablesIn(folder)) {
+                Files.createSymbolicLink(links.resolve(table.getFileName()), table.toAbsolutePath());
+            }
+            Files.createSymbolicLink(
+                    links.resolve(LINKED_LIST),
+                    folder.resolve(ManifestCopy.FILE).toAbsolutePath());
+            Files.writeString(links.resolve("CURRENT"), LINKED_LIST + "\n");
+            ListedRows rows = open(links);
+            if (rows == null) {
+                FileTrees.delete(links);
+            } else {
+                rows.links = links;
+            }
+            return rows;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 
@@ -65,5 +95,8 @@ final class ListedRows implements AutoCloseable {
     public void close() {
         db.close();
         options.close();
+        if (links != null) {
+            FileTrees.delete(links);
+        }
     }
 }

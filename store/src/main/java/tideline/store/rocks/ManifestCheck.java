@@ -94,7 +94,7 @@ final class ManifestCheck {
         return leftInBlock < HEADER_BYTES ? Math.min(bytes.length, end + leftInBlock) : end;
     }
 
-    private static @Nullable Path manifestIn(Path folder) {
+    static @Nullable Path manifestIn(Path folder) {
         Path current = folder.resolve("CURRENT");
         if (Files.notExists(current)) {
             // RocksDB would begin a new store here, and delete them.

@@ -36,6 +36,7 @@ public final class RocksDatabase implements AutoCloseable {
     private final Path stagingFolder;
     private final AtomicLong stagedFiles = new AtomicLong();
     private final RefCounted refCounted;
+    private final ManifestCopy manifestCopy;
     private final DamageReports reports = new DamageReports();
 
     /** Null while the disk has had no room for the files that RocksDB makes when it opens. */
@@ -54,9 +55,12 @@ public final class RocksDatabase implements AutoCloseable {
         rocksOptions.errors().onDamage(reports::tell);
         this.folder = folder;
         this.stagingFolder = folder.resolve("staging");
+        this.manifestCopy = new ManifestCopy(folder);
+        rocksOptions.errors().afterCompactions(manifestCopy::update);
         this.refCounted = new RefCounted(() -> {
             if (writable instanceof Writable open) {
                 open.db().close();
+                manifestCopy.update();
             }
             rocksOptions.close();
         });
@@ -187,6 +191,7 @@ public final class RocksDatabase implements AutoCloseable {
             requireWritable()
                     .db()
                     .ingestExternalFile(files, options.setMoveFiles(true).setWriteGlobalSeqno(false));
+            manifestCopy.update();
         } catch (RocksDBException e) {
             RuntimeException failure = RocksFailures.of(e);
             boolean isInDoubt = failure instanceof UncheckedIOException && !SystemError.NO_DESCRIPTORS.isBehind(e);
@@ -283,6 +288,7 @@ public final class RocksDatabase implements AutoCloseable {
             }
             var pause = new CompactionPause(db, rocksOptions.errors(), host::nanoTime);
             writable = new Writable(db, new CompactionTuner(db, () -> host.freeBytes(stagingFolder), pause));
+            manifestCopy.update();
             retireReadOnly();
         } catch (RocksDBException e) {
             throw RocksFailures.of(e);

@@ -63,15 +63,20 @@ public final class TableRemains implements AutoCloseable {
     }
 
     /**
-     * Goes by the store's own list from now on, if that is sound and names just these tables. One that has lost its end
-     * would hide the newest.
+     * Goes by the store's own list from now on, or else by its copy, if one is sound and names just these tables. A list that
+     * has lost its end would hide the newest.
      */
     public void consultListIn(Path folder) {
-        listed = ListedRows.open(folder);
-        if (listed != null && !listed.tables(folder).equals(Set.copyOf(tablesIn(folder)))) {
-            listed.close();
-            listed = null;
+        listed = ifNamingTablesIn(folder, ListedRows.open(folder));
+        listed = listed == null ? ifNamingTablesIn(folder, ListedRows.openCopy(folder)) : listed;
+    }
+
+    private static @Nullable ListedRows ifNamingTablesIn(Path folder, @Nullable ListedRows rows) {
+        if (rows == null || rows.tables(folder).equals(Set.copyOf(tablesIn(folder)))) {
+            return rows;
         }
+        rows.close();
+        return null;
     }
 
     /** Whether the store's list has sound records, and names a table that is not there. */

@@ -57,6 +57,18 @@ class ListedRowsTest {
     }
 
     @Test
+    void theCopyOfTheListFollowsACompaction() throws Exception {
+        try (var options = new RocksOptions();
+                var db = RocksDB.open(options.options(), folder.toString())) {
+            options.errors().afterCompactions(new ManifestCopy(folder)::update);
+            db.compactRange();
+        }
+        Path manifest =
+                folder.resolve(Files.readString(folder.resolve("CURRENT")).strip());
+        assertEquals(-1, Files.mismatch(manifest, folder.resolve(ManifestCopy.FILE)));
+    }
+
+    @Test
     void aMissingTableIsNoticed() throws IOException {
         assertFalse(TableRemains.lacksListedTable(folder));
         Files.delete(TableRemains.tablesIn(folder).getLast());
