@@ -37,12 +37,14 @@ public final class LineageCopy implements AutoCloseable {
         }
     }
 
-    /** Adds as much as can be read to the lineage, and changes nothing. */
-    public static void load(Disk disk, Lineage lineage) {
+    /** Adds as much as can be read to the lineage, and changes nothing. Returns false if the copy is damaged. */
+    public static boolean load(Disk disk, Lineage lineage) {
         try (Disk.File file = TolerantFile.withCopies(disk, LineageFile.NAME)) {
             LineageFile.load(file, lineage);
+            return true;
         } catch (MalformedException _) {
             // Parents come first, so the clocks before the damage stand by themselves.
+            return !disk.list().contains(LineageFile.NAME);
         }
     }
 

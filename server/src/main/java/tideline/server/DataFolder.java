@@ -56,17 +56,18 @@ public final class DataFolder implements Closeable {
     private static final String RESTORE_UNFINISHED = "restore-unfinished";
 
     private final Path path;
-    private final FileChannel lock;
+    private final @Nullable FileChannel lock;
     private final FolderLock folderLock = new FolderLock();
     private @Nullable FolderIdentity identity;
 
-    private DataFolder(Path path) throws IOException, StartupException {
+    private DataFolder(Path path, boolean setsUp) throws IOException, StartupException {
         this.path = path;
         if (!HELD_BY_THIS_PROCESS.add(path)) {
             throw inUse();
         }
         try {
-            this.lock = FileChannel.open(path.resolve("lock"), CREATE, WRITE);
+            Path lockFile = path.resolve("lock");
+            this.lock = setsUp || !Files.notExists(lockFile) ? FileChannel.open(lockFile, CREATE, WRITE) : null;
         } catch (IOException e) {
             HELD_BY_THIS_PROCESS.remove(path);
             throw e;
@@ -75,11 +76,20 @@ public final class DataFolder implements Closeable {
 
     /** Opens the folder of the replica with this name, and sets it up if it is new. */
     public static DataFolder open(Path path, String name) throws StartupException {
+        return open(path, name, true);
+    }
+
+    /** Opens a replica's folder, and creates none of the parts that it lacks. */
+    public static DataFolder openAsItIs(Path path) throws IOException, StartupException {
+        return open(path, ownerOf(path), false);
+    }
+
+    private static DataFolder open(Path path, String name, boolean setsUp) throws StartupException {
         try {
             RocksPaths.requireReachable(path);
-            var folder = new DataFolder(createIfAbsent(path).toRealPath());
+            var folder = new DataFolder(createIfAbsent(path).toRealPath(), setsUp);
             try {
-                folder.claim(name);
+                folder.claim(name, setsUp);
                 return folder;
             } catch (IOException | StartupException | RuntimeException e) {
                 folder.close();
@@ -122,6 +132,11 @@ public final class DataFolder implements Closeable {
         } catch (DiskFullException _) {
             // A later start will.
         }
+    }
+
+    /** False for the folder of a release that has no outbox. */
+    public boolean hasLatestFormat() {
+        return Objects.requireNonNull(identity).upgraded().equals(identity);
     }
 
     /** Shuts out earlier releases, once the folder has been migrated. Returns false if there is no room to. */
@@ -206,16 +221,21 @@ public final class DataFolder implements Closeable {
     @Override
     public void close() throws IOException {
         folderLock.close();
-        lock.close();
+        if (lock != null) {
+            lock.close();
+        }
         HELD_BY_THIS_PROCESS.remove(path);
     }
 
-    private void claim(String name) throws IOException, StartupException {
-        if (!folderLock.tryLock(path) || lock.tryLock() == null || isStoreLocked()) {
+    private void claim(String name, boolean setsUp) throws IOException, StartupException {
+        if (!folderLock.tryLock(path) || (lock != null && lock.tryLock() == null) || isStoreLocked()) {
             throw inUse();
         }
         requireNoUnfinishedRestore(path);
-        if (Files.notExists(path.resolve(FolderIdentity.FILE)) && Files.notExists(log()) && Files.notExists(store())) {
+        if (setsUp
+                && Files.notExists(path.resolve(FolderIdentity.FILE))
+                && Files.notExists(log())
+                && Files.notExists(store())) {
             writeIdentity(name);
         }
         identity = FolderIdentity.of(path, name);
@@ -224,10 +244,12 @@ public final class DataFolder implements Closeable {
             throw new StartupException("the data folder " + path + " belongs to the replica named " + owner + ", not "
                     + name + "; check --name and --data");
         }
-        Files.createDirectories(log());
-        Files.createDirectories(store());
-        // Nothing in the log is durable until the folders above it are.
-        force(path);
+        if (setsUp) {
+            Files.createDirectories(log());
+            Files.createDirectories(store());
+            // Nothing in the log is durable until the folders above it are.
+            force(path);
+        }
     }
 
     /** By an older release, which does not lock the folder, and whose file {@code lock} somebody has deleted. */

@@ -34,8 +34,9 @@ public final class SalvageCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, StartupException {
+        List<Path> found = FileTrees.children(data);
         try (DataFolder folder = DataFolder.open(data, DataFolder.ownerOf(data));
-                Closeable _ = this::giveFilesToTheService) {
+                Closeable _ = () -> giveFilesToTheService(found)) {
             // Not System.out, which would hide a full disk.
             var out = new OutputStreamWriter(new FileOutputStream(FileDescriptor.out), UTF_8);
             System.err.printf("%,d writes%n", UnplacedWrites.print(folder, out));
@@ -49,10 +50,21 @@ public final class SalvageCommand implements Callable<Integer> {
         }
     }
 
-    /** Under root's umask, the replica might not be able to read its own marks. The data folder itself may be root's. */
-    private void giveFilesToTheService() throws IOException {
+    /**
+     * Under root's umask, the replica might not be able to read its own marks, or to use the missing parts that this has created.
+     * The data folder itself may be root's.
+     */
+    private void giveFilesToTheService(List<Path> found) throws IOException {
+        if (!System.getProperty("user.name").equals("root")) {
+            return;
+        }
+        for (Path part : FileTrees.children(data)) {
+            if (!found.contains(part)) {
+                Files.setOwner(part, Files.getOwner(data.resolve("replica.properties")));
+            }
+        }
         for (Path part : List.of(data.resolve("salvage"), data.resolve("store"))) {
-            if (System.getProperty("user.name").equals("root") && Files.isDirectory(part)) {
+            if (Files.isDirectory(part)) {
                 FileTrees.giveToOwnerOf(part.toRealPath());
             }
         }

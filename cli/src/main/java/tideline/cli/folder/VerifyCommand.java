@@ -52,7 +52,7 @@ public final class VerifyCommand implements Callable<Integer> {
     }
 
     private List<String> verifyFolder() throws IOException, StartupException {
-        try (DataFolder folder = DataFolder.open(path, DataFolder.ownerOf(path));
+        try (DataFolder folder = DataFolder.openAsItIs(path);
                 var log = ProgressMeter.ofBytes("checking the log", FileTrees.sizeBytes(folder.log()));
                 var store = ProgressMeter.ofRecords("checking the store", ProgressMeter.UNKNOWN)) {
             Verification found = Verification.of(folder, log::advance, store::advance);

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import tideline.base.disk.FileDisk;
+import tideline.base.disk.FileTrees;
 import tideline.lab.Prerequisite;
 import tideline.lab.fleet.ReplicaProcess;
 import tideline.lab.fleet.ReplicaSpec;
@@ -30,10 +31,13 @@ class SalvageCommandIT {
         UserPrincipal service =
                 data.getFileSystem().getUserPrincipalLookupService().lookupPrincipalByName("4711");
         Files.setOwner(log.getParent(), service);
+        Files.setOwner(data.resolve("replica.properties"), service);
+        FileTrees.delete(data.resolve("outbox"));
 
         Process salvage = new ProcessBuilder(ReplicaSpec.ownLauncher().toString(), "salvage", data.toString()).start();
 
         assertEquals(0, salvage.waitFor());
         assertEquals(service, Files.getOwner(log.resolve("printed")));
+        assertEquals(service, Files.getOwner(data.resolve("outbox")));
     }
 }

@@ -2,6 +2,7 @@ package tideline.server.offline;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -35,15 +36,24 @@ public record Verification(long loggedWrites, long storedRecords, List<String> p
             throws IOException {
         List<String> problems = new ArrayList<>();
         var lineage = new Lineage();
-        Disk disk = new FileDisk(folder.log());
-        LogInspection log = inspectLog(disk, lineage, logProgress, problems);
-        StoreInspection store = inspectStore(folder, lineage, storeProgress, problems);
-        LineageCopy.load(new FileDisk(folder.store()), lineage);
+        LogInspection log = null;
+        if (isThere(folder.log(), problems)) {
+            Disk disk = new FileDisk(folder.log());
+            log = inspectLog(disk, lineage, logProgress, problems);
+            if (Memo.load(disk) == null) {
+                problems.add("log/" + ReplicaMetadata.FILE
+                        + (disk.list().contains(ReplicaMetadata.FILE) ? " is damaged" : " is missing"));
+            }
+        }
+        StoreInspection store = null;
+        if (isThere(folder.store(), problems)) {
+            store = inspectStore(folder, lineage, storeProgress, problems);
+            if (!LineageCopy.load(new FileDisk(folder.store()), lineage)) {
+                problems.add("store/lineage is damaged");
+            }
+        }
         if (log != null && store != null) {
             compare(log.extent().oldest(), store.map(), lineage, problems);
-        }
-        if (disk.list().contains(ReplicaMetadata.FILE) && Memo.load(disk) == null) {
-            problems.add("log/" + ReplicaMetadata.FILE + " is damaged");
         }
         inspectOutbox(folder, lineage, problems);
         if (folder.isIdentityInDoubt()) {
@@ -60,8 +70,17 @@ public record Verification(long loggedWrites, long storedRecords, List<String> p
                 problems);
     }
 
+    private static boolean isThere(Path part, List<String> problems) {
+        boolean isMissing = Files.notExists(part);
+        if (isMissing) {
+            problems.add(part.getFileName() + "/ is missing");
+        }
+        return !isMissing;
+    }
+
     private static void inspectOutbox(DataFolder folder, Lineage lineage, List<String> problems) {
-        if (!Files.isDirectory(folder.outbox())) {
+        boolean isDue = folder.hasLatestFormat() || !Files.notExists(folder.outbox());
+        if (!isDue || !isThere(folder.outbox(), problems)) {
             return;
         }
         try (Outbox outbox = Outbox.open(new FileDisk(folder.outbox()), lineage, Integer.MAX_VALUE)) {
