@@ -19,8 +19,8 @@ The worst come first. Classes and tests are those of f4bca686, and `git diff d8a
 | A refill of the log runs out of room. | The log drops unsent writes. | `Confirmations` | `RefillOnAFullDiskTest` | Has it (N84). |
 | `accept-loss` drops mixed parcels, copies writes twice, or frees later parcels. | Writes are lost, or deletes are undone. | `ParcelRescue`, `ReissueMarks` | `OrphanedParcelsTest` | Has its own fixes (N3, N4). |
 | W34: a value returns after `accept-loss`, or has a stamp from far ahead. | A replaced value shows, or hides a newer one. | `LateRemovals`, `FreedBlindWrites`, `RaisedCopies` | `BlindWritesTest`, `GivenUpStampTest` | Has its own partial fix. **Should not take** raised copies, which repeat a write in the feed. |
-| W33: salvaged writes are imported twice, or their originals arrive. | They are applied twice. | `EarlierCopies`, `AbsentHolders` | `SalvageModelTest`, `SalvagedLinesTest` | Has yet to take it. |
-| W55: `salvage` reads a store that has lost its `MANIFEST`. | Deleted records return. | `ManifestCopy` | `SalvageOfReclaimedTest` | Has yet to take it. |
+| W33: salvaged writes are imported twice, or their originals arrive. | They are applied twice. | `EarlierCopies`, `AbsentHolders` | `SalvageModelTest`, `SalvagedLinesTest` | Has its own partial fix. |
+| W55: `salvage` reads a store that has lost its `MANIFEST`. | Deleted records return. | `ManifestCopy` | `SalvageOfReclaimedTest` | Has taken the copy of the list. |
 | L29: an intact delete follows a destroyed write. | A deleted value stays. | `ImpliedRemovals` | `ImpliedRemovalsTest` | Has yet to take it. |
 | W13: a record has a stamp from a fast clock. | An older write wins. | `Rank` | `RankTest`, `WrongWallClockTest` | Has yet to take it. It needs a feature level. |
 | W34: another field changes beside a blind write. | A replaced value stays as a conflict. | `LoggedHistories` | `BlindWritesTest.aReplacedValueGoes…` | Has yet to take it. |

@@ -4,7 +4,7 @@ Status: partly mended
 
 Found by: the tester of the operator's tools.
 
-Scripts: none. The last one passes, as the last section says.
+Scripts: `salvaged-line-imported-on-two-replicas-is-saved-twice`
 
 ## How it showed
 
@@ -71,4 +71,8 @@ An operator who prints writes and gives them up must import them: the replica no
 
 ## Since the outbox
 
-`salvage-printed-from-a-copy-is-applied-twice` passed, also with the outbox deleted and with a train that held the originals, and was deleted. The originals now come back at `accept-loss`, so a later delete removes them too. No script shows an absent peer that brings them after a *store* was printed, but nothing was done about it. `accept-loss` reissues intact writes that it does not know to be printed, so importing a print from a copy saves those values twice.
+`salvage-printed-from-a-copy-is-applied-twice` passed, also with the outbox deleted and with a train that held the originals, and was deleted. The originals now come back at `accept-loss`, so a later delete removes them too. No script shows an absent peer that brings them after a *store* was printed, but nothing was done about it.
+
+Since [N270](N270-salvaged-writes-are-saved-beside-their-reissued-copies.md), an import skips what any replica is known to have reissued, and what this replica has imported before. So a print from a copy of the folder no longer saves values twice.
+
+Only the importing replica knows of an import, and its `accept-loss --force` does not consult that note. So a value is still saved twice if two replicas import it, or if it stays parked after its import and is then reissued by force. A copy also still outlives an absent peer's delete of its original. The script shows the first case. The unreleased work closed the first case with copies that name their originals, which takes a new stored format and a feature level, and was not ported.

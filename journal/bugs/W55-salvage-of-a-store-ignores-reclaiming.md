@@ -48,10 +48,17 @@ After the undoing, three random salvages with the `MANIFEST` were exact. Without
 
 Such a `salvage` reads the replica's whole store too, and looks up each record in the one that was set aside.
 
+## A copy of the list
+
+The store keeps `store/list-copy`, and adds to it after each flush and compaction (`ManifestCopy`, from the unreleased work). `salvage` reads by that copy if the `MANIFEST` is lost. Both scripts then passed, so they now destroy the copy too. `SalvageOfReclaimedTest.evenIfItHasLostItsManifest` and `aValueInAnOldTable…` have their earlier cases.
+Each flush and compaction costs one small read and write more, with no fsync. Earlier releases ignore the file.
+
+The copy counts only if it names just the tables that are there, so it does not help if the replica was also killed during a compaction. The unreleased work's option that prints doubtful values apart was not taken.
+
 ## What is left
 
-**If the `MANIFEST` is lost, the first way remains,** and `salvage` says that it may. The tables cannot say what it said. Let one have a record's value, and another, made by a later compaction, the sweep's delete of that row.
+**If the `MANIFEST` and its copy are lost, the first way remains,** and `salvage` says that it may. The tables cannot say what it said. Let one have a record's value, and another, made by a later compaction, the sweep's delete of that row.
 If the value is the older, the record was deleted. If it is the newer, somebody made the record again, and the delete has only been carried along. A table that was ingested, and never compacted, has no sequence number but the one in the `MANIFEST`, so the files look alike, and leaving the value out would lose a saved write.
-RocksDB's Java interface does not even show a table's deletes. A second copy of the `MANIFEST`, kept by the running replica, would close this. It was not built, since it would change every flush in the last hours of the last session.
+RocksDB's Java interface does not even show a table's deletes.
 
-The second way remains for the records that the warnings name, which with no `MANIFEST` are all of them. Nothing else tells a record that was removed from one whose table is gone, as the attack showed.
+The second way remains for the records that the warnings name, which with neither list are all of them. Nothing else tells a record that was removed from one whose table is gone, as the attack showed.

@@ -17,15 +17,18 @@ public record Salvaged(
     /** Before the {@code op} of such a line. An earlier release's import would otherwise take it for an ordinary write. */
     public static final String OP_PREFIX = "salvaged-";
 
+    /** Of a clock that nobody has. */
+    public static final Tag NO_ORIGINAL = new Tag(0, Long.MAX_VALUE);
+
     private static final int ENTRY_BYTES = 60;
 
     public Salvaged(Tag tag, long stamp, List<Replaced> replaces, List<Tag> after, boolean onlyRemoves) {
         this(tag, stamp, replaces, after, onlyRemoves, false);
     }
 
-    /** For a write that copies nothing, and only removes these values. Its original is of a clock that nobody has. */
+    /** For a write that copies nothing, and only removes these values. */
     public static Salvaged removing(List<Replaced> replaces) {
-        return new Salvaged(new Tag(0, Long.MAX_VALUE), 0, replaces, List.of(), true);
+        return new Salvaged(NO_ORIGINAL, 0, replaces, List.of(), true);
     }
 
     /** Roughly. */

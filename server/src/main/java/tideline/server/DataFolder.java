@@ -164,6 +164,10 @@ public final class DataFolder implements Closeable {
         return path.resolve("owed");
     }
 
+    Path importedOriginals() {
+        return path.resolve("imported");
+    }
+
     public Quarantine quarantine() {
         return new Quarantine(path.resolve("salvage"));
     }

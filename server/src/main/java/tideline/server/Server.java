@@ -185,7 +185,7 @@ public final class Server implements AutoCloseable {
         disk.register(stored.store()::dropPreparedSnapshots);
         disk.register(tableEnds::giveWay);
         disk.register(blockingReplica::canMakeRoom);
-        owed = new OwedByCopies(folder.owedByCopies(), stored.store(), lineage);
+        owed = new OwedByCopies(folder.owedByCopies(), folder.importedOriginals(), stored.store(), lineage);
         replica.noteCopiesIn(owed);
         var api = new HttpApi(
                 config.replica().name(),

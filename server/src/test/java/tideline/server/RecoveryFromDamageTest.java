@@ -34,9 +34,11 @@ import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.clock.Tag;
 import tideline.log.Log;
+import tideline.log.LogInspection;
 import tideline.log.LogLimits;
 import tideline.log.LogRead;
 import tideline.log.SalvagedLog;
+import tideline.log.outbox.Outbox;
 import tideline.server.Config.Security;
 import tideline.server.disk.Quarantine;
 import tideline.server.offline.UnplacedWrites;
@@ -541,6 +543,8 @@ class RecoveryFromDamageTest {
             train.call("POST", "/v1/accept-loss", "").expect(200);
 
             eventually("the depot has dropped the originals", () -> parkedAt(depot) == 0);
+            eventually(
+                    "it shows every intact write", () -> export(depot).lines().count() == 10 * 40);
             assertEquals(10 * 40, export(depot).lines().count());
             assertEquals(export(depot), export(train));
         }
@@ -770,13 +774,10 @@ class RecoveryFromDamageTest {
                 assertTrue(status.get("salvage_waiting").asBoolean());
             }
             assertEquals(1, problems().size());
-            var lines = new StringWriter();
             try (DataFolder folder = DataFolder.open(file(""), "train")) {
-                assertEquals(5 * 40, UnplacedWrites.print(folder, lines));
+                assertEquals(0, UnplacedWrites.print(folder, new StringWriter()), "they are left to accept-loss");
                 folder.quarantine().logs().forEach(SalvagedLog::markPrinted);
             }
-            depot.call("POST", "/v1/batch", lines.toString()).expect(200);
-            depot.get("/v1/records/notes/439").expect(200);
 
             try (var train = train(depot.listenAddress())) {
                 var accepted =
@@ -784,6 +785,9 @@ class RecoveryFromDamageTest {
                 assertTrue(accepted.get("given_up").toString().contains("240"), accepted.toString());
                 train.get("/v1/records/notes/439?wait_for=current&timeout=60s").expect(200);
                 eventually("the depot has dropped the originals", () -> parkedAt(depot) == 0);
+                eventually(
+                        "it shows every intact write",
+                        () -> export(depot).lines().count() == 10 * 40);
                 assertEquals(
                         0,
                         depot.get("/v1/records/notes/439")
@@ -879,7 +883,15 @@ class RecoveryFromDamageTest {
         }
     }
 
+    /** As if the outbox had lost the stranded writes too, since salvage otherwise leaves them to accept-loss. */
     private String printed() throws Exception {
+        var lineage = new Lineage();
+        ClockMap logged =
+                LogInspection.extentOf(new FileDisk(file("log")), lineage).newest();
+        try (var outbox = Outbox.open(new FileDisk(file("outbox")), lineage, Integer.MAX_VALUE)) {
+            var reachable = new CausalContext(lineage, outbox.reachableFrom(logged));
+            outbox.discard(entry -> !reachable.covers(entry.parcel().lastTags()));
+        }
         var lines = new StringWriter();
         try (DataFolder folder = DataFolder.open(file(""), "train")) {
             UnplacedWrites.print(folder, lines);

@@ -18,16 +18,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import tideline.base.disk.FileDisk;
 import tideline.base.disk.FileTrees;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
+import tideline.clock.Lineage;
 import tideline.log.LogRead;
 import tideline.log.SalvagedLog;
+import tideline.log.outbox.Outbox;
 import tideline.record.Key;
 import tideline.record.Merged;
 import tideline.record.merge.RecordState;
@@ -49,6 +53,7 @@ class SalvageModelTest {
     private final Map<Key, RecordState> model = new HashMap<>();
     private Random random;
     private int values;
+    private boolean keepsSomeParcels;
 
     static LongStream seeds() {
         long first = Long.getLong("salvage.firstSeed", 0);
@@ -58,6 +63,18 @@ class SalvageModelTest {
     @ParameterizedTest
     @MethodSource("seeds")
     void anImportDoesWhatTheStrandedWritesWouldHave(long seed) throws Exception {
+        damageAndRecover(seed, seed % 2 == 0);
+    }
+
+    /** Each kind of copy must then replace the values of the other kind. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void andDoesIfAcceptLossReissuesSomeOfThem(long seed) throws Exception {
+        keepsSomeParcels = true;
+        damageAndRecover(seed, false);
+    }
+
+    private void damageAndRecover(long seed, boolean importsAtDepot) throws Exception {
         random = new Random(seed);
         try (var depot = TestServer.depot(dir, "depot")) {
             editApart(depot, "train", "other");
@@ -77,13 +94,13 @@ class SalvageModelTest {
                 eventually("it has caught up", () -> !catchesUp || holdsAllOf(depot, train));
             }
             List<String> lines = printed();
-            assertTrue(lines.size() > RECORDS / 2);
+            assertTrue(keepsSomeParcels || lines.size() > RECORDS / 2);
             editApart(depot, "other");
 
             try (var train = TestServer.train(dir, "train", depot.listenAddress())) {
                 eventually("it has caught up", () -> holdsAllOf(depot, train));
                 train.call("POST", "/v1/accept-loss", "").expect(200);
-                importInto(seed % 2 == 0 ? depot : train, lines);
+                importInto(importsAtDepot ? depot : train, lines);
                 meet(depot, "other");
                 eventually("they agree", () -> holdsAllOf(depot, train) && holdsAllOf(train, depot));
                 assertAsModelled(depot);
@@ -159,7 +176,11 @@ class SalvageModelTest {
 
     private void damage(int kind) throws Exception {
         Path train = dir.resolve("train");
-        FileTrees.delete(train.resolve("outbox"));
+        if (keepsSomeParcels) {
+            discardParcels(entry -> entry.parcel().writeCount() == 1 || random.nextBoolean());
+        } else {
+            FileTrees.delete(train.resolve("outbox"));
+        }
         if (kind == 0) {
             FileTrees.delete(train.resolve("log"));
         } else {
@@ -169,6 +190,12 @@ class SalvageModelTest {
             FileTrees.delete(train.resolve("store"));
         } else {
             Files.delete(train.resolve("store/CURRENT"));
+        }
+    }
+
+    private void discardParcels(Predicate<Outbox.Entry> isLost) {
+        try (var outbox = Outbox.open(new FileDisk(dir.resolve("train/outbox")), new Lineage(), Integer.MAX_VALUE)) {
+            outbox.discard(isLost);
         }
     }
 
@@ -238,6 +265,10 @@ class SalvageModelTest {
     }
 
     private List<String> printed() throws Exception {
+        if (!keepsSomeParcels) {
+            // A start has rebuilt the outbox from the damaged log, and salvage leaves those writes to accept-loss.
+            discardParcels(_ -> true);
+        }
         var lines = new StringWriter();
         try (DataFolder folder = DataFolder.open(dir.resolve("train"), "train")) {
             UnplacedWrites.print(folder, lines, random.nextBoolean() ? 50_000 : 1 << 30);
@@ -248,7 +279,7 @@ class SalvageModelTest {
 
     /** In batches as {@code tideline import} makes them, and some shorter. */
     private void importInto(TestServer replica, List<String> lines) throws Exception {
-        assertTrue(lines.size() > RECORDS / 4);
+        assertTrue(keepsSomeParcels || lines.size() > RECORDS / 4);
         List<String> batch = new ArrayList<>();
         Set<String> cells = new HashSet<>();
         for (String text : lines) {

@@ -69,6 +69,7 @@ import tideline.sync.receipts.SharedReceipts;
 import tideline.sync.refill.CopyFinder;
 import tideline.sync.refill.LateRemovals;
 import tideline.sync.refill.LossAcceptance;
+import tideline.sync.refill.NotesWithReissues;
 import tideline.sync.refill.OutboxLoss;
 import tideline.sync.refill.ReissuedParcels;
 import tideline.sync.refill.SetAsideLogs;
@@ -125,6 +126,7 @@ public final class Replica {
     private final InvariantChecker invariants;
     private final LostWrites lost;
     private final SetAsideLogs setAside;
+    private final CopyFinder copies;
     private final LossAcceptance lossAcceptance;
     private final LateRemovals lateRemovals;
     private final FarStampSurvey farStamps;
@@ -191,7 +193,7 @@ public final class Replica {
 
         fleet = new FleetMembership(env, saved);
         setAside = new SetAsideLogs(env, committer, confirmations, lost);
-        var copies = new CopyFinder(env.lineage());
+        copies = new CopyFinder(env.lineage());
         lateRemovals = new LateRemovals(env, committer, applier, confirmations, copies);
         farStamps = new FarStampSurvey(env);
         lossAcceptance = new LossAcceptance(env, outboxWriter, lost, setAside, confirmations, copies, lateRemovals);
@@ -314,7 +316,7 @@ public final class Replica {
 
     /** From any thread, before any salvaged edit is written. */
     public void noteCopiesIn(CopyNotes notes) {
-        committer.noteCopiesIn(notes);
+        committer.noteCopiesIn(new NotesWithReissues(notes, env, confirmations.parked(), copies));
     }
 
     /** Returns the way to stop waiting, as do the next two. */

@@ -105,7 +105,8 @@ public final class ImportCommand extends DataCommand {
         }
         if (batches.heldAlready() > 0) {
             System.err.printf(
-                    "tideline: %d lines were left out, since the replica has their originals%n", batches.heldAlready());
+                    "tideline: %d lines were left out, since the replica has their originals or copies of them%n",
+                    batches.heldAlready());
         }
         long writes = batches.writes() + indexes;
         printSaved(Map.of("writes", writes), "imported " + HumanText.count(writes) + " writes");

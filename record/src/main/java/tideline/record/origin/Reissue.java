@@ -77,11 +77,6 @@ public final class Reissue {
                 original.isSparing());
     }
 
-    /** In place of a copy, for a write that is saved in another way: one that changes nothing. */
-    public Write mark(Write original) {
-        return mark(nextTagFor(original.tag()), original);
-    }
-
     /** A write to the original's record that changes nothing, as long as its clock has no earlier value there. */
     public static Write mark(Tag tag, Write original) {
         return new Write(

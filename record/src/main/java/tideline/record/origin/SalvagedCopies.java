@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import tideline.clock.CausalContext;
 import tideline.clock.Stamps;
 import tideline.clock.Tag;
@@ -56,6 +57,33 @@ public final class SalvagedCopies {
             writes.add(new Write(tag, stamp, edit.op(), edit.merge(), edit.key(), edit.fields(), replaces));
         }
         return writes;
+    }
+
+    /** Leaves out the values of originals that have copies. An edit that only removes does no harm twice, and stays. */
+    public static List<Edit> without(List<Edit> edits, Predicate<Tag> hasCopy) {
+        return edits.stream()
+                .filter(edit -> originalOf(edit).onlyRemoves()
+                        || !hasCopy.test(originalOf(edit).tag()))
+                .toList();
+    }
+
+    /** Makes the edit replace the reissued copies of all that its original replaced. */
+    public static Edit alsoReplacingCopies(Edit edit, List<CopiedRun> runs) {
+        Salvaged original = originalOf(edit);
+        List<Replaced> replaces = new ArrayList<>(original.replaces());
+        for (Replaced entry : replacedBy(edit)) {
+            runs.stream()
+                    .filter(run -> run.first().clock() == entry.tag().clock())
+                    .forEach(run -> run.copiesOf(entry).ifPresent(replaces::add));
+        }
+        var widened = new Salvaged(
+                original.tag(),
+                original.stamp(),
+                replaces,
+                original.after(),
+                original.onlyRemoves(),
+                original.isSparing());
+        return new Edit(edit.op(), edit.merge(), edit.key(), edit.fields(), widened);
     }
 
     /**

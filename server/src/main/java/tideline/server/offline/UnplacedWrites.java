@@ -23,12 +23,14 @@ import tideline.clock.CachedCausalContext;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
+import tideline.clock.TickSet;
 import tideline.log.LineageCopy;
 import tideline.log.LogInspection;
 import tideline.log.SalvagedLog;
 import tideline.record.Edit;
 import tideline.record.Key;
 import tideline.record.Replaced;
+import tideline.record.Salvaged;
 import tideline.record.Write;
 import tideline.record.entry.Reduction;
 import tideline.record.entry.StoredRecord;
@@ -41,6 +43,7 @@ import tideline.store.rocks.TableEnds;
 import tideline.store.rocks.TableRemains;
 import tideline.store.row.RowCursor;
 import tideline.sync.migration.OldOutlines;
+import tideline.sync.refill.CopyFinder;
 
 /**
  * The writes that came after one which damage destroyed before any peer had it, or that only a damaged store still has.
@@ -48,6 +51,9 @@ import tideline.sync.migration.OldOutlines;
  *
  * <p>Importing them all, on any replica and at any time, leaves each record as if the stranded writes had arrived. So it
  * replaces no value that they had not replaced, and brings back none that was. Whatever cannot be read is reported.
+ *
+ * <p>The writes that {@code accept-loss} has reissued, or will reissue, are not printed. They still count in deciding
+ * which of the other values have been replaced.
  */
 public final class UnplacedWrites {
     private static final Logger LOG = LoggerFactory.getLogger(UnplacedWrites.class);
@@ -83,12 +89,18 @@ public final class UnplacedWrites {
     /** What the replica's own log has and its store has not, as after a crash, and the parcels that will follow. */
     private final Map<Key, RecordState> unflushed = new HashMap<>();
 
+    private final TickSet leftToAcceptLoss = new TickSet();
     private long leftOut;
 
     private UnplacedWrites(DataFolder folder, Writer out) throws IOException {
         this.folder = folder;
         ClockMap newest =
                 LogInspection.extentOf(new FileDisk(folder.log()), lineage).newest();
+        // By the lineage that the running replica has, which may not know every clock for its own.
+        try (var asFound = new ParkedWrites(folder, lineage, newest)) {
+            asFound.forEachStranded(write -> leftToAcceptLoss.add(
+                    write.tag().clock(), write.tag().tick(), write.tag().tick()));
+        }
         // If the log was lost too, nothing else says which of the stranded clocks are this replica's.
         folder.quarantine().stores().forEach(store -> LineageCopy.load(new FileDisk(store), lineage));
         parked = new ParkedWrites(folder, lineage, newest);
@@ -135,6 +147,7 @@ public final class UnplacedWrites {
 
     private long printAll(long partBytes) throws IOException {
         readUnflushed();
+        findWritesOfAcceptLoss();
         long heapBytes = logs.stream()
                 .flatMap(log -> log.unplaced(held))
                 .mapToLong(block -> 2L * block.rawBytes() + (long) HEAP_BYTES_PER_WRITE * block.writeCount())
@@ -241,7 +254,40 @@ public final class UnplacedWrites {
                         new CachedCausalContext(held))
                 .all();
         leftOut += Math.max(0, ofLogs.count() - edits.size());
-        printer.add(edits);
+        printer.add(edits.stream().filter(this::needsImport).toList());
+    }
+
+    /** The removals that a store only implies borrow the tag of some other write. */
+    private boolean needsImport(Edit edit) {
+        Salvaged original = Objects.requireNonNull(edit.salvaged());
+        return !leftToAcceptLoss.contains(original.tag())
+                || (original.onlyRemoves() && stores.stream().anyMatch(SetAsideStore::mayImplyRemovals));
+    }
+
+    private void findWritesOfAcceptLoss() {
+        if (!leftToAcceptLoss.isEmpty()) {
+            LOG.warn(
+                    "{} writes are left out, since accept-loss will save them from the outbox",
+                    leftToAcceptLoss.writeCount());
+        }
+        var unplaced = new TickSet();
+        CausalContext known = held.copy();
+        for (SalvagedLog log : logs) {
+            log.unplaced(held).forEach(block -> unplaced.add(block.ranges()));
+            known.add(log.known());
+        }
+        for (int index = 0; index < lineage.size(); index++) {
+            long clock = lineage.get(index).id();
+            if (known.tickOf(clock) > held.tickOf(clock)) {
+                unplaced.add(clock, held.tickOf(clock) + 1, known.tickOf(clock));
+            }
+        }
+        var copies = new CopyFinder(lineage);
+        TickSet reissued = copies.withValuesCopied(copies.runsOf(unplaced, held), held);
+        if (!reissued.isEmpty()) {
+            LOG.warn("{} writes are left out, since accept-loss has saved them under new tags", reissued.writeCount());
+        }
+        leftToAcceptLoss.add(reissued);
     }
 
     /** Another writer's value stays where an edit set its field, as nothing says that it would have been the one shown. */

@@ -9,6 +9,11 @@ import tideline.record.Edit;
 public interface CopyNotes {
     CopyNotes NONE = new CopyNotes() {
         @Override
+        public List<Edit> leftToCopy(List<Edit> edits, CausalContext logged) {
+            return edits;
+        }
+
+        @Override
         public void note(List<Edit> edits, CausalContext held, Tag lastCopy) {}
 
         @Override
@@ -16,6 +21,9 @@ public interface CopyNotes {
             return false;
         }
     };
+
+    /** What these edits must still do, given the copies that have been logged before. On the commit lane. */
+    List<Edit> leftToCopy(List<Edit> edits, CausalContext logged);
 
     /**
      * On the commit lane. If it throws, nothing is logged. A note must count only once its last copy is held.

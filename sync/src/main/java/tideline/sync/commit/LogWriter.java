@@ -16,6 +16,7 @@ import tideline.clock.Tag;
 import tideline.clock.TickRanges;
 import tideline.clock.WallTime;
 import tideline.log.outbox.Parcel;
+import tideline.record.Edit;
 import tideline.record.Write;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
@@ -405,14 +406,15 @@ final class LogWriter {
 
     private FittedWrites copiesOf(ClientRequest request) {
         long clock = nextTag().clock();
+        List<Edit> edits = copyNotes.leftToCopy(request.edits(), logged);
         var held = env.causalContext(ClockMap.EMPTY);
         Function<View, List<Write>> copy = view -> {
             held.add(view.applied());
-            return SalvagedCopies.of(request.edits(), clock, held, view.highestStamp());
+            return SalvagedCopies.of(edits, clock, held, view.highestStamp());
         };
         List<Write> copies = env.store().prepareAsGiven(copy, env.name());
         if (!copies.isEmpty()) {
-            copyNotes.note(request.edits(), held, copies.getLast().tag());
+            copyNotes.note(edits, held, copies.getLast().tag());
         }
         return new FittedWrites(copies, copies.stream().map(Write::tag).toList());
     }

@@ -21,6 +21,9 @@ import tideline.record.origin.CopiedRun;
  * <p>Each run of copies follows two <em>marks</em>, which are writes that change nothing, under clocks whose ids are hashes.
  * One hashes the copies' clock with the originals' clock, and the other with the first original. The first mark says that a
  * search for the second is worthwhile, and the two together rule out a match by chance.
+ *
+ * <p>A third mark says that the copies carry their originals' values. Earlier builds make no such mark, and leave the values
+ * out if an operator has printed them for an import.
  */
 public final class CopyFinder {
     private final Lineage lineage;
@@ -44,11 +47,23 @@ public final class CopyFinder {
 
     static List<Long> markClocksFor(String reissuer, Tag first, long copiesClock) {
         return List.of(
-                markClock(reissuer, new Tag(first.clock(), 0), copiesClock), markClock(reissuer, first, copiesClock));
+                markClock(reissuer, new Tag(first.clock(), 0), copiesClock),
+                markClock(reissuer, first, copiesClock),
+                valuesMarkClock(reissuer, copiesClock));
+    }
+
+    /** The originals of those runs that are known to carry their values. */
+    public TickSet withValuesCopied(List<CopiedRun> runs, CausalContext held) {
+        var originals = new TickSet();
+        runs.stream()
+                .filter(run -> lineage.writerOf(run.clock()) instanceof String reissuer
+                        && held.covers(valuesMarkClock(reissuer, run.clock()), 1))
+                .forEach(run -> originals.add(run.first().clock(), run.first().tick(), run.lastOriginalTick()));
+        return originals;
     }
 
     /** The held runs that copy any of these writes, and perhaps others. It looks at every writer, so not on the loop. */
-    synchronized List<CopiedRun> runsOf(TickSet originals, CausalContext held) {
+    public synchronized List<CopiedRun> runsOf(TickSet originals, CausalContext held) {
         for (; clocksSeen < lineage.size(); clocksSeen++) {
             if (lineage.get(clocksSeen) instanceof Clock clock
                     && clock.parents().isEmpty()) {
@@ -81,6 +96,10 @@ public final class CopyFinder {
                 .mapToObj(tick -> new Tag(span.clock(), tick))
                 .filter(isMarked)
                 .findFirst();
+    }
+
+    private static long valuesMarkClock(String reissuer, long copiesClock) {
+        return markClock(reissuer, new Tag(copiesClock, 0), copiesClock);
     }
 
     private static long markClock(String reissuer, Tag original, long copiesClock) {

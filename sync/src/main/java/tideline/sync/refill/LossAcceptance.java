@@ -91,7 +91,7 @@ public final class LossAcceptance {
             if (command.fetch.holders().isEmpty()) {
                 waiting = null;
                 underWay++;
-                setAside.abandon(arePrinted -> rescue(command, arePrinted));
+                setAside.abandon(() -> rescue(command));
             }
         }
     }
@@ -108,11 +108,11 @@ public final class LossAcceptance {
         return givenUp;
     }
 
-    private void rescue(Command command, boolean arePrinted) {
+    private void rescue(Command command) {
         long chance = env.host().random().nextLong() ^ env.loop().wallMillis();
         Supplier<ParcelRescue.Result> work = () -> {
             outbox.catchUp();
-            var rescue = new ParcelRescue(env, command.parked, command.isForced, arePrinted, chance);
+            var rescue = new ParcelRescue(env, command.parked, command.isForced, chance);
             ParcelRescue.Result result;
             try {
                 result = rescue.run(copies, late);
@@ -133,7 +133,7 @@ public final class LossAcceptance {
                         result.freed(), result.reissued().writeCount(), result.left()));
                 env.changed();
             } else {
-                env.loop().schedule(RETRY_MILLIS, () -> rescue(command, arePrinted));
+                env.loop().schedule(RETRY_MILLIS, () -> rescue(command));
             }
         });
     }

@@ -47,7 +47,6 @@ final class ParcelRescue {
     private final Outbox outbox;
     private final TickSet parked;
     private final boolean isForced;
-    private final boolean arePrinted;
     private final CausalContext logged;
 
     /** The log, and the parcels that follow on from it with no hole. The next field is the same, as a map. */
@@ -58,10 +57,6 @@ final class ParcelRescue {
     private final Set<Long> replaced = new HashSet<>();
     private final List<Parcel> batch = new ArrayList<>();
     private final TickSet reissued = new TickSet();
-
-    /** The reissued writes, except those that an operator has printed. The next field has their records. */
-    private final TickSet copied = new TickSet();
-
     private final Set<Key> copiedKeys = new LinkedHashSet<>();
     private final TickSet made = new TickSet();
     private final SplittableRandom ids;
@@ -74,11 +69,9 @@ final class ParcelRescue {
 
     /**
      * @param parked when the operator spoke. Other writers' later parcels may need writes that are on their way.
-     * @param arePrinted whether an operator has printed the stranded writes, own parcels included, and will import them
      * @param chance for the ids of new clocks
      */
-    ParcelRescue(Environment env, TickSet parked, boolean isForced, boolean arePrinted, long chance) {
-        this.arePrinted = arePrinted;
+    ParcelRescue(Environment env, TickSet parked, boolean isForced, long chance) {
         this.env = env;
         this.parked = parked;
         this.isForced = isForced;
@@ -105,7 +98,7 @@ final class ParcelRescue {
             });
             copiedKeys.stream()
                     .gather(Gatherers.windowFixed(Debt.MOST_RECORDS))
-                    .forEach(keys -> late.owe(new Debt.OfCopies(copied, keys)));
+                    .forEach(keys -> late.owe(new Debt.OfCopies(reissued, keys)));
             outbox.keep(batch);
             new CircularNeeds(env, entry -> !replaced.contains(entry.position())).breakAll(this::isMeant);
         } catch (DiskFullException full) {
@@ -206,20 +199,14 @@ final class ParcelRescue {
         Block stranded = part.blocks().getFirst();
         reissued.add(stranded.ranges());
         List<Write> writes = stranded.writes();
-        boolean isImported = arePrinted && mayBeOwn(writes.getFirst().tag());
-        if (!isImported) {
-            copied.add(stranded.ranges());
-            writes.forEach(write -> copiedKeys.add(write.key()));
-        }
+        writes.forEach(write -> copiedKeys.add(write.key()));
         List<Write> originals =
                 writes.stream().filter(write -> !reissue.hasCopyOf(write.tag())).toList();
         if (originals.isEmpty()) {
             return;
         }
         ClockMap needs = whatIsLeftOf(part.needs().union(part.lastTags()), part);
-        List<Block> copies = encode(originals.stream()
-                .map(write -> isImported ? reissue.mark(write) : reissue.copy(write))
-                .toList());
+        List<Block> copies = encode(originals.stream().map(reissue::copy).toList());
         ClockMap marks = addMarks(originals.getFirst());
         batch.add(Parcel.ofCommit(needs, copies, Parcel.NO_HASH, part.isBlind()).withLoweredNeeds(needs.union(marks)));
     }

@@ -1,7 +1,6 @@
 package tideline.sync.refill;
 
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import tideline.clock.CausalContext;
@@ -71,17 +70,10 @@ public final class SetAsideLogs {
     }
 
     /** Nothing more is taken from them, since copies of their writes may be made now. */
-    public void abandon(Consumer<Boolean> thenWerePrinted) {
-        Supplier<Boolean> mark = () -> {
-            List<SalvagedLog> left = logs.stream().filter(log -> !log.isSpent()).toList();
-            boolean werePrinted = !left.isEmpty()
-                    && left.getLast().wasPrinted()
-                    && !left.getLast().isAbandoned();
-            left.forEach(log -> DiskRoom.suffices(log::abandon));
-            return werePrinted;
-        };
-        env.offloadRetryable(
-                Lane.UPKEEP, "giving up salvage/", mark, marked -> thenWerePrinted.accept(marked.orElse(false)));
+    public void abandon(Runnable then) {
+        Runnable mark =
+                () -> logs.stream().filter(log -> !log.isSpent()).forEach(log -> DiskRoom.suffices(log::abandon));
+        env.runRetryable(Lane.UPKEEP, "giving up salvage/", mark, _ -> then.run());
     }
 
     /** @param holdersOf what those peers hold that can replace some writes, if the room that they take here is wanted */

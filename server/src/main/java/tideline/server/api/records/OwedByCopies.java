@@ -84,6 +84,7 @@ public final class OwedByCopies implements CopyNotes {
     }
 
     private final Path folder;
+    private final ImportedOriginals imported;
     private final Store store;
     private final Lineage lineage;
     private final Map<Path, Account> accounts = new ConcurrentSkipListMap<>();
@@ -91,20 +92,31 @@ public final class OwedByCopies implements CopyNotes {
     /** The files that earlier runs left, and that have yet to be read. Null until the folder has been listed. */
     private volatile @Nullable List<Path> unread;
 
-    public OwedByCopies(Path folder, Store store, Lineage lineage) {
+    public OwedByCopies(Path folder, Path importedFolder, Store store, Lineage lineage) {
+        imported = new ImportedOriginals(importedFolder);
         this.folder = folder;
         this.store = store;
         this.lineage = lineage;
     }
 
     @Override
+    public List<Edit> leftToCopy(List<Edit> edits, CausalContext logged) {
+        imported.catchUpWith(logged);
+        return SalvagedCopies.without(edits, imported::contains);
+    }
+
+    @Override
     public void note(List<Edit> edits, CausalContext heldBefore, Tag lastCopy) {
         List<Debt> values = new ArrayList<>();
         List<Debt> claims = new ArrayList<>();
+        List<Tag> withValues = new ArrayList<>();
         for (Edit edit : edits) {
             Salvaged original = Objects.requireNonNull(edit.salvaged());
             if (heldBefore.covers(original.tag())) {
                 continue;
+            }
+            if (!original.onlyRemoves()) {
+                withValues.add(original.tag());
             }
             List<Replaced> unheld = SalvagedCopies.replacedBy(edit).stream()
                     .filter(entry -> !heldBefore.covers(entry.tag()))
@@ -120,6 +132,7 @@ public final class OwedByCopies implements CopyNotes {
         }
         save("", values, heldBefore, lastCopy);
         save(CLAIMS, claims, heldBefore, lastCopy);
+        imported.note(withValues, lastCopy);
     }
 
     private void save(String prefix, List<Debt> debts, CausalContext heldBefore, Tag lastCopy) {
@@ -138,7 +151,7 @@ public final class OwedByCopies implements CopyNotes {
 
     @Override
     public boolean withdraw(long clock) {
-        boolean wasBegun = false;
+        boolean wasBegun = imported.withdraw(clock);
         for (String prefix : List.of("", CLAIMS)) {
             Path file = folder.resolve(nameOf(prefix, clock));
             if (accounts.remove(file) != null) {

@@ -29,6 +29,7 @@ import tideline.server.http.Problem;
 import tideline.server.http.Response;
 import tideline.store.api.StoreDamagedException;
 import tideline.sync.model.BlindConditionException;
+import tideline.sync.model.ParkedOriginalsException;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.WriteOutcome;
 
@@ -173,6 +174,11 @@ public final class RecordWrites {
             case WriteOutcome.Failed(BlindConditionException _) ->
                 throw Problem.unavailable(
                         "Nothing was saved, because this replica is being refilled after damage, and cannot check a condition until that is over. Try again, or try another replica.");
+            case WriteOutcome.Failed(ParkedOriginalsException _) ->
+                throw new Problem(
+                        409,
+                        "Nothing was saved, because these lines depend on writes that are still parked here."
+                                + " Run 'tideline accept-loss', and import them again once it has finished.");
             case WriteOutcome.Failed(StoreDamagedException _) ->
                 throw Problem.unavailable("Nothing was saved, because this needs a part of the store that is damaged."
                         + " Try again, or try another replica. A write with merge=latest and no condition reads nothing,"

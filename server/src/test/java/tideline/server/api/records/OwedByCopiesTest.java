@@ -72,7 +72,10 @@ class OwedByCopiesTest {
 
     private OwedByCopies start() {
         return new OwedByCopies(
-                dir.resolve("owed"), depot.storage().store(), depot.storage().lineage());
+                dir.resolve("owed"),
+                dir.resolve("imported"),
+                depot.storage().store(),
+                depot.storage().lineage());
     }
 
     private void note(OwedByCopies owed, Tag lastCopy) {

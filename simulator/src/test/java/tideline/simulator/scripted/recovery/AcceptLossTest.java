@@ -88,14 +88,13 @@ class AcceptLossTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
-    void writesThatAnOperatorHasPrintedAreNotReissuedBesideTheirImport() {
+    void theyAreReissuedThoughAnOperatorHasRunSalvage() {
         depot.salvage().forEach(log -> new SalvagedLog(log).markPrinted());
         refillFromTheTrain();
 
         acceptLossAndConverge();
 
-        assertNull(read(train, "made"));
-        assertEquals(0, depot.status().outbox().parkedWrites());
+        assertReissued();
     }
 
     @RepeatedTest(1)

@@ -96,6 +96,11 @@ class FailedWriteTest extends Script {
             private long notedClock;
 
             @Override
+            public List<Edit> leftToCopy(List<Edit> edits, CausalContext logged) {
+                return edits;
+            }
+
+            @Override
             public void note(List<Edit> edits, CausalContext held, Tag lastCopy) {
                 notedClock = lastCopy.clock();
                 onNote.accept(lastCopy);

@@ -66,7 +66,7 @@ class ReissuedOnceTest extends Script {
         fleet.runFor(ofSeconds(15));
 
         depots.forEach(each -> assertNull(read(each, "second")));
-        assertEquals(5, depot.held().size(), "two marks, two copies and the delete");
+        assertEquals(6, depot.held().size(), "three marks, two copies and the delete");
     }
 
     @RepeatedTest(SEEDS)
@@ -102,7 +102,7 @@ class ReissuedOnceTest extends Script {
         fleet.runFor(ofSeconds(15));
 
         assertNull(read(depot, "second"));
-        assertEquals(5, depot.held().size(), "two marks, two copies and the delete");
+        assertEquals(6, depot.held().size(), "three marks, two copies and the delete");
     }
 
     @RepeatedTest(SEEDS)
