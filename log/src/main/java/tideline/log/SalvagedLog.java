@@ -189,17 +189,21 @@ public final class SalvagedLog {
         if (hasStore && !isHeld(held)) {
             return true;
         }
-        return unplaced(held).anyMatch(block -> {
+        firstUnplaced(held);
+        return blocksFrom(placed).anyMatch(block -> {
             var ticks = new TickSet();
             ticks.add(block.ranges());
             return !ticks.minus(held).minus(parked).isEmpty();
         });
     }
 
-    /** Every readable block with a write that is not held, whether or not it could follow on. */
+    /** Every readable block with a write that any map lacks, whether or not it could follow on. It leaves {@link #next} as it is. */
     public Stream<Block> unplaced(CausalContext held) {
-        firstUnplaced(held);
-        return blocksFrom(placed).filter(block -> !held.covers(block.ranges()));
+        int first = 0;
+        while (first < segments.size() && endOf(first) instanceof ClockMap end && held.covers(end)) {
+            first++;
+        }
+        return blocksFrom(first).filter(block -> !held.covers(block.ranges()));
     }
 
     /**

@@ -50,6 +50,18 @@ class SalvagedLogTest {
     }
 
     @Test
+    void readingWhatAnotherMapLacksNeitherMovesTheRefillNorDependsOnIt() {
+        SalvagedLog salvage = new SalvagedLog(disk);
+
+        assertEquals(List.of(), salvage.unplaced(history.heldAt(30)).toList());
+        assertEquals(history.tags(4, 30), tagsOf(salvage.next(history.heldAt(4))));
+
+        assertEquals(List.of(), salvage.next(history.heldAt(30)));
+        assertEquals(
+                history.tags(4, 30), tagsOf(salvage.unplaced(history.heldAt(4)).toList()));
+    }
+
+    @Test
     void nothingIsDeletedBeforeItIsHeldAgain() {
         log.raise(history.mapAt(30));
         log.append(history.next(1), 0);
