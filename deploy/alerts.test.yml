@@ -53,4 +53,32 @@ tests:
         alertname: TidelineTrainDamaged
         exp_alerts:
           - exp_labels: { replica: train-3, severity: ticket }
-            exp_annotations: { summary: "train-3 has held damaged data within the last day. Replace its disk; see 'When something is wrong'." }
+            exp_annotations: { summary: "train-3 has recently held damaged data. Replace its disk; see 'When something is wrong'." }
+  - interval: 1h
+    input_series:
+      # Each mended itself between two scrapes.
+      - { series: 'tideline_damage_found_seconds{instance="depot-1"}', values: 60x200 }
+      - { series: 'tideline_fleet_damage_found_seconds{instance="depot-1", replica="train-3"}', values: _x48 60x150 }
+      # Only depot-2 ever finishes a pass, and depot-3 is new.
+      - { series: 'tideline_scrub_bytes_total{instance="depot-1"}', values: 0x200 }
+      - { series: 'tideline_scrub_bytes_total{instance="depot-2"}', values: 0+9x200 }
+      - { series: 'tideline_scrub_completed_seconds{instance="depot-2"}', values: 0+3600x200 }
+      - { series: 'tideline_scrub_bytes_total{instance="depot-3"}', values: _x100 0+9x100 }
+    alert_rule_test:
+      - eval_time: 1h
+        alertname: TidelineDiskReturnedBadData
+        exp_alerts:
+          - exp_labels: { instance: depot-1, severity: ticket }
+            exp_annotations: { summary: "depot-1 found damaged data, and mends itself. Replace its disk." }
+      - { eval_time: 25h, alertname: TidelineDiskReturnedBadData, exp_alerts: [] }
+      - eval_time: 50h
+        alertname: TidelineTrainDamaged
+        exp_alerts:
+          - exp_labels: { replica: train-3, severity: ticket }
+            exp_annotations: { summary: "train-3 has recently held damaged data. Replace its disk; see 'When something is wrong'." }
+      - { eval_time: 167h, alertname: TidelineScrubBehind, exp_alerts: [] }
+      - eval_time: 169h
+        alertname: TidelineScrubBehind
+        exp_alerts:
+          - exp_labels: { instance: depot-1, severity: ticket }
+            exp_annotations: { summary: depot-1 has not read all of its store for a week. Raise its scrub-rate. }

@@ -76,10 +76,11 @@ groups:
           summary: "{{ $labels.replica }} refuses writes. They resume by themselves once there is room."
 
       - alert: TidelineTrainDamaged
-        expr: max by (replica) (max_over_time(tideline_fleet_damaged[1d]))
+        # A train may have mended itself days before it next reaches a depot.
+        expr: max by (replica) (max_over_time(tideline_fleet_damaged[1d]) or time() - tideline_fleet_damage_found_seconds < 7 * 86400)
         labels: { severity: ticket }
         annotations:
-          summary: "{{ $labels.replica }} has held damaged data within the last day. Replace its disk; see 'When something is wrong'."
+          summary: "{{ $labels.replica }} has recently held damaged data. Replace its disk; see 'When something is wrong'."
 
       - alert: TidelineTrainNotKeepingUp
         expr: max by (replica) (tideline_fleet_missing_writes > 1e6 and deriv(tideline_fleet_missing_writes[10m]) > 0)
@@ -138,7 +139,7 @@ groups:
           summary: "{{ $labels.instance }} and a peer hold the same writes, and show different records; see 'Replicas that differ'."
 
       - alert: TidelineDiskReturnedBadData
-        expr: increase(tideline_scrub_log_faults_total[1d]) > 0 or max_over_time(tideline_salvage[1d]) == 1
+        expr: increase(tideline_scrub_log_faults_total[1d]) > 0 or max_over_time(tideline_salvage[1d]) == 1 or time() - tideline_damage_found_seconds < 86400
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} found damaged data, and mends itself. Replace its disk."
@@ -151,7 +152,11 @@ groups:
           summary: "{{ $labels.instance }} needs a peer that holds its writes; see 'When something is wrong'."
 
       - alert: TidelineScrubBehind
-        expr: time() - tideline_scrub_completed_seconds > 7 * 86400
+        # The second part is for a replica that was running a week ago, and has not finished a pass since.
+        expr: >
+          time() - tideline_scrub_completed_seconds > 7 * 86400
+          or (tideline_scrub_bytes_total and last_over_time(tideline_scrub_bytes_total[1d] offset 7d)
+            unless last_over_time(tideline_scrub_completed_seconds[7d]))
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} has not read all of its store for a week. Raise its scrub-rate."

@@ -53,7 +53,7 @@ final class DamageAtStart {
             return;
         }
         if (repaired > 0) {
-            mendings++;
+            noteMending();
             LOG.warn("{}; repaired {} wrong bytes, but check the disk", damage.getMessage(), repaired);
         } else {
             setLogAside(String.valueOf(damage.getMessage()));
@@ -77,12 +77,15 @@ final class DamageAtStart {
                 Quarantine.isCondemned(folder.store()) ? List.of() : new TableEnds(folder.store()).restore();
         mended.forEach(
                 table -> LOG.warn("the end of {} was damaged, and is restored from its copy; check the disk", table));
+        if (!mended.isEmpty()) {
+            folder.damageDate().setToNow();
+        }
         return !mended.isEmpty();
     }
 
     void mendStore(StoreDamagedException damage) throws IOException {
         if (restoreTableEnds(folder)) {
-            mendings++;
+            noteMending();
             return;
         }
         if (damage.mayPass() && triesAgain(PATIENCE_WITH_STORE)) {
@@ -91,10 +94,15 @@ final class DamageAtStart {
         if (damage.mayPass() && severalRefuse(folder.store(), name -> name.endsWith(".sst"))) {
             throw damage;
         }
-        mendings++;
+        noteMending();
         LOG.error("{}; setting the store aside, to be rebuilt", damage.getMessage());
         UnloggedWrites.await(folder, TableRemains.tablesIn(folder.store()));
         folder.quarantine().takeStore(folder.store());
+    }
+
+    private void noteMending() {
+        mendings++;
+        folder.damageDate().setToNow();
     }
 
     private boolean triesAgain(Duration patience) {
@@ -105,7 +113,7 @@ final class DamageAtStart {
     }
 
     private void setLogAside(String problem) throws IOException {
-        mendings++;
+        noteMending();
         LOG.error("{}; setting the log aside, to take back what can be read", problem);
         // The new log gives the same positions to other writes.
         Files.deleteIfExists(folder.runs());

@@ -23,6 +23,7 @@ import tideline.base.disk.DiskFullException;
 import tideline.base.disk.FileDisk;
 import tideline.base.disk.FileTrees;
 import tideline.server.certs.RevocationFiles;
+import tideline.server.disk.DamageDate;
 import tideline.server.disk.DiskReserve;
 import tideline.server.disk.FolderLock;
 import tideline.server.disk.Quarantine;
@@ -44,6 +45,7 @@ import tideline.sync.host.DiskRoom;
  * restore-unfinished   empty; only while a backup is being restored here, or if that was cut short
  * log/  outbox/  store/
  * indexes/             only if there are any; derived from the store, so it may be deleted while the replica is stopped
+ * damage-found         only after damage: when a start last found some
  * salvage/             only after damage: what was set aside
  * </pre>
  */
@@ -57,11 +59,13 @@ public final class DataFolder implements Closeable {
 
     private final Path path;
     private final @Nullable FileChannel lock;
+    private final DamageDate damageDate;
     private final FolderLock folderLock = new FolderLock();
     private @Nullable FolderIdentity identity;
 
     private DataFolder(Path path, boolean setsUp) throws IOException, StartupException {
         this.path = path;
+        damageDate = new DamageDate(path.resolve("damage-found"));
         if (!HELD_BY_THIS_PROCESS.add(path)) {
             throw inUse();
         }
@@ -216,6 +220,10 @@ public final class DataFolder implements Closeable {
 
     Path putsWhileRestoring() {
         return path.resolve("own-puts");
+    }
+
+    DamageDate damageDate() {
+        return damageDate;
     }
 
     Path runs() {

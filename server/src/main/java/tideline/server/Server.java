@@ -351,7 +351,8 @@ public final class Server implements AutoCloseable {
                 config.data().toFile().getUsableSpace(),
                 config.data().toFile().getTotalSpace(),
                 false,
-                !folder.quarantine().isEmpty());
+                !folder.quarantine().isEmpty(),
+                folder.damageDate().seconds());
         loop.offload(Lane.LIVE, look, health -> {
             replica.noteHealth(health);
             loop.schedule(5_000, this::watchHealth);
@@ -429,6 +430,7 @@ public final class Server implements AutoCloseable {
                 network.revokedRefusals(),
                 network.warning(),
                 !folder.quarantine().isEmpty(),
+                folder.damageDate().seconds(),
                 guard.certificateExpiry(),
                 guard.revokedCertificates(),
                 guard.warning());

@@ -124,9 +124,9 @@ final class MessageSpecimens {
             new Message.EarlierRun(1),
             new Message.CheckStore(),
             new Message.StoreChecked(),
-            new HealthMessage.OwnHealth(new ReplicaHealth(1L, 2, 3, true, true)),
+            new HealthMessage.OwnHealth(new ReplicaHealth(1L, 2, 3, true, true, null)),
             new HealthMessage.HealthChanges(
-                    List.of(new HealthMessage.Entry("a", 1, new ReplicaHealth(null, 2, 3, false, true)))),
+                    List.of(new HealthMessage.Entry("a", 1, new ReplicaHealth(null, 2, 3, false, true, null)))),
             new CreditMessage.Credit(1),
             new ParcelMessage.Unsettled(false, ticks()),
             new ParcelMessage.Offer(ticks(), ticks(), List.of(new byte[] {1})),

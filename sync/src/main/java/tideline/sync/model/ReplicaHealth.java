@@ -8,13 +8,15 @@ import org.jspecify.annotations.Nullable;
  * @param certificateExpirySeconds since 1970, of whichever of its certificates ends first; null if it has none
  * @param diskFull whether it refuses writes for lack of room
  * @param damaged whether its store is damaged, or something damaged is set aside
+ * @param damageFoundSeconds since 1970, when a start last repaired something or set it aside; null if none has
  */
 public record ReplicaHealth(
         @Nullable Long certificateExpirySeconds,
         long diskUsableBytes,
         long diskTotalBytes,
         boolean diskFull,
-        boolean damaged) {
+        boolean damaged,
+        @Nullable Long damageFoundSeconds) {
 
     public boolean isDiskLow() {
         return diskUsableBytes < diskTotalBytes / 10;
@@ -23,13 +25,23 @@ public record ReplicaHealth(
     /** Adds what the replication code knows to what the host does. */
     public ReplicaHealth withFaults(boolean isFull, boolean isDamaged) {
         return new ReplicaHealth(
-                certificateExpirySeconds, diskUsableBytes, diskTotalBytes, diskFull || isFull, damaged || isDamaged);
+                certificateExpirySeconds,
+                diskUsableBytes,
+                diskTotalBytes,
+                diskFull || isFull,
+                damaged || isDamaged,
+                damageFoundSeconds);
     }
 
     /** The free space changes with every write, and every depot hears of each change. So it must move by a tenth. */
     public boolean differsNotablyFrom(ReplicaHealth before) {
         var butForRoom = new ReplicaHealth(
-                certificateExpirySeconds, before.diskUsableBytes, before.diskTotalBytes, diskFull, damaged);
+                certificateExpirySeconds,
+                before.diskUsableBytes,
+                before.diskTotalBytes,
+                diskFull,
+                damaged,
+                damageFoundSeconds);
         return !butForRoom.equals(before)
                 || isDiskLow() != before.isDiskLow()
                 || Math.abs(diskUsableBytes - before.diskUsableBytes) > before.diskUsableBytes / 10;

@@ -65,16 +65,19 @@ public sealed interface HealthMessage extends Message.Tagged {
                 .number(2, health.diskUsableBytes())
                 .number(3, health.diskTotalBytes())
                 .flag(4, health.diskFull())
-                .flag(5, health.damaged());
+                .flag(5, health.damaged())
+                .number(6, health.damageFoundSeconds() instanceof Long seconds ? seconds : 0);
     }
 
     private static ReplicaHealth readHealth(FieldReader fields) {
         long expirySeconds = fields.number(1);
+        long damageSeconds = fields.numberUpTo(6, Long.MAX_VALUE);
         return new ReplicaHealth(
                 expirySeconds == 0 ? null : expirySeconds,
                 fields.numberUpTo(2, Long.MAX_VALUE),
                 fields.numberUpTo(3, Long.MAX_VALUE),
                 fields.flag(4),
-                fields.flag(5));
+                fields.flag(5),
+                damageSeconds == 0 ? null : damageSeconds);
     }
 }

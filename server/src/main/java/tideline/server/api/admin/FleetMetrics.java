@@ -67,11 +67,13 @@ final class FleetMetrics {
 
     /** Only of trains, since each depot is scraped itself. */
     static void writeHealth(FleetView fleet, Map<String, ReplicaHealth> health, Scrape out) {
-        Function<HealthWarning, Map<String, ReplicaHealth>> trainsWith = warning -> fleet.replicas().stream()
+        Function<Predicate<ReplicaHealth>, Map<String, ReplicaHealth>> trainsWhere = wanted -> fleet.replicas().stream()
                 .filter(member -> member.role() == Role.TRAIN)
                 .map(Member::name)
-                .filter(name -> health.get(name) instanceof ReplicaHealth each && warning.appliesTo(each))
+                .filter(name -> health.get(name) instanceof ReplicaHealth each && wanted.test(each))
                 .collect(toMap(identity(), name -> Objects.requireNonNull(health.get(name))));
+        Function<HealthWarning, Map<String, ReplicaHealth>> trainsWith =
+                warning -> trainsWhere.apply(warning::appliesTo);
         out.gauges(
                 "fleet_certificate_expiry_seconds",
                 "When a train's certificate ends, if that is within 30 days.",
@@ -96,6 +98,12 @@ final class FleetMetrics {
                 "replica",
                 trainsWith.apply(HealthWarning.DAMAGED),
                 _ -> 1);
+        out.gauges(
+                "fleet_damage_found_seconds",
+                "When a train last repaired damaged data or set it aside.",
+                "replica",
+                trainsWhere.apply(each -> each.damageFoundSeconds() != null),
+                each -> Objects.requireNonNull(each.damageFoundSeconds()));
     }
 
     private static String standing(Member member) {

@@ -27,6 +27,7 @@ public final class Metrics {
             long refusedAsRevoked,
             @Nullable String networkWarning,
             boolean hasSalvage,
+            @Nullable Long damageFoundSeconds,
             @Nullable Instant certificateExpiry,
             int revokedCertificates,
             @Nullable String securityWarning) {}
@@ -253,6 +254,9 @@ public final class Metrics {
                 "1 while new certificates or tokens are ignored.",
                 now.securityWarning() == null ? 0 : 1);
         out.gauge("bbr_missing", "1 if this host keeps BBR from its links.", now.networkWarning() == null ? 0 : 1);
+        if (now.damageFoundSeconds() instanceof Long seconds) {
+            out.gauge("damage_found_seconds", "When a start last repaired damaged data or set it aside.", seconds);
+        }
         out.gauge("salvage", "1 while a damaged log or store is set aside.", now.hasSalvage() ? 1 : 0);
         if (now.certificateExpiry() instanceof Instant expiry) {
             out.gauge(
