@@ -1,6 +1,6 @@
 # N280. A member whose key was replaced counts as retired
 
-Status: mended
+Status: partly mended
 
 Found by: a model that tested dee485f8 on real processes. d8a37b6d has the bug too.
 
@@ -19,11 +19,13 @@ The tester replaced a leaked key as the runbook says: revoke, issue and copy. No
 
 `Roster` no longer knows of revocations, so only a retirement ends a membership. The runbook already says to retire a stolen train as well as to revoke it.
 
-A revocation still ends the waits that rest only on that certificate's word: its targets, its claim that a disk is old, and a depot's hold on reclaiming.
+`Targets` had the same mistake: a replica forgot a depot's backlog, and said `current`, when that depot's key was replaced. A revocation now ends a target only below feature level 1. There a thief can pass for a depot and make up targets under any name, so the mistake remains until the level rises.
+
+A revocation also still ends that certificate's claim that a disk is old, and a depot's hold on reclaiming.
 
 ## Test
 
-`ReplacedKeyTest` has both cases. `AwaitedDepotsTest.orRevokedAndThenRetired` shows that the runbook ends the wait for a thief.
+`ReplacedKeyTest` has all three cases, and its case below feature level 1 is expected to fail. `AwaitedDepotsTest.orRevokedAndThenRetired` shows that the runbook ends the wait for a thief.
 
 ## Cost
 

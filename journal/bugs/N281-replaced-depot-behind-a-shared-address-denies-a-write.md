@@ -16,12 +16,14 @@ A depot asked only the trains whose entries named it. A train greets each addres
 
 A depot asks every train that lists any depot. Remembering each depot that an address has led to would not do, since this was the first failover, and no replica in reach had seen it.
 
-A train of d8a37b6d or dee485f8 answers only the depots that its entry names, so any other would wait for it for ever. A train's entry therefore says that it answers every depot, and the others are asked as before, until they are upgraded. Those releases drop the field as they pass an entry on, so of two copies of one edition, the copy that has the field wins.
+A train on a new disk had the same gap in the simulator, so it asks every depot.
+
+In d8a37b6d and dee485f8, a train and a depot answer each other only if the train's entry names the depot, so any other caller would wait for ever. A member's entry therefore says that it answers them all, and the others are asked as before, until they are upgraded. Those releases drop the field as they pass an entry on, so of two copies of one edition, the copy that has the field wins.
 
 ## Test
 
-`RollCallTest.aWipedDepotWaitsForATrainWhoseOnlyAddressFailedOverToIt`, and `RosterTest.anEditionOutranksItsCopy…`.
+`RollCallTest.aWipedDepotWaitsForATrainWhoseOnlyAddressFailedOverToIt`, `aWipedTrainWaitsForADepotThatItsOnlyAddressFailedOverTo`, and `RosterTest.anEditionOutranksItsCopy…`.
 
 ## Cost
 
-A depot that holds a roll call refuses its clients' reads until every train of the fleet has linked with some depot, and no longer just its own trains. Its status names those that are missing. Retiring the depot before it is replaced still avoids the roll call, and `accept-loss` ends it. A roster entry has one more numbered field.
+A depot that holds a roll call refuses its clients' reads until every train of the fleet has linked with some depot, and no longer just its own trains. A train that holds one waits for every depot, even a dead one that is not yet retired. The status names those that are missing. Retiring a member before it is replaced still avoids the roll call, and `accept-loss` ends it. A roster entry has one more numbered field.

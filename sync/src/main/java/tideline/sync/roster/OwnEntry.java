@@ -282,13 +282,13 @@ public final class OwnEntry {
                 && listed.generation() >= generation
                 && listed.isLevel() == isLevel()
                 && listed.isCalling() == isCalling()
-                && (listed.answersEveryDepot() || !mayMeetAnyDepot())
+                && (listed.mayMeetAny() || !mayMeetAny())
                 && listed.contacts().containsAll(contacts);
     }
 
     /** A proxy or a DNS name may take a train to a depot that it has never met, and that alone hears of it. */
-    private boolean mayMeetAnyDepot() {
-        return !env.isDepot() && !env.settings().peers().isEmpty();
+    private boolean mayMeetAny() {
+        return env.isDepot() || !env.settings().peers().isEmpty();
     }
 
     private Member describe(long sequence) {
@@ -305,6 +305,6 @@ public final class OwnEntry {
                 certificate,
                 List.copyOf(contacts),
                 List.copyOf(metAddresses),
-                mayMeetAnyDepot());
+                mayMeetAny());
     }
 }

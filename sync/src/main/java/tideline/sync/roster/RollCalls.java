@@ -27,8 +27,8 @@ import tideline.sync.wire.StateMessage.Answers;
  *
  * <p>A member that has lost its disk may have given writes to any of its contacts, so it asks them all. A depot's contacts
  * are the other depots and the trains that list any depot, since no train knows where an address will lead next. A
- * train's are those that its entries list. If a contact is calling too, it may have lost those writes in turn, so its
- * own contacts must have answered it.
+ * train's are those that its entries list, and every depot if it lists one. If a contact is calling too, it may have lost
+ * those writes in turn, so its own contacts must have answered it.
  */
 public final class RollCalls {
     /** Each waiting offer has a map of the whole fleet. This comes to some 30 MB. */
@@ -152,9 +152,7 @@ public final class RollCalls {
     /** The members that a name's call asks. One that has no entry yet is asked too, since only its news is missing. */
     public List<String> askedBy(Listing caller) {
         List<String> asked = new ArrayList<>(contactsIn(caller).toList());
-        if (isDepotIn(caller)) {
-            roster.all().stream().filter(each -> isAsked(caller, each)).forEach(each -> asked.add(each.name()));
-        }
+        roster.all().stream().filter(each -> isAsked(caller, each)).forEach(each -> asked.add(each.name()));
         return asked.stream()
                 .filter(name -> !name.equals(caller.name()))
                 .distinct()
@@ -222,21 +220,22 @@ public final class RollCalls {
 
     private static boolean isAsked(Listing caller, Listing member) {
         return contactsIn(caller).anyMatch(member.name()::equals)
+                || (mayMeetAny(caller) && mayMeetAny(member) && isDepotIn(member))
                 || (isDepotIn(caller)
                         && (isDepotIn(member)
-                                || answersEveryDepot(member)
+                                || mayMeetAny(member)
                                 || contactsIn(member).anyMatch(caller.name()::equals)));
     }
 
-    private static boolean answersEveryDepot(Listing listing) {
-        return listing.current().stream().anyMatch(Member::answersEveryDepot);
+    private static boolean mayMeetAny(Listing listing) {
+        return listing.current().stream().anyMatch(Member::mayMeetAny);
     }
 
     private static boolean isDepotIn(Listing listing) {
         return listing.disks().stream().anyMatch(disk -> disk.isDepot() && !listing.isRetired(disk));
     }
 
-    private static Stream<String> contactsIn(Listing listing) {
+    public static Stream<String> contactsIn(Listing listing) {
         return listing.disks().stream()
                 .filter(disk -> !listing.isRetired(disk))
                 .flatMap(disk -> disk.contacts().stream());

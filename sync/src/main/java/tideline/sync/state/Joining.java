@@ -99,7 +99,7 @@ final class Joining {
         if (own.isCalling()) {
             unanswered.forEach(name -> waits.add(Pending.restoring(() -> Wait.forAnswer(name))));
             unrecorded.forEach(peer -> waits.add(Pending.restoring(() -> Wait.forUnrecordedPeer(peer))));
-            if (own.isLevel() && unanswered().isEmpty()) {
+            if (own.isLevel() && (unanswered().isEmpty() || !knowsWhomToAsk(around))) {
                 waits.add(Pending.restoring(env.isDepot() ? Wait::forUploads : Wait::forConnectedDepot));
             }
         }
@@ -194,7 +194,8 @@ final class Joining {
         if (env.isDepot()) {
             return true;
         }
-        long met = rollCalls.askedBy(roster.listingOf(env.name())).stream()
+        long met = RollCalls.contactsIn(roster.listingOf(env.name()))
+                .distinct()
                 .filter(name -> !roster.isNoLongerDepot(name))
                 .count();
         return met >= env.settings().peers().size()

@@ -9,6 +9,7 @@ import tideline.clock.ClockMap;
 import tideline.clock.Tag;
 import tideline.sync.commit.TrackedMap;
 import tideline.sync.host.Environment;
+import tideline.sync.host.FeatureLevel;
 import tideline.sync.roster.Roster;
 import tideline.sync.wire.AwaitedRun;
 import tideline.sync.wire.Listing;
@@ -18,7 +19,8 @@ import tideline.sync.wire.Target;
 /**
  * The {@linkplain Target targets} that this replica has yet to meet, one for each run of each holder. They outlive links and
  * restarts. A target ends when its writes are readable, and never by a timer. It <em>lapses</em> if its holder is retired or
- * revoked, if an operator gives its writes up, or if {@linkplain DepotRuns a later run} of its holder may have lost them.
+ * may be a revoked thief, if an operator gives its writes up, or if {@linkplain DepotRuns a later run} of its holder may have
+ * lost them.
  */
 public final class Targets {
     /** Beyond this, a holder's oldest target is joined to its newest. */
@@ -154,7 +156,7 @@ public final class Targets {
                         && (known.run() == 0 || relayed.run() == 0)
                         && !known.isOfSameRunAs(relayed))
                 .toList();
-        if (isRevoked(relayed)
+        if (mayBeAThiefs(relayed)
                 || (hasLapsed(relayed, knownMillis) && !isHeard)
                 || ousted.stream().anyMatch(known -> known.sequence() > relayed.sequence())) {
             return false;
@@ -177,7 +179,7 @@ public final class Targets {
             each.firstUnreadable = readable.firstMissing(each.target.writes(), each.firstUnreadable);
         }
         remove(each -> each.firstUnreadable == each.target.writes().size()
-                || isRevoked(each.target)
+                || mayBeAThiefs(each.target)
                 || (hasLapsed(each.target, each.knownMillis) && !isLinked.test(each.target)));
     }
 
@@ -257,7 +259,7 @@ public final class Targets {
     }
 
     private boolean hasLapsed(Target target, long knownMillis) {
-        return isRevoked(target)
+        return mayBeAThiefs(target)
                 || isOutdated(target)
                 || (target.run() != 0 && hasEnded.test(new AwaitedRun(target.holder(), target.run(), knownMillis)));
     }
@@ -269,7 +271,9 @@ public final class Targets {
         return endedAt > target.sequence() && !listing.wasLastEditedBy(target.run());
     }
 
-    private boolean isRevoked(Target target) {
-        return env.host().revocations().isRevoked(target.certificate());
+    /** Once certificates prove roles, the holder is a real depot, which may still have the writes and a new key. */
+    private boolean mayBeAThiefs(Target target) {
+        return env.host().revocations().isRevoked(target.certificate())
+                && (env.signatures() == null || FeatureLevel.reached(env) < FeatureLevel.SIGNED);
     }
 }

@@ -27,8 +27,8 @@ import tideline.sync.model.Role;
  * @param certificate as a depot last saw it, or empty
  * @param contacts for a train, the members that it may have given writes to, sorted. A depot lists none.
  * @param metAddresses for a depot, the peers' addresses at which this disk or an earlier one has found a member
- * @param answersEveryDepot whether this is a train that answers the roll call of any depot, because an address that it lists
- *     may lead to any. A train of an earlier release answers only its contacts.
+ * @param mayMeetAny whether this is a depot, or a train that lists one. An address may lead to any depot, so all such
+ *     trains and depots answer each other's roll calls. It is false in earlier releases, which go by contacts alone.
  */
 public record Member(
         Role role,
@@ -43,7 +43,7 @@ public record Member(
         String certificate,
         List<String> contacts,
         List<String> metAddresses,
-        boolean answersEveryDepot) {
+        boolean mayMeetAny) {
     public static final int MOST_CONTACTS = 512;
 
     /** For each counter. Only a made-up entry comes near it. */
@@ -101,7 +101,7 @@ public record Member(
                 certificate,
                 contacts,
                 metAddresses,
-                answersEveryDepot);
+                mayMeetAny);
     }
 
     public void writeTo(FieldWriter out) {
@@ -117,7 +117,7 @@ public record Member(
                 .string(10, certificate)
                 .values(11, contacts, (name, to) -> to.string(name))
                 .values(12, metAddresses, (address, to) -> to.string(address))
-                .flag(13, answersEveryDepot);
+                .flag(13, mayMeetAny);
     }
 
     public static Member readFrom(FieldReader in) {

@@ -128,11 +128,10 @@ class RosterTest {
         }
     }
 
-    private static Listing trainListing(long disk, boolean answersEveryDepot) {
+    private static Listing trainListing(long disk, boolean mayMeetAny) {
         return Listing.of(
                 "train-1",
-                new Member(
-                        Role.TRAIN, disk, 1, 1, 0, true, false, false, 1, "", List.of(), List.of(), answersEveryDepot));
+                new Member(Role.TRAIN, disk, 1, 1, 0, true, false, false, 1, "", List.of(), List.of(), mayMeetAny));
     }
 
     static Member member(Role role, long disk, long generation, long sequence, boolean isCalling, String... contacts) {

@@ -13,6 +13,7 @@ import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
 import tideline.sync.model.ReplicaEvent;
 import tideline.sync.wire.Message;
+import tideline.sync.wire.ParcelMessage;
 
 /** Writes of a depot's lost disk turn up after an operator has stopped waiting for them. */
 class LateWritesTest extends StateScript {
@@ -53,6 +54,12 @@ class LateWritesTest extends StateScript {
         stay(CURRENT, ofSeconds(30), depot);
     }
 
+    private static boolean bringsWrites(Message message) {
+        return (message instanceof Message.Writes writes && writes.backlog())
+                || (message instanceof ParcelMessage.Offer offer
+                        && !offer.parcels().isEmpty());
+    }
+
     private void letATrainPassAReplacedDepotAfter(Consumer<Machine> meanwhile) {
         List<Machine> depots = addDepots(2);
         Machine replaced = depots.getFirst();
@@ -76,8 +83,7 @@ class LateWritesTest extends StateScript {
 
         for (int pass = 0; pass < 2; pass++) {
             exit.run();
-            runUntilReceived(replaced, 1, Message.CommonHeads.class::isInstance);
-            fleet.runFor(ofSeconds(1));
+            runUntilReceived(replaced, 1, LateWritesTest::bringsWrites);
             exit = fleet.network().isolate(train);
             stay(CURRENT, ofSeconds(30), replaced);
         }

@@ -3,12 +3,14 @@ package tideline.simulator.scripted.state;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static tideline.sync.model.ReplicaState.CATCHING_UP;
 import static tideline.sync.model.ReplicaState.CURRENT;
 import static tideline.sync.model.ReplicaState.OFFLINE;
 import static tideline.sync.model.ReplicaState.RESTORING;
 
 import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
+import tideline.simulator.scripted.ExpectedToFail;
 import tideline.simulator.world.Machine;
 import tideline.sync.model.Wait;
 
@@ -54,6 +56,37 @@ class ReplacedKeyTest extends StateScript {
         fleet.scrap(fellow);
         fleet.retire("depot-2", depot);
         become(CURRENT, depot, train);
+    }
+
+    @RepeatedTest(SEEDS)
+    void aBacklogIsAwaitedUntilItsHolderIsRetired() {
+        fleet.issueCertificates();
+        replaceTheKeyOfABacklogsHolder(addDepots(3));
+    }
+
+    @ExpectedToFail(bug = "N280", saying = "current")
+    @RepeatedTest(SEEDS)
+    void evenWhileSomeDepotsCertificateStatesNoRole() {
+        fleet.issueCertificates();
+        List<Machine> depots = addDepots(3);
+        depots.getLast().stateRole(false);
+        replaceTheKeyOfABacklogsHolder(depots);
+    }
+
+    private void replaceTheKeyOfABacklogsHolder(List<Machine> depots) {
+        Machine holder = depots.getFirst();
+        Machine taker = depots.get(1);
+        fleet.converge();
+        fleet.runFor(ofSeconds(10));
+        cutShort(holder, taker);
+        fleet.runFor(ofSeconds(12));
+
+        replaceLeakedKey(holder);
+
+        stay(CATCHING_UP, ofSeconds(40), taker, depots.getLast());
+        fleet.scrap(holder);
+        fleet.retire("depot-1", taker);
+        become(CURRENT, taker, depots.getLast());
     }
 
     private void replaceLeakedKey(Machine machine) {

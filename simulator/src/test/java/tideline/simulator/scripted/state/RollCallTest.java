@@ -124,6 +124,27 @@ class RollCallTest extends StateScript {
     }
 
     @RepeatedTest(SEEDS)
+    void aWipedTrainWaitsForADepotThatItsOnlyAddressFailedOverTo() {
+        List<Machine> depots = addDepots(3);
+        Machine keeper = depots.getLast();
+        fleet.forward("proxy:7400", depots.getFirst());
+        Machine train = fleet.addTrain("train-1", "proxy:7400");
+        settle();
+        depots.subList(0, 2).forEach(other -> fleet.network().separate(keeper, other));
+        fleet.forward("proxy:7400", keeper);
+        keepInTunnel(ofSeconds(12), train);
+        save(train, 5);
+        runUntilCaughtUp(keeper);
+        fleet.forward("proxy:7400", depots.getFirst());
+
+        wipe(train);
+
+        waitsFor(train, "depot-3");
+        fleet.network().heal();
+        isRestoredWhole(train);
+    }
+
+    @RepeatedTest(SEEDS)
     void aWipedTrainWaitsAtACutOffDepotThatNeverHeardOfItsOtherDepot() {
         List<Machine> depots = addDepots(2);
         Machine train = fleet.addTrain("train-1", "depot-2", "depot-1");
@@ -252,17 +273,19 @@ class RollCallTest extends StateScript {
         List<Machine> depots = addDepots(2);
         List<Machine> parked = List.of(fleet.addTrain("train-1", "depot-1"), fleet.addTrain("train-2", "depot-2"));
         settle();
-        fleet.scrap(parked.getFirst());
+        parked.forEach(fleet::scrap);
         wipe(depots.getFirst());
-        waitsFor(depots.getFirst(), "train-1");
+        waitsFor(depots.getFirst(), "train-1", "train-2");
 
         fleet.retire("train-1", depots.getLast());
+        fleet.runFor(ofSeconds(2));
+        waitsFor(depots.getFirst(), "train-2");
+        depots.getFirst().acceptLoss();
         become(CURRENT, depots.getFirst());
 
-        fleet.scrap(parked.getLast());
         wipe(depots.getLast());
         waitsFor(depots.getLast(), "train-2");
-        depots.getLast().acceptLoss();
+        fleet.retire("train-2", depots.getFirst());
         become(CURRENT, depots.getLast());
     }
 
@@ -434,10 +457,13 @@ class RollCallTest extends StateScript {
         mend.forEach(Runnable::run);
     }
 
-    private void waitsFor(Machine caller, String contact) {
+    private void waitsFor(Machine caller, String... contacts) {
         become(RESTORING, caller);
         stay(RESTORING, ofSeconds(40), caller);
-        assertEquals(List.of(Wait.forAnswer(contact)), rollCallWaitsOf(caller).toList(), fleet::toString);
+        assertEquals(
+                Stream.of(contacts).map(Wait::forAnswer).toList(),
+                rollCallWaitsOf(caller).toList(),
+                fleet::toString);
     }
 
     private static Stream<Wait> rollCallWaitsOf(Machine caller) {
