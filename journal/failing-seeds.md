@@ -10,6 +10,7 @@ On d8a37b6d about one seed in 370 failed. From 4250662c on, 3 of 14,400 failed. 
 |---|---|---|
 | d8a37b6d | `--damage --seed 730000001488` | A small log causes one snapshot after another ([N94](bugs/N94-small-log-causes-one-snapshot-after-another.md)). |
 | 7e6941a9 | `--seed 28269119586` | It looks the same, and the depot's log is as small. It was not traced. |
+| dee485f8 | `--seed 296627714291` | A train is `current` only 71 s after healing. The seed's latency and tiny reads let its link carry about ten blocks a second. |
 
 ## Causes in the product
 
@@ -98,5 +99,8 @@ These took consecutive seeds.
 | d0185f07 | 1500000000 | of 20,000 plain seeds, only those that can revert a machine | 1 |
 | 56429bbc, before its rebase | 1600000000 | about 200 of each kind, and then stopped | 0 |
 | 4250662c, with the last two fixes to the simulator | 1700000000 | 400 with `--damage` | 0 |
+| 6d07f4e6, before its rebase | 2200000000 | 500 with `--damage` | 0 |
+| 176d65db, before its rebase | 2210000000 | 600 of each kind | 2 |
+| b6cdb2ec | 2220000000 | 1,000 plain, and 1,000 with `--damage` | 0 |
 
 No commit has yet run 10,000 seeds of each kind.
