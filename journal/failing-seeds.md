@@ -39,6 +39,7 @@ On d8a37b6d about one seed in 370 failed. From 4250662c on, 3 of 14,400 failed. 
 | 962671882323 | e58f0c25 | It ends in the same way, with commands that free nothing. Its parcels were not inspected. |
 | `--damage` 297219925436 | 6251f03d | A train had heard that a neighbour's writes were settled, and had no signed map of their clocks ([N145](bugs/N145-short-stay-leaves-a-train-unable-to-serve-neighbours.md)). |
 | 2210000515 | 176d65db, before its rebase | A signed map was never saved ([N223](bugs/N223-signed-map-that-meets-a-full-disk-is-never-saved.md)). |
+| `--damage` 927101499915 | f98f34d0 | `accept-loss` did not wait for a stream ([N224](bugs/N224-accept-loss-does-not-wait-for-a-lagging-stream.md)). |
 
 Most other failures were a replica that said `current` too early. The bug files on targets have those causes. No sweep since f560b0cf has shown one.
 

@@ -1,9 +1,12 @@
 package tideline.sync.refill;
 
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import tideline.clock.ClockMap;
 import tideline.clock.TickSet;
 import tideline.sync.host.Environment;
@@ -17,6 +20,7 @@ import tideline.sync.link.Session;
 final class LastFetch {
     private final Environment env;
     private final TickSet parked;
+    private final LaggingStreams streams;
     private final Predicate<String> isRetired;
     private final Map<String, ClockMap> awaited = new LinkedHashMap<>();
 
@@ -25,12 +29,14 @@ final class LastFetch {
         this.isRetired = isRetired;
         this.env = env;
         this.parked = parked;
+        streams = new LaggingStreams(env, linked);
         linked.forEach(peer -> await(peer, peer.heard().announcement().newest()));
         review(linked);
     }
 
     /** A repeated command says nothing of a peer that is away for the moment. A linked one has said afresh what it holds. */
     void takeOver(LastFetch earlier, List<Session> linked) {
+        streams.takeOver(earlier.streams);
         earlier.awaited.forEach((name, held) -> {
             if (isAway(name, linked)) {
                 awaited.put(name, held);
@@ -41,7 +47,9 @@ final class LastFetch {
 
     /** The names of the peers that have yet to deliver. */
     List<String> holders() {
-        return List.copyOf(awaited.keySet());
+        return Stream.concat(awaited.keySet().stream(), streams.holders())
+                .distinct()
+                .toList();
     }
 
     void review(List<Session> linked) {
@@ -55,8 +63,10 @@ final class LastFetch {
         }
         awaited.values().removeIf(env.logged()::covers);
         awaited.keySet().removeIf(name -> isRetired.test(name) && isAway(name, linked));
+        streams.review(linked, isRetired);
+        Set<String> holders = new HashSet<>(holders());
         linked.stream()
-                .filter(peer -> awaited.containsKey(peer.name()))
+                .filter(peer -> holders.contains(peer.name()))
                 .forEach(peer -> peer.inbound().makeLastResort());
     }
 

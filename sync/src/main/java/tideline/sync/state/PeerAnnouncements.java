@@ -131,6 +131,11 @@ public final class PeerAnnouncements {
         return deadlines.hasMetAny();
     }
 
+    /** Whether all that the peer had announced by that time is readable here. */
+    public boolean hasDeliveredAsOf(long millis) {
+        return deadlines.areAllMet() || completeMillis() >= millis;
+    }
+
     public CatchUpDeadlines deadlines() {
         return deadlines;
     }
