@@ -20,6 +20,8 @@ The carrier's parcel was signed under the old authority, so the depot passed it 
 
 Remembering old authorities was rejected. Signatures outlive revocation, so replacing the authority is the only way to void those of a stolen depot's key.
 
+**The first fix caused a new bug.** A model that tested it on real processes found two carriers sending each other their lapsed parcels without end, which held new writes up for 12 to 16 s. A train now sends a neighbour no lapsed parcel of another writer's (`SignedRelayTest.twoCarriers…`).
+
 ## Test
 
 `SignedRelayTest.aCarrierHasANeighboursWriteSignedAgain…` fails without the fix. It replaces the finder's script, which passed on real processes.

@@ -20,6 +20,8 @@ Plain `accept-loss` waives no signature. `accept-loss --trust TRAIN` waives them
 
 Keeping the plain command's meaning was considered, by waiving only when nothing else is given up, or only for a train that the replica waits for. A thief can meet either condition, because it can send exactly what an honest train without signatures sends.
 
+**The first fix caused a new bug.** A model that tested it found that an empty name, as from an unset shell variable, ran the plain command and gave up a roll call. It is now refused like any other name that has no writes waiting.
+
 ## Test
 
 `OperatorTest.acceptingALossLetsNoLinkedThiefsForgeryIn` failed before the fix. `StolenKeyTest.unsignedWritesAreTakenOnlyFromATrainThatTheOperatorNames` covers the call.

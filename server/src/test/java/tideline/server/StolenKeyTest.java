@@ -74,6 +74,7 @@ class StolenKeyTest {
                                 .toString());
             }
             depot.call("POST", "/v1/accept-loss?trust=train-1", "").expect(400);
+            depot.call("POST", "/v1/accept-loss?trust=", "").expect(400);
             depot.call("POST", "/v1/accept-loss?trust=stolen&force=true", "").expect(400);
             assertNotEquals(200, depot.get(note("unsigned")).status());
 

@@ -169,7 +169,7 @@ final class ParcelSender {
             passOver(lastSent.minus(kept));
         }
         boolean isGoingWell = wantsAll && !receipt.isDeclined() && passedOver.isEmpty();
-        sendAheadOfStream(isGoingWell ? custody.lackingAmong(aheadOfStream.within(last.writes())) : new TickSet());
+        sendAheadOfStream(isGoingWell ? sendableAmong(aheadOfStream.within(last.writes())) : new TickSet());
         if (!passedOver.isEmpty()
                 && (position >= env.outbox().end() || wantedAmong(last.writes()).isEmpty())) {
             passedOver = new TickSet();
@@ -192,11 +192,21 @@ final class ParcelSender {
     }
 
     private TickSet wantedAmong(TickSet writes) {
-        TickSet wanted = custody.lackingAmong(sendsAll() ? writes : writes.minus(env.logged()));
+        TickSet wanted = sendableAmong(sendsAll() ? writes : writes.minus(env.logged()));
         if (sendsAll()) {
             wanted.add(resends.dueAmong(writes));
         }
         return wanted.minus(passedOver);
+    }
+
+    /** A neighbour asks again for writes whose signature has lapsed, and only their writer can give it a better one. */
+    private TickSet sendableAmong(TickSet writes) {
+        TickSet lacking = custody.lackingAmong(writes);
+        if (lacking.isEmpty() || !peer.isNeighbour()) {
+            return lacking;
+        }
+        TickSet lapsed = unsettled.versions().lapsedAmong(lacking);
+        return lacking.minus(lapsed.minus(CausalContext.ofTicks(confirmations.ownPartOf(lapsed.lastTags()))));
     }
 
     /** A depot could apply no later tick of these clocks, and sending those would only hold up this replica's own writes. */

@@ -19,7 +19,8 @@ public record AcceptLossCall(BlockingReplica replica) {
 
     public Response accept(Call call) throws IOException {
         boolean isForced = isForced(call);
-        Accepted accepted = call.parameter("trust") instanceof String train ? trust(train, isForced) : giveUp(isForced);
+        Accepted accepted =
+                call.target().query().containsKey("trust") ? trust(call.text("trust"), isForced) : giveUp(isForced);
         return JsonOutput.object(200, json -> JsonOutput.writeMembers(json, accepted));
     }
 

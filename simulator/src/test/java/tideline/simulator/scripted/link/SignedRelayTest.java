@@ -15,6 +15,7 @@ import tideline.sync.host.Lane;
 import tideline.sync.model.ReplicaEvent;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.wire.Message;
+import tideline.sync.wire.ParcelMessage;
 
 /** Honest trains still carry everybody's writes, in a fleet that demands signatures. */
 class SignedRelayTest extends Script {
@@ -276,6 +277,36 @@ class SignedRelayTest extends Script {
         train.kill();
         near.restore(DiskImage.blank());
 
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void twoCarriersDoNotSendEachOtherParcelsWhoseAuthorityIsGone() {
+        fleet.issueCertificates();
+        near = fleet.addDepot("depot-1");
+        fleet.neighbours(List.of("train-1", "train-2", "train-3"));
+        train = fleet.addTrain("train-1", "depot-1");
+        Machine other = fleet.addTrain("train-2", "depot-1");
+        Machine writer = fleet.addTrain("train-3", "depot-1");
+        fleet.converge();
+        fleet.cutOffFromDepots(List.of(train, other, writer));
+        save(writer, 5);
+        List.of(train, other).forEach(this::runUntilCaughtUp);
+        writer.kill();
+        fleet.machines().forEach(Machine::replaceAuthority);
+        other.restartWith(other.settings());
+        fleet.runFor(ofSeconds(20));
+        int[] parcels = {0};
+        fleet.network()
+                .eavesdrop((_, _, message) -> parcels[0] += message instanceof ParcelMessage.Offer offer
+                        ? offer.parcels().size()
+                        : 0);
+
+        fleet.runFor(ofSeconds(20));
+
+        assertEquals(0, parcels[0]);
+        save(train, 1);
+        runUntilCaughtUp(other);
         finish();
     }
 
