@@ -7,7 +7,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
 import tideline.log.LogLimits;
-import tideline.simulator.scripted.ExpectedToFail;
 import tideline.simulator.scripted.Script;
 import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Machine;
@@ -47,7 +46,6 @@ class OwnWritesProofTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
-    @ExpectedToFail(bug = "N225", saying = "depot-1 is restoring, holds 0")
     void aNeighbourGivesBackSettledWritesThatCameWithoutASignedMap() {
         fleet.neighbours(List.of("train-1", "train-2"));
         fleet.issueCertificates();
