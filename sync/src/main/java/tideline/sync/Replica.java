@@ -3,6 +3,7 @@ package tideline.sync;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -196,7 +197,8 @@ public final class Replica {
         copies = new CopyFinder(env.lineage());
         lateRemovals = new LateRemovals(env, committer, applier, confirmations, copies);
         farStamps = new FarStampSurvey(env);
-        lossAcceptance = new LossAcceptance(env, outboxWriter, lost, setAside, confirmations, copies, lateRemovals);
+        lossAcceptance =
+                new LossAcceptance(env, outboxWriter, lost, setAside, confirmations, copies, lateRemovals, readable);
         reissuedParcels = new ReissuedParcels(env, confirmations, copies);
         oldOutlines = new OldOutlines(env, committer, applier, confirmations);
         memory = new StateMemory(
@@ -487,10 +489,8 @@ public final class Replica {
         if (!isForced && setAside.holdUnprintedWrites()) {
             return Optional.empty();
         }
-        return Optional.of(Stream.concat(
-                        lossAcceptance.accept(isForced, links.sessions(), memory.roster()::isRetired).stream(),
-                        memory.acceptLoss().stream())
-                .toList());
+        return Optional.of(
+                lossAcceptance.accept(isForced, links.sessions(), memory.roster()::isRetired, memory.endableWaits()));
     }
 
     /** See {@link tideline.sync.trust.Waivers#grant}. */
@@ -506,11 +506,12 @@ public final class Replica {
 
     /** For when an accepted loss has been saved, and the state has followed. */
     public Runnable whenLossAccepted(Runnable then) {
-        long revision = memory.revision();
+        // The first revision after the waits have ended.
+        var revision = new AtomicLong(Long.MAX_VALUE);
         return waiters.await(
                 () -> !lossAcceptance.isUnderWay()
                         && lost.areAllBack()
-                        && metadataSaver.hasSaved(revision)
+                        && metadataSaver.hasSaved(revision.accumulateAndGet(memory.revision(), Math::min))
                         && (!stateTracker.isRestoring() || memory.needsRestoring()),
                 then);
     }

@@ -80,7 +80,6 @@ final class RandomRun {
     static Fleet runWithWiderFault(Fleet fleet) {
         WiderFault wider = WiderFault.of(fleet.seed());
         fleet.tell(wider::toString);
-        fleet.widenAudits();
         new RandomRun(fleet, wider).run(wider.base == Simulation.REVOCATIONS, wider.base == Simulation.DAMAGE);
         return fleet;
     }

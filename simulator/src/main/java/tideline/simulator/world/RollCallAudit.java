@@ -43,12 +43,8 @@ final class RollCallAudit {
         excused = excused.plus(past.plus(machine.held()).minus(left));
     }
 
-    void noteLossAccepted(Machine machine, WriteSet lost) {
+    void noteLossAccepted(WriteSet lost) {
         excused = excused.plus(lost);
-        if (!fleet.hasWiderAudits()) {
-            // The command ends this replica's own roll call, even before its linked peers have delivered (N200).
-            pasts.remove(machine);
-        }
     }
 
     void check(Machine machine) {

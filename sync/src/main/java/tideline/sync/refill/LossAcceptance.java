@@ -4,15 +4,19 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tideline.base.disk.DiskFullException;
+import tideline.clock.ClockMap;
 import tideline.clock.TickSet;
 import tideline.sync.commit.Confirmations;
 import tideline.sync.commit.LostWrites;
 import tideline.sync.commit.OutboxWriter;
+import tideline.sync.commit.TrackedMap;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
 import tideline.sync.link.Session;
+import tideline.sync.model.EndableWaits;
 import tideline.sync.model.ReplicaEvent;
 
 /**
@@ -20,6 +24,7 @@ import tideline.sync.model.ReplicaEvent;
  *
  * <ol>
  *   <li>Whatever the linked peers hold is {@linkplain LastFetch fetched}.
+ *   <li>Once that is readable, the roll call and the targets are given up.
  *   <li>The logs in {@code salvage/} are abandoned, so that no original comes back beside its copy.
  *   <li>The parked parcels are {@linkplain ParcelRescue freed} from what is gone.
  *   <li>The shown map is lowered to what the log holds. Nothing else ever lowers it.
@@ -30,7 +35,7 @@ import tideline.sync.model.ReplicaEvent;
 public final class LossAcceptance {
     private static final long RETRY_MILLIS = 1_000;
 
-    private record Command(LastFetch fetch, TickSet parked, boolean isForced) {}
+    private record Command(LastFetch fetch, TickSet parked, boolean isForced, boolean needsRescue, Runnable endWaits) {}
 
     private final Environment env;
     private final OutboxWriter outbox;
@@ -39,8 +44,12 @@ public final class LossAcceptance {
     private final Confirmations confirmations;
     private final CopyFinder copies;
     private final LateRemovals late;
+    private final TrackedMap readable;
     private @Nullable Command waiting;
     private int underWay;
+
+    /** The log's map when the peers had delivered, which readers have yet to see. */
+    private @Nullable ClockMap fetched;
 
     public LossAcceptance(
             Environment env,
@@ -49,7 +58,9 @@ public final class LossAcceptance {
             SetAsideLogs setAside,
             Confirmations confirmations,
             CopyFinder copies,
-            LateRemovals late) {
+            LateRemovals late,
+            TrackedMap readable) {
+        this.readable = readable;
         this.env = env;
         this.outbox = outbox;
         this.lost = lost;
@@ -67,7 +78,8 @@ public final class LossAcceptance {
      * Returns what is being given up, in words. It goes on until the peers have delivered and the disk has had room. It takes
      * the place of an earlier command that is still waiting for a peer, and waits for that peer too.
      */
-    public List<String> accept(boolean isForced, List<Session> linked, Predicate<String> isRetired) {
+    public List<String> accept(
+            boolean isForced, List<Session> linked, Predicate<String> isRetired, EndableWaits waits) {
         TickSet parked = confirmations.parked().writes();
         var fetch = new LastFetch(env, parked, linked, isRetired);
         if (waiting instanceof Command earlier) {
@@ -76,11 +88,16 @@ public final class LossAcceptance {
         String proviso = fetch.holders().isEmpty()
                 ? ""
                 : ", but only once it has fetched what these peers hold: " + String.join(", ", fetch.holders());
-        List<String> givenUp = describe(parked.writeCount()).stream()
+        List<String> ofDamage = describe(parked.writeCount());
+        List<String> givenUp = Stream.concat(ofDamage.stream(), waits.described().stream())
                 .map(what -> what + proviso)
                 .toList();
         givenUp.forEach(what -> env.report(new ReplicaEvent.LossAccepted(what)));
-        waiting = givenUp.isEmpty() ? null : new Command(fetch, parked, isForced);
+        if (givenUp.isEmpty()) {
+            waits.end().run();
+        }
+        waiting = givenUp.isEmpty() ? null : new Command(fetch, parked, isForced, !ofDamage.isEmpty(), waits.end());
+        fetched = null;
         tick(() -> linked);
         return givenUp;
     }
@@ -88,12 +105,24 @@ public final class LossAcceptance {
     public void tick(Supplier<List<Session>> linked) {
         if (waiting instanceof Command command) {
             command.fetch.review(linked.get());
-            if (command.fetch.holders().isEmpty()) {
+            if (!command.fetch.holders().isEmpty()) {
+                fetched = null;
+                return;
+            }
+            fetched = fetched == null ? env.newest() : fetched;
+            if (fetched.heads().stream().allMatch(readable::covers)) {
                 waiting = null;
-                underWay++;
-                setAside.abandon(() -> rescue(command));
+                giveUp(command);
             }
         }
+    }
+
+    private void giveUp(Command command) {
+        if (command.needsRescue) {
+            underWay++;
+            setAside.abandon(() -> rescue(command));
+        }
+        command.endWaits.run();
     }
 
     private List<String> describe(long parkedWrites) {

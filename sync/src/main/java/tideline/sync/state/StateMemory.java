@@ -13,6 +13,7 @@ import tideline.sync.host.Environment;
 import tideline.sync.metadata.FleetMembership;
 import tideline.sync.metadata.ReplicaMetadata;
 import tideline.sync.metadata.SavedState;
+import tideline.sync.model.EndableWaits;
 import tideline.sync.model.ReplicaEvent;
 import tideline.sync.roster.OwnEntry;
 import tideline.sync.roster.PeerDepots;
@@ -212,8 +213,8 @@ public final class StateMemory {
         }
     }
 
-    /** Ends every wait but that for lost writes. Returns what was given up, in words. */
-    public List<String> acceptLoss() {
+    /** Every wait but that for lost writes. Ending them later spares the targets of holders that are new by then. */
+    public EndableWaits endableWaits() {
         List<String> givenUp = new ArrayList<>();
         boolean wasRestoring = mayBeOld();
         backlogs.all()
@@ -228,16 +229,21 @@ public final class StateMemory {
         if (wasRestoring) {
             givenUp.add("any other writes that this disk once held, and that no replica brings back");
         }
+        List<String> holders = Stream.concat(backlogs.all().stream(), ownWrites.all().stream())
+                .map(Target::holder)
+                .toList();
+        return new EndableWaits(givenUp, () -> endWaits(target -> holders.contains(target.holder())));
+    }
+
+    private void endWaits(Predicate<Target> isGivenUp) {
         if (env.isDepot()) {
-            backlogs.all().forEach(roster::supersede);
+            backlogs.all().stream().filter(isGivenUp).forEach(roster::supersede);
         }
-        backlogs.removeIf(_ -> true);
-        ownWrites.removeIf(_ -> true);
+        backlogs.removeIf(isGivenUp);
+        ownWrites.removeIf(isGivenUp);
         expectsLateWrites |= own.isCalling();
         joining.giveUp();
-        givenUp.forEach(what -> env.report(new ReplicaEvent.LossAccepted(what)));
         env.changed();
-        return givenUp;
     }
 
     /** Takes in what the depots have announced, and crosses off what has come. */

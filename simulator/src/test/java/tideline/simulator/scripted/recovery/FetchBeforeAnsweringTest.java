@@ -6,7 +6,6 @@ import org.junit.jupiter.api.RepeatedTest;
 import tideline.record.Field;
 import tideline.record.Merge;
 import tideline.record.Op;
-import tideline.simulator.scripted.ExpectedToFail;
 import tideline.simulator.scripted.Script;
 import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Machine;
@@ -16,7 +15,6 @@ import tideline.sync.wire.Message;
 
 /** An operator gives up on a train that is gone, while a replaced depot is still catching up from one that is linked. */
 class FetchBeforeAnsweringTest extends Script {
-    @ExpectedToFail(bug = "N200", saying = "a linked train holds")
     @RepeatedTest(SEEDS)
     void theDepotAnswersOnlyOnceItHasWhatTheLinkedTrainHolds() {
         Machine depot = addDepotWithWitness();
