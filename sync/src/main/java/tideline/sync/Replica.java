@@ -3,7 +3,6 @@ package tideline.sync;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -507,12 +506,17 @@ public final class Replica {
     /** For when an accepted loss has been saved, and the state has followed. */
     public Runnable whenLossAccepted(Runnable then) {
         // The first revision after the waits have ended.
-        var revision = new AtomicLong(Long.MAX_VALUE);
+        long[] revision = {Long.MAX_VALUE};
         return waiters.await(
-                () -> !lossAcceptance.isUnderWay()
-                        && lost.areAllBack()
-                        && metadataSaver.hasSaved(revision.accumulateAndGet(memory.revision(), Math::min))
-                        && (!stateTracker.isRestoring() || memory.needsRestoring()),
+                () -> {
+                    if (lossAcceptance.isUnderWay()) {
+                        return false;
+                    }
+                    revision[0] = Math.min(revision[0], memory.revision());
+                    return lost.areAllBack()
+                            && metadataSaver.hasSaved(revision[0])
+                            && (!stateTracker.isRestoring() || memory.needsRestoring());
+                },
                 then);
     }
 
