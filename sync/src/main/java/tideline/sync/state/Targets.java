@@ -23,7 +23,7 @@ import tideline.sync.wire.Target;
  * lost them.
  */
 public final class Targets {
-    /** Beyond this, a holder's oldest target is joined to its newest. */
+    /** Beyond this, a holder's oldest target is joined to the next. The newest is of a run that may never end. */
     private static final int MOST_FOR_A_HOLDER = 4;
 
     private static final class Unmet {
@@ -221,7 +221,7 @@ public final class Targets {
         }
         Unmet entry = before == null ? new Unmet(target, env.nowMillis()) : before;
         if (before == null) {
-            lacked = lacked.union(makeRoomFor(target.holder()));
+            makeRoomFor(target.holder());
             if (unmet.size() >= Membership.MOST_DEPOTS) {
                 return false;
             }
@@ -243,15 +243,18 @@ public final class Targets {
         return isNews;
     }
 
-    /** Returns the writes of the target that had to go, if any. */
-    private ClockMap makeRoomFor(String holder) {
-        List<Target> held =
-                all().stream().filter(each -> each.holder().equals(holder)).toList();
-        if (held.size() < MOST_FOR_A_HOLDER) {
-            return ClockMap.EMPTY;
+    private void makeRoomFor(String holder) {
+        List<Unmet> held = unmet.stream()
+                .filter(each -> each.target.holder().equals(holder))
+                .toList();
+        if (held.size() >= MOST_FOR_A_HOLDER) {
+            Unmet next = held.get(1);
+            next.target = next.target.with(
+                    next.target.writes().union(held.getFirst().target.writes()));
+            next.firstUnreadable = 0;
+            next.round = ++rounds;
+            remove(held.getFirst()::equals);
         }
-        removeIf(held.getFirst()::equals);
-        return held.getFirst().writes();
     }
 
     boolean hasLapsed(Target target) {

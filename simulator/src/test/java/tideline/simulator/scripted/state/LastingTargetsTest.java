@@ -257,6 +257,24 @@ class LastingTargetsTest extends StateScript {
     }
 
     @RepeatedTest(SEEDS)
+    void theLostBacklogsOfManyRunsAreNotAwaitedFromTheRunThatLives() {
+        depots = addChain(3);
+        holder = depots.getFirst();
+        Machine between = depots.get(1);
+        fleet.converge();
+        between.leaveRoomFor(0);
+        for (int run = 0; run < 5; run++) {
+            holder.restore(DiskImage.blank());
+            holder.start();
+            save(holder, 20);
+            fleet.runFor(ofSeconds(6));
+        }
+
+        between.freeDisk();
+        become(CURRENT, between, depots.getLast());
+    }
+
+    @RepeatedTest(SEEDS)
     void retiringADepotEndsABacklogThatItDatedInTheFuture() {
         addFleet(3);
         holder.jumpWallClock(ofHours(1).toMillis());
