@@ -37,6 +37,7 @@ public final class Confirmations {
     private final Map<String, ClockMap> byPeer = new LinkedHashMap<>();
 
     private final Forks forks;
+    private final RelayedConfirmation relayed = new RelayedConfirmation();
 
     /** Own writes that may have left this replica. After a start, that is all of them. */
     private ClockMap sent;
@@ -174,6 +175,11 @@ public final class Confirmations {
     /** Its link has ended. */
     public void forgetKept(Peer peer) {
         keptByDepot.remove(peer);
+    }
+
+    /** Whether this is a depot, and a linked depot has answered an offer of its parcels. */
+    boolean offersParcelsToPeerDepot() {
+        return env.isDepot() && !keptByDepot.isEmpty();
     }
 
     /** Those of the writes that are unsettled, and that no linked depot has said that it keeps. */
@@ -392,6 +398,16 @@ public final class Confirmations {
     public boolean allowInstalling(ClockMap map) {
         env.runningClock().notePeerHolds(env.causalContext(map));
         return !isComparing() || covers(confirmed, written.meet(env.causalContext(map)));
+    }
+
+    /** Whether a depot has every own write that this map claims, by the word of anybody but the holders of these certificates. */
+    public boolean hasDepotAllClaimedBy(ClockMap map, List<String> suspects) {
+        ClockMap claimed = written.meet(env.causalContext(map));
+        return covers(confirmed, claimed) || relayed.hasCome(claimed, suspects);
+    }
+
+    public RelayedConfirmation relayed() {
+        return relayed;
     }
 
     void copied(Tag last) {

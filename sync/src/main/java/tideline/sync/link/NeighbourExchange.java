@@ -2,6 +2,7 @@ package tideline.sync.link;
 
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.MalformedException;
+import tideline.clock.CausalContext;
 import tideline.log.LogExtent;
 import tideline.sync.catchup.Outbound;
 import tideline.sync.commit.Confirmations;
@@ -51,7 +52,9 @@ public final class NeighbourExchange {
     /** It may be another depot that holds them, so no upload leaves anything out on this account. */
     void on(HeldByDepots held) {
         MalformedException.unless(peer.isNeighbour(), "only neighbours speak for depots");
-        confirmations.noteHeldByDepot(env.causalContext(held.map()));
+        CausalContext writes = env.causalContext(held.map());
+        confirmations.relayed().note(peer.certificate(), writes);
+        confirmations.noteHeldByDepot(writes);
     }
 
     public void tell(TreePlace place) {

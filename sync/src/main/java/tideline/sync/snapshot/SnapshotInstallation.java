@@ -1,6 +1,7 @@
 package tideline.sync.snapshot;
 
 import java.util.Arrays;
+import java.util.List;
 import tideline.clock.ClockMap;
 import tideline.log.LogExtent;
 import tideline.sync.commit.Applier;
@@ -235,12 +236,25 @@ public final class SnapshotInstallation {
     }
 
     private boolean isDue() {
-        if (!staged.isComplete()) {
+        if (!staged.isComplete() || staged.hasPartFromRevokedTrain()) {
             return false;
         }
 
         return confirmations.allowInstalling(staged.map())
-                && (!staged.isCompacted() || confirmations.isSafe(uploadFirst));
+                && (!staged.isCompacted() || confirmations.isSafe(uploadFirst))
+                && !mayEraseUnsentWrites();
+    }
+
+    /**
+     * A train's snapshot may be forged, and takes the place of every write that its map claims. So this train's own go to a
+     * depot first, which also tells it who has been revoked. A train that lists no depot has only its neighbours to go by.
+     */
+    private boolean mayEraseUnsentWrites() {
+        List<String> trains = staged.contributingTrains();
+        return !env.isDepot()
+                && !env.settings().peers().isEmpty()
+                && !trains.isEmpty()
+                && !confirmations.hasDepotAllClaimedBy(staged.map(), trains);
     }
 
     private Phase drain() {

@@ -1,5 +1,6 @@
 package tideline.simulator.scripted.state;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -69,7 +70,6 @@ class OnlyCopiesTest extends StateScript {
     }
 
     @RepeatedTest(SEEDS)
-    @ExpectedToFail(bug = "N73", saying = "expected: <[0]> but was: <[1]>")
     void oldChildNamesUnsent() {
         fleet.loseOutboxesWithLogs();
         fleet.speak(6);
@@ -93,6 +93,23 @@ class OnlyCopiesTest extends StateScript {
 
         assertEquals(List.of(0L), unsentAtInstalls);
         assertNotNull(read(depot, "crack"));
+    }
+
+    @RepeatedTest(SEEDS)
+    void aParentThatAlwaysHasUnsentWritesStillInstallsItsOldChildsSnapshot() {
+        fleet.loseOutboxesWithLogs();
+        fleet.speak(6);
+        Runnable couple = damageUncoupledCoach();
+        Machine engine = fleet.at("engine");
+        engine.restartSpeaking(7);
+        fleet.network().setRoute(engine, depot, new NetworkRoute(500, 10_000, 65_536));
+        writeEvery(ofMillis(100));
+        keepWriting(engine);
+        couple.run();
+
+        fleet.runFor(ofSeconds(45));
+
+        assertNotNull(read(engine, "crack"));
     }
 
     @RepeatedTest(SEEDS)

@@ -28,13 +28,16 @@ final class ContributingTrains {
     }
 
     void note(Peer source) {
-        if (source.role() == Role.TRAIN
-                && !source.certificate().isEmpty()
-                && !certificates.contains(source.certificate())) {
+        if (source.role() == Role.TRAIN && !certificates.contains(source.certificate())) {
             certificates = Stream.concat(certificates.stream(), Stream.of(source.certificate()))
                     .toList();
             saveIfDue();
         }
+    }
+
+    /** A train that was linked without TLS has an empty one, which nobody can revoke and which is not saved. */
+    List<String> certificates() {
+        return certificates;
     }
 
     void clear() {
@@ -46,7 +49,8 @@ final class ContributingTrains {
     }
 
     void saveIfDue() {
-        List<String> saving = certificates;
+        List<String> saving =
+                certificates.stream().filter(each -> !each.isEmpty()).toList();
         if (!isSaving && !saving.equals(saved)) {
             isSaving = true;
             env.runRetryable(Lane.UPKEEP, "saving who has added to a transfer", () -> save(saving), isDone -> {

@@ -193,6 +193,11 @@ public final class StagedTransfer {
         trains.note(source);
     }
 
+    /** The certificates of the trains that have added to it. */
+    public List<String> contributingTrains() {
+        return trains.certificates();
+    }
+
     /** If so, part of it may be a thief's, and an honest source must not complete it. */
     public boolean hasPartFromRevokedTrain() {
         return trains.isAnyRevoked();
