@@ -1,6 +1,6 @@
 # N94. A small log causes one snapshot after another
 
-Status: open
+Status: partly mended
 
 Found by: a model that read a failing random simulation.
 
@@ -16,12 +16,18 @@ Its depot's log held 20 kB, and the size limit overrides a lease. Each snapshot 
 
 ## Mend
 
-None was built. A lease could be let overrun `--log-max-size`, but one slow train could then fill a depot's disk. The check that fails such a seed was left as it is.
+Once a peer has been sent a whole snapshot, its lease holds against `--log-max-size` until it has caught up, or has been away for a minute. So the second snapshot is the last. The log may exceed its size by a quarter of the disk that is still free, so a slow train cannot fill a depot's disk.
+
+## What is left
+
+The first snapshot is still followed by a second. More can follow if the source restarts, if the peer changes its source or cancels a request, or if the disk has too little room.
+
+The first form of the mend protected the lease from the start of the first snapshot. It was dropped after reading the audit `log_over_its_size`, which requires a depot to keep to its limit while a slow train catches up, if need be by snapshot. So the limit gives way only after it has cost a snapshot.
 
 ## Test
 
-`SmallLogTest` is expected to fail.
+`SmallLogTest.theSecondSnapshotIsTheLast…` saw four or five snapshots without the mend. Two more cases show that the log shrinks again and that it does not fill the disk. `oneSnapshotIsEnough…` is still expected to fail.
 
 ## Cost
 
-None.
+A log can be larger than `--log-max-size` during such a catch-up. A replica measures its free disk twice a second.

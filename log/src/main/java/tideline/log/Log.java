@@ -324,7 +324,7 @@ public final class Log implements AutoCloseable {
         int count = 0;
         for (Segment segment : index.sealed()) {
             // A full disk takes the log a piece at a time, since the first piece is usually enough.
-            boolean needsRoom = sizeBytes > limits.maxBytes()
+            boolean needsRoom = sizeBytes - keep.overrun().bytesFor(segment.end()) > limits.maxBytes()
                     || indexBytes > limits.maxIndexBytes()
                     || (keep.diskIsFull() && count < SealedFiles.MOST_DELETED_AT_ONCE);
             boolean expired = wallMillis - segment.arrivalTimes().lastMillis() >= limits.retentionMillis()

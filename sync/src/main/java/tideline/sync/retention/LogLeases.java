@@ -20,7 +20,8 @@ public final class LogLeases {
     /** Clones share a name, but a peer that dials in a loop as ever new processes must not have a lease for each. */
     private static final int MOST_FOR_A_NAME = 4;
 
-    private record Pin(long position, long expiresMillis) {}
+    /** @param followsSnapshot whether this catch-up has cost a whole snapshot already */
+    private record Pin(long position, long expiresMillis, boolean followsSnapshot) {}
 
     private final Environment env;
     private final SortedMap<String, Pin> pins = new TreeMap<>();
@@ -36,10 +37,19 @@ public final class LogLeases {
      * @param holder a peer's process, as {@code name/instance}
      */
     public void hold(String holder, long position) {
-        if (!pins.containsKey(holder)) {
+        Pin before = pins.get(holder);
+        if (before == null) {
             makeRoomFor(holder);
         }
-        pins.put(holder, new Pin(position, env.nowMillis() + TERM_MILLIS));
+        pins.put(holder, new Pin(position, env.nowMillis() + TERM_MILLIS, before != null && before.followsSnapshot()));
+    }
+
+    /**
+     * From now until it ends, this lease holds against the log's size limit too. If the log is smaller than what is written during
+     * a snapshot, the holder would otherwise take one snapshot after another.
+     */
+    public void noteSnapshotSent(String holder) {
+        pins.computeIfPresent(holder, (_, pin) -> new Pin(pin.position(), pin.expiresMillis(), true));
     }
 
     public void release(String holder) {
@@ -50,6 +60,16 @@ public final class LogLeases {
     long leasedFrom() {
         pins.values().removeIf(pin -> pin.expiresMillis() <= env.nowMillis());
         return pins.values().stream().mapToLong(Pin::position).min().orElse(Long.MAX_VALUE);
+    }
+
+    /** Likewise, among the unbroken leases whose holders have been sent a whole snapshot. */
+    long leasedAfterSnapshotsFrom() {
+        long start = env.log().extent().start();
+        return pins.values().stream()
+                .filter(pin -> pin.followsSnapshot() && pin.position() >= start)
+                .mapToLong(Pin::position)
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 
     public List<ReplicaMetadata.Lease> all() {

@@ -25,6 +25,9 @@ public final class LogMaintenance {
     /** A train's are seldom read again. Packing its depot's batches once more would cost as much as applying them. */
     private static final int TRAIN_BLOCK_WRITES = 1_000;
 
+    /** For the sake of a snapshot, the log may exceed its size by this share of the disk that is still free. */
+    private static final int OVERRUN_ONE_IN = 4;
+
     private final Environment env;
     private final LogLeases leases;
     private final Confirmations confirmations;
@@ -37,6 +40,7 @@ public final class LogMaintenance {
     private boolean flushWanted;
     private boolean maintaining;
     private boolean working;
+    private long usableBytes;
     private long readAgainMillis;
     private long fullSinceMillis;
     private long fullUntilMillis = Long.MIN_VALUE;
@@ -79,7 +83,8 @@ public final class LogMaintenance {
         Log log = env.log();
         long retentionMillis = log.limits().retentionMillis();
         long cutMillis = wallMillis + (log.extent().start() < cutThrough ? retentionMillis : 0);
-        log.truncate(cutMillis, new Retention(this::mayEverDrop, this::mayDropByAge, leasedFrom, diskIsFull));
+        var overrun = new Retention.Overrun(leases.leasedAfterSnapshotsFrom(), usableBytes / OVERRUN_ONE_IN);
+        log.truncate(cutMillis, new Retention(this::mayEverDrop, this::mayDropByAge, leasedFrom, diskIsFull, overrun));
         if (hasFellowDepots) {
             long retentionAgoMillis = wallMillis - retentionMillis;
             log.truncate(retentionAgoMillis, new Retention(this::mayEverDrop, _ -> true, leasedFrom, false));
@@ -88,8 +93,10 @@ public final class LogMaintenance {
             maintaining = true;
             long sealMillis = wallMillis + (sealWanted ? retentionMillis : 0);
             sealWanted = false;
-            Runnable maintain = () -> log.maintain(sealMillis);
-            env.loop().offload(Lane.COMMIT, () -> DiskRoom.suffices(maintain), _ -> maintaining = false);
+            env.loop().offload(Lane.COMMIT, () -> maintain(sealMillis), roomBytes -> {
+                usableBytes = roomBytes;
+                maintaining = false;
+            });
         }
         if (env.nowMillis() >= readAgainMillis && log.hasRefusedReads()) {
             readAgainMillis = env.nowMillis() + READ_AGAIN_MILLIS;
@@ -120,6 +127,12 @@ public final class LogMaintenance {
     /** @param then is told whether the lineage's file could be written again */
     public void mendLineage(Consumer<Boolean> then) {
         env.loop().offload(Lane.COMMIT, env.log()::rewriteLineage, then);
+    }
+
+    /** Returns the room that is then left on the disk. On the commit lane. */
+    private long maintain(long sealMillis) {
+        DiskRoom.suffices(() -> env.log().maintain(sealMillis));
+        return env.storage().disk().usableBytes();
     }
 
     /** Derived data goes first, since cutting the log costs every peer that is away a snapshot. */

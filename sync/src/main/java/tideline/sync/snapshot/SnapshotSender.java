@@ -135,6 +135,7 @@ public final class SnapshotSender extends StreamSender<Integer> implements Snaps
                 && custody.keepsParcelsOf(snapshot.scope().map())) {
             // The peer installs nothing before this message, and so holds no unsettled write without its parcel.
             phase = new Serving(snapshot, Step.ALL_SENT);
+            noteSnapshotSent();
             // A delta follows.
             leaveQueue(true);
             peer.send(new SnapshotSent(stream()));

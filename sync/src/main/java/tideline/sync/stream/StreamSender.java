@@ -119,6 +119,10 @@ public abstract class StreamSender<T> implements BacklogSender {
         }
     }
 
+    protected final void noteSnapshotSent() {
+        leases.noteSnapshotSent(peer.process());
+    }
+
     protected final void releaseLease() {
         leases.release(peer.process());
     }

@@ -1,7 +1,10 @@
 package tideline.simulator.scripted.catchup;
 
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import org.junit.jupiter.api.RepeatedTest;
 import tideline.log.LogLimits;
@@ -9,23 +12,81 @@ import tideline.simulator.scripted.ExpectedToFail;
 import tideline.simulator.scripted.Script;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
+import tideline.sync.model.ReplicaEvent;
+import tideline.sync.model.ReplicaState;
 
 class SmallLogTest extends Script {
+    private static final int LOG_BYTES = 3_000;
+
+    private Machine depot;
+    private Machine train;
+
     @ExpectedToFail(bug = "N94", saying = "snapshots")
     @RepeatedTest(SEEDS)
     void oneSnapshotIsEnoughThoughTheLogOverflowsWhileItCrosses() {
-        fleet.limitLogs(new LogLimits(RETENTION.toMillis(), 3_000, 500));
-        fleet.clients().use(400, 100);
-        Machine depot = addDepotWithWitness();
-        writeEvery(ofMillis(200));
-        keepWriting(depot);
-        fleet.runFor(BEYOND_RETENTION);
-        Machine train = fleet.addTrain("train-1", "depot-1");
-        fleet.network().setRoute(depot, train, NetworkRoute.slow(3));
+        beginSlowSnapshot();
 
         fleet.runFor(BEYOND_RETENTION);
         finish();
 
         assertEquals(1, snapshotsInstalled(), "snapshots");
+    }
+
+    @RepeatedTest(SEEDS)
+    void theSecondSnapshotIsTheLastThoughWritesGoOn() {
+        beginSlowSnapshot();
+        writeEvery(ofMillis(80));
+
+        fleet.runFor(ofSeconds(150));
+
+        assertEquals(2, snapshotsInstalled(), "snapshots");
+        assertEquals(ReplicaState.CURRENT, train.state());
+        assertTrue(logBytes() < 2 * LOG_BYTES);
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void theLogShrinksAgainIfTheTrainGoesAway() {
+        runUntilLogOverruns();
+
+        fleet.network().isolate(train);
+        fleet.runFor(ofSeconds(90));
+
+        assertTrue(logBytes() < 2 * LOG_BYTES);
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void aSlowSnapshotDoesNotFillTheDisk() {
+        runUntilLogOverruns();
+        depot.leaveRoomFor(20_000);
+        fleet.network().setRoute(depot, train, NetworkRoute.slow(1));
+
+        fleet.runFor(ofSeconds(40));
+
+        assertFalse(wasReported(ReplicaEvent.DiskFull.class));
+        finish();
+    }
+
+    private void runUntilLogOverruns() {
+        beginSlowSnapshot();
+        writeEvery(ofMillis(80));
+        fleet.runUntil(() -> logBytes() > 2 * LOG_BYTES || snapshotsInstalled() > 2);
+        assertEquals(1, snapshotsInstalled(), "snapshots");
+    }
+
+    private long logBytes() {
+        return depot.process().log().extent().sizeBytes();
+    }
+
+    private void beginSlowSnapshot() {
+        fleet.limitLogs(new LogLimits(RETENTION.toMillis(), LOG_BYTES, 500));
+        fleet.clients().use(400, 100);
+        depot = addDepotWithWitness();
+        writeEvery(ofMillis(200));
+        keepWriting(depot);
+        fleet.runFor(BEYOND_RETENTION);
+        train = fleet.addTrain("train-1", "depot-1");
+        fleet.network().setRoute(depot, train, NetworkRoute.slow(3));
     }
 }
