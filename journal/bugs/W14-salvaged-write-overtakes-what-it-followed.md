@@ -2,7 +2,7 @@
 
 Status: partly mended
 
-Scripts: none. `SalvageTest.whereNeitherLogNorOutboxNamesTheGap…` shows the wait that is left.
+Scripts: none. `SalvageTest.whereNeitherLogNorOutboxNamesTheGap…` shows the wait that is left, and `theWritesBehindSuchAGapArriveOnceADepotHasFilledIt` is expected to fail.
 
 Found by: the owner's list of bugs.
 

@@ -51,7 +51,7 @@ A flaky run of `CopyDetectorTest` showed one more. A copy of `place` that is wri
 
 Another tester put a copy of a *running* 0.1.0 train back over its folder, with no start in between. `store/CURRENT` is then the very same file, and only `log/memo` is older than its birth, as it also is in a folder that was moved long ago.
 Asking whether any file had changed after the memo's birth would not do, since `cp` leaves the later files where they are. Asking whether there has been a *start* since does. `soIsACopyFromItsLastRun…` failed before, and the script's mode `over` passed, as did the three earlier scripts. Its mode for `rsync` was not run.
-The script now shows what is left: the train makes no write of its own, so its memo is never replaced.
+The script now shows what is left: the train makes no write of its own, so its memo is never replaced. For a while it missed its case, because a 0.1.0 train can no longer link to a current depot. Its depot now runs 0.1.0 too. The script fails as expected, and its control passes.
 
 A tester then made 22 restarts on ext4, after `chown`, `chmod`, `touch`, renames, hard links or an earlier move. No honest restart was taken for a copy, and all 8 copies were noticed. A wall clock that is set back, other file systems, and a live copy written over the folder were not tried.
 

@@ -15,6 +15,7 @@ import tideline.log.SalvagedLog;
 import tideline.record.Field;
 import tideline.record.Merge;
 import tideline.record.Op;
+import tideline.simulator.scripted.ExpectedToFail;
 import tideline.simulator.scripted.Script;
 import tideline.simulator.world.Machine;
 import tideline.sync.host.Lane;
@@ -308,6 +309,20 @@ class SalvageTest extends Script {
         assertNull(read(near, "work"));
         train.acceptLoss();
         fleet.runUntil(() -> read(far, "work") != null);
+    }
+
+    @ExpectedToFail(bug = "W14", saying = "the intact write waits for an operator")
+    @RepeatedTest(SEEDS)
+    void theWritesBehindSuchAGapArriveOnceADepotHasFilledIt() {
+        fleet.loseOutboxesWithLogs();
+        readClosureAndWriteInTunnel();
+        loseClosureAndSpans();
+        leaveTunnel.run();
+        fleet.runUntil(() -> read(train, "closure") != null);
+
+        fleet.runFor(ofSeconds(60));
+
+        assertNotNull(read(far, "work"), "the intact write waits for an operator");
     }
 
     @RepeatedTest(SEEDS)
