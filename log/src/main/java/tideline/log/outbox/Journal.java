@@ -143,6 +143,22 @@ final class Journal implements AutoCloseable {
         }
     }
 
+    /** Only a sealed segment will do, and only if its first copy has just been read whole. */
+    boolean dropSecondCopy(long number) {
+        if (number == Position.segment(segments.end()) || unmended.contains(number)) {
+            return false;
+        }
+        MirroredFile.Contents contents = MirroredFile.readAll(disk, number);
+        suspect(number);
+        if (!contents.damaged().isEmpty() || !contents.refused().isEmpty()) {
+            return false;
+        }
+        // The first copy may have been mended by a rename that a power cut would undo.
+        disk.syncFolder();
+        disk.delete(Copy.B.of(MirroredFile.nameOf(number)));
+        return true;
+    }
+
     void mend() {
         deleteLeftovers();
         unmended.retainAll(segments.numbers());

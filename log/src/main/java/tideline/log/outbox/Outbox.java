@@ -311,6 +311,22 @@ public final class Outbox implements AutoCloseable {
         discard(entry -> entry.parcel.lastTags().headTick(clock) > afterTick);
     }
 
+    /**
+     * Makes room by deleting the second copy of one segment, which is then among the {@link #unmended}. Returns whether it did.
+     *
+     * @param logged the writes that this replica has outside the outbox too. A segment with any other keeps both copies.
+     */
+    public boolean dropASecondCopy(ClockMap logged) {
+        var covered = new CausalContext(lineage, logged);
+        // The oldest are settled first, so they are left with one copy for the shortest time.
+        for (var segment : segments.lastTags().entrySet()) {
+            if (covered.covers(segment.getValue()) && journal.dropSecondCopy(segment.getKey())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Reads the root and the next segment in turn, so that rot in one copy is found while the other is sound. */
     public void checkNext() {
         root.check();

@@ -83,7 +83,7 @@ public final class GroupCommitter {
     private boolean wakeIsScheduled;
     private long gatherUntilMillis;
     private long roomWhenFullBytes;
-    private long retryDeliveriesMillis;
+    private long retryDeliveriesMillis = Long.MIN_VALUE;
 
     public GroupCommitter(
             Environment env, OutboxWriter outbox, Applier applier, Confirmations confirmations, LostWrites lost) {
@@ -207,8 +207,9 @@ public final class GroupCommitter {
         logging = slice;
         gatherUntilMillis = slice.isEmpty() ? gatherUntilMillis : env.nowMillis() + GATHER_MILLIS;
         LogWriter.Moment now = now();
+        boolean mayBorrow = group.isEmpty() && isFullBesidePeerDepot();
 
-        env.loop().offload(Lane.COMMIT, () -> tryCommit(group, slice, now), attempt -> {
+        env.loop().offload(Lane.COMMIT, () -> tryCommit(group, slice, now, mayBorrow), attempt -> {
             committing = false;
             logging = List.of();
             switch (attempt) {
@@ -459,6 +460,16 @@ public final class GroupCommitter {
         return bytes >= MAX_REMOTE_BYTES;
     }
 
+    /** Borrowed room is used in the same turn of the lane, so that no client's write takes it first. */
+    private Attempt tryCommit(
+            List<ClientRequest> group, List<RemoteBatch> slice, LogWriter.Moment now, boolean mayBorrow) {
+        Attempt attempt;
+        do {
+            attempt = tryCommit(group, slice, now);
+        } while (attempt instanceof NoRoom && mayBorrow && confirmations.room().borrow());
+        return attempt;
+    }
+
     private Attempt tryCommit(List<ClientRequest> group, List<RemoteBatch> slice, LogWriter.Moment now) {
         List<RemoteBatch.Origin> waiting = shareWait.mustWaitAmong(slice);
         if (!waiting.isEmpty()) {
@@ -573,6 +584,10 @@ public final class GroupCommitter {
         return group;
     }
 
+    private boolean isFullBesidePeerDepot() {
+        return diskFull && confirmations.offersParcelsToPeerDepot();
+    }
+
     private boolean mayLogDeliveries() {
         return !deliveriesHeld && applier.hasRoom() && !(diskFull && env.nowMillis() < retryDeliveriesMillis);
     }
@@ -582,7 +597,9 @@ public final class GroupCommitter {
         if (!mayLogDeliveries()) {
             return slice;
         }
-        for (long bytes = 0; bytes < MAX_REMOTE_BYTES && !deliveries.isEmpty(); ) {
+        // No more room is borrowed than one message needs.
+        long mostBytes = isFullBesidePeerDepot() ? 1 : MAX_REMOTE_BYTES;
+        for (long bytes = 0; bytes < mostBytes && !deliveries.isEmpty(); ) {
             slice.add(deliveries.remove());
             bytes += slice.getLast().sizeBytes();
         }

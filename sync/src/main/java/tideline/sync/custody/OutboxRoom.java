@@ -3,6 +3,7 @@ package tideline.sync.custody;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import tideline.base.disk.DiskFullException;
 import tideline.clock.ClockMap;
 import tideline.log.outbox.Parcel;
 import tideline.record.block.Blocks;
@@ -30,6 +31,15 @@ public final class OutboxRoom {
     /** Several times as long as a stream waits between tries. */
     private static final long HELD_BACK_MILLIS = 2_000;
 
+    /** With segments of a megabyte, this is room to park and log the largest message. */
+    private static final int MOST_SINGLE_COPIES = 128;
+
+    /** A depot that has room settles some of a full depot's outbox well within this time, and then nothing need be borrowed. */
+    private static final long STALL_MILLIS = 5_000;
+
+    /** A time in which room was asked for again and again, and the outbox did not shrink. */
+    private record Stall(long firstMillis, long lastMillis, long outboxBytes) {}
+
     private final Environment env;
     private final UnsettledWrites unsettled;
     private final ParkedParcels parked;
@@ -37,6 +47,7 @@ public final class OutboxRoom {
     /** The log's map when a share was first found spent. Clients' later writes must not prolong the wait. */
     private @Nullable ClockMap awaited;
 
+    private @Nullable Stall stall;
     private volatile long heldBackUntilMillis = Long.MIN_VALUE;
 
     public OutboxRoom(Environment env, UnsettledWrites unsettled, ParkedParcels parked) {
@@ -59,6 +70,23 @@ public final class OutboxRoom {
                 || (isFromPeerDepot ? fits(parked.sizeBytes(), FOR_PEER_DEPOTS) : parked.isEmpty() && isWaitOver());
     }
 
+    /**
+     * For a full depot that is offered another depot's writes. If both are full, neither outbox can shrink until one depot logs
+     * something. So the outbox lends the room of one segment's second copy, and makes that copy again when it can.
+     *
+     * @return whether there is more room now
+     */
+    public boolean borrow() {
+        try {
+            return isStalled()
+                    && env.storeHealth().damage() == null
+                    && env.outbox().unmended().size() < MOST_SINGLE_COPIES
+                    && env.outbox().dropASecondCopy(env.newest());
+        } catch (DiskFullException _) {
+            return false;
+        }
+    }
+
     /** A stream has just been told to wait. */
     public void noteHeldBack() {
         heldBackUntilMillis = env.nowMillis() + HELD_BACK_MILLIS;
@@ -72,6 +100,17 @@ public final class OutboxRoom {
     /** Whether the outbox is large enough to keep parcels out. */
     boolean isShort() {
         return !fits(env.outbox().sizeBytes(), FOR_PARKING);
+    }
+
+    private boolean isStalled() {
+        long nowMillis = env.nowMillis();
+        long outboxBytes = env.outbox().sizeBytes();
+        long firstMillis =
+                stall != null && outboxBytes >= stall.outboxBytes() && nowMillis - stall.lastMillis() < 2 * STALL_MILLIS
+                        ? stall.firstMillis()
+                        : nowMillis;
+        stall = new Stall(firstMillis, nowMillis, outboxBytes);
+        return nowMillis - firstMillis >= STALL_MILLIS;
     }
 
     private boolean fits(long bytes, int times) {

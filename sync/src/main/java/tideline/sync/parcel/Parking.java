@@ -64,13 +64,21 @@ final class Parking {
         env.loop()
                 .offload(
                         Lane.COMMIT,
-                        () -> room.mayPark(parcels, isFromPeerDepot) && DiskRoom.suffices(() -> save(parcels)),
+                        () -> room.mayPark(parcels, isFromPeerDepot) && tryToSave(parcels, isFromPeerDepot),
                         isSaved -> {
                             isSaving = false;
                             group.forEach(arrival -> arrival.then().accept(isSaved));
                             saveNext();
                             env.changed();
                         });
+    }
+
+    private boolean tryToSave(List<Parcel> parcels, boolean isFromPeerDepot) {
+        boolean isSaved;
+        do {
+            isSaved = DiskRoom.suffices(() -> save(parcels));
+        } while (!isSaved && isFromPeerDepot && room.borrow());
+        return isSaved;
     }
 
     private void save(List<Parcel> parcels) {

@@ -65,6 +65,22 @@ class OutboxRoomTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
+    void partedDepotsConvergeThoughTheirClientsHaveFilledBothDisks() {
+        build();
+        fleet.network().isolate(train);
+        fleet.network().separate(first, second);
+        Stream.of(first, second).forEach(depot -> saveLarge(depot, 10));
+        first.leaveRoomFor(-10_000);
+        second.leaveRoomFor(-10_000);
+        keepWriting(first, second);
+        fleet.runUntil(() -> first.status().diskFull() && second.status().diskFull());
+
+        healAndRequireCatchUp();
+
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
     void aReplacedDepotRestoresWithoutRoomForTheOtherDepotsOutbox() {
         build();
         fleet.runFor(BEYOND_RETENTION);
