@@ -56,7 +56,11 @@ public final class OutboxAudit {
 
     /** An operator accepts the loss of these writes, so they may leave the shown map. No parcel may go without a copy. */
     public void excuse(WriteSet lost) {
-        ledger.giveUp(lost);
+        // Only what this replica is waiting for can come to be missing behind a later write.
+        ledger.giveUp(lost.within(ledger.claimedBy(outbox.shown())));
+        outbox.forEach(entry -> ledger.giveUp(lost.within(ledger.claimedBy(
+                entry.parcel().needs().union(entry.parcel().lastTags()).where(ledger::wasLogged)))));
+        ledger.noteLossAcceptedAt(name);
         givenUp = givenUp.plus(lost);
     }
 

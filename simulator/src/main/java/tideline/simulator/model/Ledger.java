@@ -44,6 +44,7 @@ public final class Ledger {
 
     private final Set<Write> secondWrites = new HashSet<>();
     private WriteSet givenUp = WriteSet.EMPTY;
+    private final Set<String> acceptors = new HashSet<>();
     private WriteSet destroyed = WriteSet.EMPTY;
 
     /** Each reissued write, together with its copies. */
@@ -193,6 +194,15 @@ public final class Ledger {
     /** An operator has accepted the loss of these, so later writes may be shown without them. */
     public void giveUp(WriteSet lost) {
         givenUp = givenUp.plus(lost);
+    }
+
+    public void noteLossAcceptedAt(String replica) {
+        acceptors.add(replica);
+    }
+
+    /** By name, since a copy of a disk takes the command's effects with it. */
+    public boolean wasLossAcceptedAt(String replica) {
+        return acceptors.contains(replica);
     }
 
     public WriteSet writtenBy(String writer, WriteSet among) {

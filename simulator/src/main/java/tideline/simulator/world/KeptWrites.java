@@ -54,7 +54,11 @@ record KeptWrites(WriteSet writes, WriteSet needs, boolean isAbandoned) {
         var nothing = new CausalContext(new Lineage(), ClockMap.EMPTY);
         return machine.salvage().stream()
                 .map(disk -> new SalvagedLog(disk.copy()))
-                .map(log -> of(log.unplaced(nothing), log.known(), log.isAbandoned(), ledger));
+                .map(log -> of(
+                        log.unplaced(nothing),
+                        log.known(),
+                        log.isAbandoned() && ledger.wasLossAcceptedAt(machine.toString()),
+                        ledger));
     }
 
     private static KeptWrites of(Stream<Block> blocks, ClockMap needs, boolean isAbandoned, Ledger ledger) {

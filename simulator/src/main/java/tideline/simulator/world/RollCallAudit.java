@@ -3,7 +3,6 @@ package tideline.simulator.world;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import tideline.simulator.model.Milestone;
 import tideline.simulator.model.WriteSet;
 import tideline.sync.model.ReplicaState;
@@ -39,8 +38,8 @@ final class RollCallAudit {
 
     /** A disk that is rolled back is not empty, and cannot know what it has forgotten. */
     void noteRollback(Machine machine, WriteSet left) {
-        WriteSet past = Objects.requireNonNullElse(pasts.remove(machine), WriteSet.EMPTY);
-        excused = excused.plus(past.plus(machine.held()).minus(left));
+        pasts.remove(machine);
+        excused = excused.plus(machine.held().minus(left));
     }
 
     void noteLossAccepted(WriteSet lost) {

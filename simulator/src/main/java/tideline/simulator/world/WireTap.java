@@ -24,6 +24,7 @@ import tideline.sync.wire.Upstream;
  * held, and passes on what the replica is told to its {@link PeerClaims}.
  */
 final class WireTap {
+    private final Fleet fleet;
     private final Ledger ledger;
     private final MilestoneCounts milestones;
     private final boolean isOnTrain;
@@ -45,6 +46,7 @@ final class WireTap {
     private WriteSet shared = WriteSet.EMPTY;
 
     WireTap(Fleet fleet, SimulatedProcess process, Machine machine, Machine peer) {
+        this.fleet = fleet;
         this.ledger = fleet.ledger();
         this.milestones = fleet.milestones();
         this.isOnTrain = machine.settings().role() == Role.TRAIN;
@@ -110,6 +112,7 @@ final class WireTap {
         if (tapped.message() instanceof Message.CommonHeads) {
             WriteSet own = ledger.writtenBy(name, tapped.announced()).minus(ofRetiredDisks);
             process.stateAudit().onLinkUp(claims, own.minus(process.held()));
+            fleet.noteLinkedHolding(name, process.held());
         }
     }
 
