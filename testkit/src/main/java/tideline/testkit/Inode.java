@@ -23,6 +23,10 @@ final class Inode {
         visible = contents.copy();
     }
 
+    FileContents durable() {
+        return durable;
+    }
+
     FileContents visible() {
         return visible;
     }

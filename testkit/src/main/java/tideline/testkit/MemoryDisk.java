@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -118,8 +119,17 @@ public final class MemoryDisk implements Disk {
 
     /** An independent disk that durably holds what this one shows. */
     public synchronized MemoryDisk copy() {
+        return copyOf(visible, Inode::visible);
+    }
+
+    /** An independent disk that holds only what has been synced here. */
+    public synchronized MemoryDisk durableCopy() {
+        return copyOf(durable, Inode::durable);
+    }
+
+    private MemoryDisk copyOf(Map<String, Inode> files, Function<Inode, FileContents> contents) {
         MemoryDisk copy = new MemoryDisk();
-        visible.forEach((name, inode) -> copy.durable.put(name, new Inode(inode.visible())));
+        files.forEach((name, inode) -> copy.durable.put(name, new Inode(contents.apply(inode))));
         copy.visible.putAll(copy.durable);
         copy.sectorBytes = sectorBytes;
         return copy;

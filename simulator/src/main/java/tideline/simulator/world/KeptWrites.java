@@ -32,7 +32,8 @@ record KeptWrites(WriteSet writes, WriteSet needs, boolean isAbandoned) {
 
     private static List<KeptWrites> parcelsOn(Machine machine, Ledger ledger) {
         List<KeptWrites> parcels = new ArrayList<>();
-        var folder = new Subfolder(machine.disk().copy(), DiskImage.OUTBOX);
+        // A parcel whose fsync failed stays visible until the next power cut, and is no copy to rely on.
+        var folder = new Subfolder(machine.disk().durableCopy(), DiskImage.OUTBOX);
         try (Outbox outbox = Outbox.open(folder, new Lineage(), machine.limits().segmentBytes())) {
             outbox.forEach(entry -> {
                 Parcel parcel = entry.parcel();

@@ -6,8 +6,12 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
+import tideline.log.outbox.Parcel;
 import tideline.simulator.model.Violation;
 import tideline.simulator.model.WriteSet;
 import tideline.simulator.scripted.Script;
@@ -47,6 +51,19 @@ class LossAuditTest extends Script {
         fleet.machines().remove(train);
 
         assertThrows(Violation.class, fleet.convergence()::requireOnlyDestroyedWritesLost);
+    }
+
+    @RepeatedTest(SEEDS)
+    void aParcelWhoseFsyncFailedIsNoSurvivingCopy() {
+        List<Parcel> parcels = new ArrayList<>();
+        train.process().outbox().forEach(entry -> parcels.add(entry.parcel()));
+        save(depot, 1);
+        depot.disk().failNextSync();
+        assertThrows(UncheckedIOException.class, () -> depot.process().outbox().keep(parcels));
+
+        train.restore(DiskImage.blank());
+
+        assertEquals(unsent, fleet.ledger().destroyed());
     }
 
     @RepeatedTest(SEEDS)
