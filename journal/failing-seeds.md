@@ -58,7 +58,11 @@ N84 to N87 and N95 came from running the scripted tests of the unreleased work, 
 | `--damage` 52 | f3137286 | It never ended. N4 was the first guess, and was only half of it: under load the operator chose the first replica with any parked write, and never reached the one that was stuck. | `OperatorTest` |
 | `--revocations` 935927391092 | 7e6941a9 | A revert waited for an answer from a process that another fault had killed. | `RevertTest` |
 
-A seed now fails after 30 simulated minutes, or ten minutes of its own thread's processor time (`SeedLimit`). The operator may still run `accept-loss` several times, and each run restarts the minute, so a clean seed proves less than it seems to.
+A seed now fails after 30 simulated minutes, or ten minutes of its own thread's processor time (`SeedLimit`). The operator runs `accept-loss` only for a loss that the simulator can prove, and once for each loss at a replica.
+
+The stricter audits found [N200](bugs/N200-accept-loss-answers-before-it-has-fetched.md) and [N203](bugs/N203-blind-write-makes-a-refill-skip-its-own-log.md). They also began with two mistakes of their own. They expected an abandoned log to refill its replica (`--damage` 876825285255 at 250001ad), and they counted a parcel whose fsync had failed as a surviving copy (`--revocations` 378103988906 at 45474706).
+
+`simulate --wider` failed 33 of its first 3,600 runs, over several commits, and found N201, N202, N204 and N205. Of its eight kinds of fault, only distant flapping links failed no run. Most failures with lost outboxes, with backups under load and with copies of disks amid revocations have not been traced.
 
 ## Sweeps
 
