@@ -74,3 +74,7 @@ A batch line may have `salvaged`, which earlier releases refuse with 400, so imp
 ## Since the outbox
 
 A bad sector in the log no longer destroys a write. The script now deletes the outbox too.
+
+## Attempt to refute
+
+Another model [reviewed the argument](../checks/refutations.md#l29) that the rest cannot be prevented. It found a design that is still to be tried.

@@ -39,3 +39,7 @@ A replica that has reissued writes reads up to 1,000 of their records every five
 ## What is left
 
 If the holder was away during the command, a deleted value shows again until the reissuer has both tags and its removal has spread. It stays if the reissuer has lost its outbox by then. A `latest` value also stays if a `keep` delete of its twin has been reclaimed. Closing these needs merge rules that know a copy's origin. `MistakenLossTest.anAbsentTrainsDeleteReaches…` shows the case of the lost outbox, and is expected to fail.
+
+## Attempt to refute
+
+Another model [reviewed the argument](../checks/refutations.md#n3) that the rest cannot be prevented. It found a design that is still to be tried.

@@ -26,3 +26,7 @@ The replica also asks its peers for their copies (N6). If none has answered, a r
 ## Cost
 
 A new kind of file, `log/receipts-aside-*`. While a sector is bad, keyed writes pay for one failed read each.
+
+## Attempt to refute
+
+Another model [reviewed the argument](../checks/refutations.md#n5) that the rest cannot be prevented. It found a design that is still to be tried.

@@ -37,3 +37,7 @@ A tester found three more gaps. The wait ended while a slow answer was still com
 ## Cost
 
 A new family of messages, which is sent only to peers that offer to take it. About 70 bytes cross a link for each keyed request. A depot keeps up to 1.5 MB on disk for each member that has given it keys. On a new or restored disk, keyed writes wait for up to 2 s after the start for a link, and then for the answer until it pauses for 3 s.
+
+## Attempt to refute
+
+Another model [reviewed the argument](../checks/refutations.md#n6) that the rest cannot be prevented. It found a design that is still to be tried.

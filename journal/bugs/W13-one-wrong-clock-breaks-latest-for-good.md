@@ -67,3 +67,7 @@ Until the wall clock has caught up with such a stamp, every `latest` write reads
 A write no longer outranks far-ahead writes to *other* records. A replica whose wall clock is far behind, and that has not linked since it started, stamps with its own time. So does one that is over a day slow, if no two clocks at its depot agree, or that depot runs an earlier release.
 A train whose clocks both stood still follows no new run of a depot until some other clock agrees with that.
 Protocol 5 has `FleetClock`, which is sent only while clocks differ. Trains of 85565ec still follow their depot.
+
+## Attempt to refute
+
+Another model [reviewed the argument](../checks/refutations.md#w13) that the rest cannot be prevented. It stands.

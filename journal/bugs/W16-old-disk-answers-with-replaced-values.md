@@ -58,3 +58,7 @@ A tester then made 22 restarts on ext4, after `chown`, `chmod`, `touch`, renames
 ## Cost
 
 A new file, and one small synced write a minute. A folder that is moved to another file system is `restoring` until it has caught up, and on a lone depot with no train that takes `accept-loss`. So is one whose wall clock was set back past the birth of a file of the log, if that file is given to another owner before the next start.
+
+## Attempt to refute
+
+Another model [reviewed the argument](../checks/refutations.md#w16) that the rest cannot be prevented. It stands.

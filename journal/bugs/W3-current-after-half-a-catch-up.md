@@ -89,3 +89,7 @@ If it had met two new depots meanwhile, that takes `accept-loss`. A mark outlast
 ## Since the roster
 
 A backlog is now [a target](../roster.md), saved in room that is reserved for the metadata. The marks that were made by deleting files are gone, so a full ZFS, or a full Btrfs with a snapshot, is again among the disks that can record nothing. Such a disk cannot be told from one that never linked.
+
+## Attempt to refute
+
+Another model [reviewed the argument](../checks/refutations.md#w3) that the rest cannot be prevented. It found a design that is still to be tried.

@@ -29,3 +29,7 @@ The script sends a key only if the OpenAPI file requires one, and resends by han
 ## Cost
 
 None.
+
+## Attempt to refute
+
+Another model [reviewed the argument](../checks/refutations.md#w54) that the rest cannot be prevented. It stands.

@@ -93,6 +93,7 @@ class RecoveryFromDamageTest {
                 assertEquals(before, export(train));
                 train.get("/v1/export").expect(200);
                 assertTrue(Files.exists(mark), "the store was set aside");
+                assertFalse(Files.exists(file("salvage")));
             }
         }
     }
