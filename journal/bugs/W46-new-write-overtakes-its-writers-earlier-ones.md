@@ -4,7 +4,7 @@ Status: partly mended
 
 Found by: the tester of the core.
 
-Scripts: `sent-salvage-gives-way-to-a-forged-snapshot`
+Scripts: `sent-salvage-gives-way-to-a-forged-snapshot thief`, `sent-salvage-gives-way-to-a-forged-snapshot restart`
 
 ## How it showed
 
@@ -98,4 +98,8 @@ No rule at the train can do both. The deleted record and the erased ones look al
 Nothing is sent from `salvage/` any more. Unsent writes leave as parcels, and a new write is [blind](../refill.md#blind-writes), so it cannot overtake them. Two scripts passed, a third could no longer get its new write shown first, and all three were deleted.
 
 The fourth missed its case for a while. Its 140 MB took 34 s as parcels, and it allowed 22 s. Its fleet also reached feature level 1, which takes no forged snapshot. It now stays at level 0, waits up to 180 s for the upload, and has a larger store, so that the refill outlasts the upload.
-It shows that **the loss remains below feature level 1**: neither replica kept any of the first 2,000 records. Its old control, which restarted the train, now loses them too, so the control leaves out the forgery instead. No further mend was built. The depot had those writes, and at that level a forged snapshot can erase whatever a depot has ([S1](S1-forged-snapshot-erases-unsent-writes.md)).
+It shows that **the loss remains below feature level 1**: neither replica kept any of the first 2,000 records. No further mend was built. The depot had those writes, and at that level a forged snapshot can erase whatever a depot has ([S1](S1-forged-snapshot-erases-unsent-writes.md)).
+
+Its old control, which restarted the train after the revocation, loses them too. That is now the mode `restart`, which is expected to fail, and the control leaves out the forgery instead.
+**That loss is no regression since d8a37b6d.** A model ran `restart` once each on d8a37b6d, dee485f8 and 13a74e00, and each time both replicas ended with none of the 2,000 records.
+A restart did keep them when the script was written, so an earlier change ended that. Which one has not been traced.
