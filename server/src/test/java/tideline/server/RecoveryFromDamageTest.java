@@ -17,6 +17,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
@@ -39,6 +40,7 @@ import tideline.log.LogLimits;
 import tideline.log.LogRead;
 import tideline.log.SalvagedLog;
 import tideline.log.outbox.Outbox;
+import tideline.record.block.Block;
 import tideline.server.Config.Security;
 import tideline.server.disk.Quarantine;
 import tideline.server.offline.UnplacedWrites;
@@ -541,9 +543,14 @@ class RecoveryFromDamageTest {
         try (var depot = TestServer.depot(dir, "depot");
                 var train = train(depot.listenAddress())) {
             eventually("the depot keeps them", () -> parkedAt(depot) == 5 * 40);
+            ClockMap originals = depot.storage().outbox().lastTags();
             train.call("POST", "/v1/accept-loss", "").expect(200);
 
             eventually("the depot has dropped the originals", () -> parkedAt(depot) == 0);
+            assertEquals(
+                    IntStream.range(6 * 40, 11 * 40).boxed().toList(),
+                    notesSavedUnderOtherClocks(depot, originals),
+                    "the depot must have the copies before it drops the originals");
             eventually(
                     "it shows every intact write", () -> export(depot).lines().count() == 10 * 40);
             assertEquals(10 * 40, export(depot).lines().count());
@@ -855,6 +862,23 @@ class RecoveryFromDamageTest {
                 .json()
                 .get("saved")
                 .asBoolean());
+    }
+
+    /** Their ids, whether or not they are readable yet. The outbox is read first, since writes move from there to the log. */
+    private static List<Integer> notesSavedUnderOtherClocks(TestServer replica, ClockMap originals) {
+        var storage = replica.storage();
+        List<Block> blocks = new ArrayList<>();
+        storage.outbox().forEach(entry -> blocks.addAll(entry.parcel().blocks()));
+        var nothing = new CausalContext(storage.lineage(), ClockMap.EMPTY);
+        blocks.addAll(((LogRead.Found) storage.log().read(0, Long.MAX_VALUE, nothing, 1 << 20)).blocks());
+        return blocks.stream()
+                .flatMap(block -> block.writes().stream())
+                .filter(write -> originals.headTick(write.tag().clock()) == 0)
+                .filter(write -> !write.fields().isEmpty())
+                .map(write -> Integer.valueOf(write.key().id()))
+                .distinct()
+                .sorted()
+                .toList();
     }
 
     private static int parkedAt(TestServer replica) throws Exception {
