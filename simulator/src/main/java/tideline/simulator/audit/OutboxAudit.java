@@ -37,7 +37,6 @@ public final class OutboxAudit {
     private @Nullable ClockMap shownAtStart;
     private WriteSet takenFromShown = WriteSet.EMPTY;
     private WriteSet givenUp = WriteSet.EMPTY;
-    private WriteSet printed = WriteSet.EMPTY;
     private long readThrough;
     private long checkedBytes;
     private long checkedEnd;
@@ -62,11 +61,6 @@ public final class OutboxAudit {
                 entry.parcel().needs().union(entry.parcel().lastTags()).where(ledger::wasLogged)))));
         ledger.noteLossAcceptedAt(name);
         givenUp = givenUp.plus(lost);
-    }
-
-    /** An operator has printed this replica's own parked writes with {@code tideline salvage}, and will import them. */
-    public void notePrinted() {
-        printed = printed.plus(ledger.writtenBy(name, parked));
     }
 
     public boolean areBlind(WriteSet writes) {
@@ -129,8 +123,7 @@ public final class OutboxAudit {
         checkedHeld = held;
         milestones.countIf(!parked.within(held).isEmpty(), Milestone.PARCEL_ADMITTED);
         if (!parked.isEmpty()) {
-            ledger.requireWithin(
-                    parked.minus(printed), ledger.withCopies(inParcels.plus(held)), "a parked parcel was dropped");
+            ledger.requireWithin(parked, ledger.withCopies(inParcels.plus(held)), "a parked parcel was dropped");
         }
         parked = inParcels.minus(held);
     }
@@ -141,7 +134,7 @@ public final class OutboxAudit {
             WriteSet before = inParcels;
             inParcels = WriteSet.union(parcels.values());
             WriteSet reissued = ledger.withCopies(inParcels.plus(held)).minus(held);
-            WriteSet dropped = before.minus(inParcels).minus(reissued).minus(printed);
+            WriteSet dropped = before.minus(inParcels).minus(reissued);
             ledger.requireWithin(
                     dropped, ledger.onSecondDisk().plus(ledger.settled()), "the outbox dropped an only copy");
             ledger.requireWithin(

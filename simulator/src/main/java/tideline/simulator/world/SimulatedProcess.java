@@ -135,9 +135,6 @@ public final class SimulatedProcess {
     void excuse(WriteSet lost) {
         stateAudit.excuse(lost);
         Objects.requireNonNull(outboxAudit).excuse(lost);
-        if (atStart.setAside().stream().anyMatch(disk -> new SalvagedLog(disk.copy()).wasPrinted())) {
-            outboxAudit.notePrinted();
-        }
     }
 
     boolean isBlind(WriteSet writes) {
