@@ -11,6 +11,10 @@ On d8a37b6d about one seed in 370 failed. From 4250662c on, 3 of 14,400 failed. 
 | d8a37b6d | `--damage --seed 730000001488` | A small log causes one snapshot after another ([N94](bugs/N94-small-log-causes-one-snapshot-after-another.md)). |
 | 7e6941a9 | `--seed 28269119586` | It looks the same, and the depot's log is as small. It was not traced. |
 | dee485f8 | `--seed 296627714291` | A train is `current` only 71 s after healing. The seed's latency and tiny reads let its link carry about ten blocks a second. |
+| b4621c9a | `--damage --seed 869730119078` | Under version 6, a depot says `current` once its hub has taken a backlog as a snapshot ([N312](bugs/N312-snapshot-ends-a-lag-under-version-6.md)). |
+| 13a74e00 | `--revocations --seed 409550386584` | The fleet does not recover within a minute under load, and converges afterwards. Its depots' logs hold 3 kB and their uplinks carry 50 kB a second, so it looks like N94. It was not traced to its end. |
+| 45474706 | `--damage --seed 477272072896` | A refilled train counts writes as unsent that its depot holds. It was not traced. |
+| 84803675 | `--damage --seed 478289290391` | Not all say `current` after healing. It looks like N203, which was not confirmed. |
 
 ## Causes in the product
 
@@ -40,8 +44,11 @@ On d8a37b6d about one seed in 370 failed. From 4250662c on, 3 of 14,400 failed. 
 | `--damage` 297219925436 | 6251f03d | A train had heard that a neighbour's writes were settled, and had no signed map of their clocks ([N145](bugs/N145-short-stay-leaves-a-train-unable-to-serve-neighbours.md)). |
 | 2210000515 | 176d65db, before its rebase | A signed map was never saved ([N223](bugs/N223-signed-map-that-meets-a-full-disk-is-never-saved.md)). |
 | `--damage` 927101499915 | f98f34d0 | `accept-loss` did not wait for a stream ([N224](bugs/N224-accept-loss-does-not-wait-for-a-lagging-stream.md)). |
+| `--revocations` 821611878534 | 84803675 | A dead run's backlog was awaited from the run that lived ([N301](bugs/N301-lost-backlog-is-awaited-from-a-later-run.md)). |
+| `--revocations` 281251 | 9b6d962d, before its rebase | The same. Its trace also showed what that mend had left ([N311](bugs/N311-late-news-of-dead-runs-is-joined-to-the-living-one.md)). |
+| 27000076 | aecb717a, before its rebase | A slow handshake ended a newer target ([N310](bugs/N310-slow-handshake-ends-a-newer-target.md)). |
 
-Most other failures were a replica that said `current` too early. The bug files on targets have those causes. No sweep since f560b0cf has shown one.
+Most other failures were a replica that said `current` too early. The bug files on targets have those causes.
 
 N84 to N87 and N95 came from running the scripted tests of the unreleased work, which ends at f4bca686, on this code. Its further cases of `ForksTest` also failed. They belong to [L17](bugs/L17-reverted-machine-reuses-tags.md), and its repair of forks was not taken.
 

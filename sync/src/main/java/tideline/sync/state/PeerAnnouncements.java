@@ -28,6 +28,7 @@ public final class PeerAnnouncements {
     private final TrackedMap logged;
     private final TrackedMap readable;
     private final Applier applier;
+    private final long openedMillis;
 
     private CatchUpDeadlines deadlines = new CatchUpDeadlines();
     private DueBacklog backlog = new DueBacklog();
@@ -73,6 +74,7 @@ public final class PeerAnnouncements {
         this.env = env;
         this.role = role;
         this.announcement = first;
+        this.openedMillis = openedMillis;
         earliestSentMillis = openedMillis;
         on(new MapAnnouncement(first.newest(), first.restoring(), true, first.needsSnapshot()));
     }
@@ -184,6 +186,10 @@ public final class PeerAnnouncements {
 
     public void makeLatestMapDue() {
         keepIfDue(announcement.newest(), Long.MIN_VALUE);
+    }
+
+    long openedMillis() {
+        return openedMillis;
     }
 
     boolean hasYieldedTarget() {

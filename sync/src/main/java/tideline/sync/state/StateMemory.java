@@ -321,7 +321,7 @@ public final class StateMemory {
         if (depot.heard().takeTarget(depot.heardMillis(), depot.state().sequence()) instanceof ClockMap due
                 && !depot.isSuperseded()) {
             if (isFirst) {
-                backlogs.replace(targetOf(depot, due));
+                backlogs.replace(targetOf(depot, due), depot.heard().openedMillis());
             } else {
                 backlogs.extend(targetOf(depot, due));
             }

@@ -35,6 +35,9 @@ public final class Targets {
         /** See {@link AwaitedRun#knownMillis}. A new date renews it. */
         long knownMillis;
 
+        /** When another depot last brought news of it. */
+        long relayedMillis = Long.MIN_VALUE;
+
         int firstUnreadable;
         long round;
 
@@ -57,6 +60,10 @@ public final class Targets {
     private final List<Unmet> unmet = new ArrayList<>();
 
     private @Nullable List<Target> all;
+
+    /** As of the last {@link #review}. */
+    private Predicate<Target> wasLinked = _ -> false;
+
     private boolean goesByDates;
     private long revision;
     private long rounds;
@@ -139,6 +146,14 @@ public final class Targets {
         startRound(target);
     }
 
+    /** The same, but what was passed on of that run during the handshake stays, since the holder's map may be older. */
+    void replace(Target target, long linkOpenedMillis) {
+        boolean mayBeOvertaken = find(target) instanceof Unmet known
+                && known.target.run() == target.run()
+                && known.relayedMillis >= linkOpenedMillis;
+        replace(mayBeOvertaken ? withKnownWrites(target) : target);
+    }
+
     /** For a later map on that link. Other depots may have passed on more of that run's writes than the map has. */
     void extend(Target target) {
         put(withKnownWrites(target), env.nowMillis());
@@ -162,7 +177,8 @@ public final class Targets {
             return false;
         }
         removeIf(ousted::contains);
-        if (put(withKnownWrites(relayed), knownMillis)) {
+        if (put(withKnownWrites(relayed), knownMillis) && find(relayed) instanceof Unmet known) {
+            known.relayedMillis = env.nowMillis();
             startRound(relayed);
         }
         return !ousted.isEmpty();
@@ -175,6 +191,7 @@ public final class Targets {
 
     /** @param isLinked whether the run that gave a target is linked here or at a peer. It then speaks for itself, whatever the roster says. */
     void review(Predicate<Target> isLinked) {
+        wasLinked = isLinked;
         for (Unmet each : unmet) {
             each.firstUnreadable = readable.firstMissing(each.target.writes(), each.firstUnreadable);
         }
@@ -243,9 +260,11 @@ public final class Targets {
         return isNews;
     }
 
+    /** News of runs comes in any order, so one that is still heard counts as the newest. */
     private void makeRoomFor(String holder) {
         List<Unmet> held = unmet.stream()
                 .filter(each -> each.target.holder().equals(holder))
+                .sorted(Comparator.comparing(each -> wasLinked.test(each.target)))
                 .toList();
         if (held.size() >= MOST_FOR_A_HOLDER) {
             Unmet next = held.get(1);

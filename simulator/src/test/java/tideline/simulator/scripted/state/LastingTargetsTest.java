@@ -21,8 +21,10 @@ import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
 import tideline.simulator.world.Revert;
 import tideline.simulator.world.Socket;
+import tideline.sync.model.ProtocolVersions;
 import tideline.sync.wire.Message;
 import tideline.sync.wire.StateMessage;
+import tideline.sync.wire.Target;
 
 /** Neither news of a backlog's holder nor a crash ends the wait for it, while the holder still has the writes. */
 class LastingTargetsTest extends StateScript {
@@ -275,6 +277,71 @@ class LastingTargetsTest extends StateScript {
     }
 
     @RepeatedTest(SEEDS)
+    void evenIfNewsOfThoseRunsComesLate() {
+        passOnDeadRunsAfterTheOneThatLives(3);
+    }
+
+    @ExpectedToFail(bug = "N311", saying = "[backlog:depot-1]")
+    @RepeatedTest(SEEDS)
+    void evenIfNoPeerHearsTheRunThatLives() {
+        passOnDeadRunsAfterTheOneThatLives(4);
+    }
+
+    @RepeatedTest(SEEDS)
+    void aSlowHandshakeDoesNotEndABacklogThatWasPassedOnMeanwhile() {
+        depots = addDepots(3);
+        holder = depots.getFirst();
+        Machine far = depots.getLast();
+        fleet.converge();
+        Runnable meet = fleet.network().separate(holder, far);
+        fleet.runFor(ofSeconds(15));
+        depots.get(1).leaveRoomFor(0);
+        fleet.network().setRoute(holder, far, NetworkRoute.slow(1));
+        meet.run();
+        boolean[] hasMap = {false};
+        fleet.network()
+                .eavesdrop((from, to, message) ->
+                        hasMap[0] |= from == holder && to == far && message instanceof Message.MapAnnouncement);
+        fleet.runUntil(() -> hasMap[0]);
+        Runnable resume = fleet.network().block(holder, far);
+        save(holder, 20);
+        runUntilReceived(far, 1, StateMessage.Unmet.class::isInstance);
+
+        resume.run();
+        runUntilReceived(far, 1, Message.CommonHeads.class::isInstance);
+        fleet.network().separate(holder, far);
+
+        stay(CATCHING_UP, ofSeconds(15), far);
+        finish();
+    }
+
+    @ExpectedToFail(bug = "N312", saying = "expected: <catching-up> but was: <current>")
+    @RepeatedTest(SEEDS)
+    void underVersion6ABacklogLastsThoughTheDepotInBetweenHasTakenItAsASnapshot() {
+        fleet.speak(ProtocolVersions.OLDEST);
+        depots = addChain(3);
+        holder = depots.getFirst();
+        Machine between = depots.get(1);
+        addSettlingDepot("depot-1");
+        fleet.converge();
+        Runnable meet = fleet.network().separate(holder, between);
+        Runnable meetLast = fleet.network().separate(between, depots.getLast());
+        saveBacklog(holder);
+        fleet.runFor(BEYOND_RETENTION);
+        between.leaveRoomFor(0);
+        meet.run();
+        runUntilReceived(between, 1, Message.CommonHeads.class::isInstance);
+        meetLast.run();
+        fleet.runFor(ofSeconds(40));
+        become(CATCHING_UP, depots.getLast());
+        depots.getLast().leaveRoomFor(0);
+
+        between.freeDisk();
+
+        stay(CATCHING_UP, ofSeconds(40), depots.getLast());
+    }
+
+    @RepeatedTest(SEEDS)
     void retiringADepotEndsABacklogThatItDatedInTheFuture() {
         addFleet(3);
         holder.jumpWallClock(ofHours(1).toMillis());
@@ -372,6 +439,36 @@ class LastingTargetsTest extends StateScript {
             train.freeDisk();
             train.start();
         });
+    }
+
+    private void passOnDeadRunsAfterTheOneThatLives(int chainLength) {
+        depots = addChain(chainLength);
+        holder = depots.getFirst();
+        Machine far = depots.getLast();
+        long[] livingRun = {0};
+        fleet.network().eavesdrop((from, _, message) -> {
+            if (from == holder && message instanceof Message.Hello hello) {
+                livingRun[0] = hello.instance();
+            }
+        });
+        fleet.converge();
+        var relay = new FalseDepot(far);
+        depots.get(1).leaveRoomFor(0);
+        save(holder, 20);
+
+        for (long run : new long[] {1, livingRun[0], 2, 3, 4}) {
+            ClockMap writes = run == livingRun[0]
+                    ? holder.process().log().extent().newest()
+                    : ClockMap.of(List.of(new Tag(run, 1)));
+            relay.say(new StateMessage.Unmet(
+                    new Target("depot-1", holder.loop().wallMillis(), run, "depot-1", writes), 0));
+        }
+        relay.hangUp();
+        fleet.runFor(ofSeconds(1));
+        assertEquals(CATCHING_UP, far.state());
+        depots.get(1).freeDisk();
+
+        become(CURRENT, far);
     }
 
     private void revertTheHolderAfter(Runnable announceBacklog) {
