@@ -12,8 +12,10 @@ On d8a37b6d about one seed in 370 failed. From 4250662c on, 3 of 14,400 failed. 
 | 7e6941a9 | `--seed 28269119586` | It looks the same, and the depot's log is as small. It was not traced. |
 | dee485f8 | `--seed 296627714291` | A train is `current` only 71 s after healing. The seed's latency and tiny reads let its link carry about ten blocks a second. |
 | b4621c9a | `--damage --seed 869730119078` | Under version 6, a depot says `current` once its hub has taken a backlog as a snapshot ([N312](bugs/N312-snapshot-ends-a-lag-under-version-6.md)). |
-| 13a74e00 | `--revocations --seed 409550386584` | The fleet does not recover within a minute under load, and converges afterwards. Its depots' logs hold 3 kB and their uplinks carry 50 kB a second, so it looks like N94. It was not traced to its end. |
+| 13a74e00 | `--revocations --seed 409550386584` | The fleet does not recover within a minute under load, and converges afterwards. Its depots' logs hold 3 kB, and each train installs three to five snapshots, so it looks like what is left of N94. It was not traced further. |
+| 13a74e00 | `--damage --seed 60215066686` | The same, with up to twelve snapshots for one name. |
 | 45474706 | `--damage --seed 477272072896` | A refilled train counts writes as unsent that its depot holds. It was not traced. |
+| 1a226a79 | `--damage --seed 473834639651` | It looks the same. |
 | 84803675 | `--damage --seed 478289290391` | Not all say `current` after healing. It looks like N203, which was not confirmed. |
 
 ## Causes in the product
@@ -47,6 +49,7 @@ On d8a37b6d about one seed in 370 failed. From 4250662c on, 3 of 14,400 failed. 
 | `--revocations` 821611878534 | 84803675 | A dead run's backlog was awaited from the run that lived ([N301](bugs/N301-lost-backlog-is-awaited-from-a-later-run.md)). |
 | `--revocations` 281251 | 9b6d962d, before its rebase | The same. Its trace also showed what that mend had left ([N311](bugs/N311-late-news-of-dead-runs-is-joined-to-the-living-one.md)). |
 | 27000076 | aecb717a, before its rebase | A slow handshake ended a newer target ([N310](bugs/N310-slow-handshake-ends-a-newer-target.md)). |
+| `--revocations` 654261292654 | 1a226a79 | The same. With the mend, the link to the holder comes up in the millisecond at which the seed had failed. |
 
 Most other failures were a replica that said `current` too early. The bug files on targets have those causes.
 
