@@ -199,7 +199,7 @@ public final class Replica {
         lossAcceptance =
                 new LossAcceptance(env, outboxWriter, lost, setAside, confirmations, copies, lateRemovals, readable);
         reissuedParcels = new ReissuedParcels(env, confirmations, copies);
-        oldOutlines = new OldOutlines(env, committer, applier, confirmations);
+        oldOutlines = new OldOutlines(env, committer, applier, confirmations, copies);
         memory = new StateMemory(
                 env, readable, fleet, lost, () -> !oldOutlines.isOver() || lateRemovals.areDue(), saved);
         snapshots = new SnapshotPool(env, memory.depots(), confirmations);

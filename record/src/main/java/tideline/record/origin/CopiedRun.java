@@ -32,7 +32,7 @@ public record CopiedRun(Tag first, long clock, long length) {
     }
 
     /** The last copy of the originals up to a tick, which must not be below the first. */
-    Tag lastCopyUpTo(long originalTick) {
+    public Tag lastCopyUpTo(long originalTick) {
         return new Tag(clock, Math.min(length, originalTick - first.tick() + 1));
     }
 }

@@ -24,6 +24,7 @@ import tideline.sync.commit.OutboxRebuild;
 import tideline.sync.commit.RemoteBatch;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
+import tideline.sync.refill.CopyFinder;
 import tideline.sync.wire.ParcelMessage.Unsettled;
 
 /**
@@ -46,6 +47,7 @@ public final class OldOutlines {
     private final GroupCommitter committer;
     private final Applier applier;
     private final Confirmations confirmations;
+    private final CopyFinder copies;
     private final List<Disk> disks = new ArrayList<>();
     private final List<Owed> owed;
     private long removedThrough;
@@ -53,11 +55,17 @@ public final class OldOutlines {
     private boolean isWorking;
 
     /** Blocks on the disk. */
-    public OldOutlines(Environment env, GroupCommitter committer, Applier applier, Confirmations confirmations) {
+    public OldOutlines(
+            Environment env,
+            GroupCommitter committer,
+            Applier applier,
+            Confirmations confirmations,
+            CopyFinder copies) {
         this.applier = applier;
         this.env = env;
         this.committer = committer;
         this.confirmations = confirmations;
+        this.copies = copies;
         disks.add(env.storage().disk());
         env.storage().salvage().forEach(log -> disks.add(log.disk()));
         isOver = disks.stream().allMatch(disk -> filesOn(disk).isEmpty());
@@ -122,13 +130,23 @@ public final class OldOutlines {
                 removedThrough = logged.logEnd();
             }
         });
-        committer.deliverBlind(batch, (removals, _) -> step.forEach(each -> add(each, removals)));
+        committer.deliverBlind(batch, (removals, _) -> {
+            Map<ClockMap, FormerWrites> formers = new LinkedHashMap<>();
+            step.forEach(each -> add(each, formers.computeIfAbsent(each.former, this::withCopies), removals));
+        });
     }
 
-    private void add(Owed each, BlindRemovals removals) {
+    /** A former write that {@code accept-loss} has reissued is back under a tag that no outline's map has. */
+    private FormerWrites withCopies(ClockMap former) {
+        ClockMap reissued =
+                copies.copiesOfMissing(former, env.causalContext(env.store().applied()));
+        return new FormerWrites(env.lineage(), env.name(), former.union(reissued));
+    }
+
+    private void add(Owed each, FormerWrites former, BlindRemovals removals) {
         boolean choosesShown = env.causalContext(env.store().applied()).covers(each.former)
                 && env.causalContext(each.former).covers(env.store().reclaimed());
-        removals.add(each.key, each.removals, new FormerWrites(env.lineage(), env.name(), each.former), choosesShown);
+        removals.add(each.key, each.removals, former, choosesShown);
     }
 
     private static List<String> filesOn(Disk disk) {

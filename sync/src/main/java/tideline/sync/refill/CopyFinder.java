@@ -7,9 +7,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import tideline.clock.CausalContext;
 import tideline.clock.Clock;
+import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.clock.Tag;
 import tideline.clock.TickSet;
@@ -60,6 +62,22 @@ public final class CopyFinder {
                         && held.covers(valuesMarkClock(reissuer, run.clock()), 1))
                 .forEach(run -> originals.add(run.first().clock(), run.first().tick(), run.lastOriginalTick()));
         return originals;
+    }
+
+    /** The held copies of those writes of a map that are not held themselves. Not on the loop. */
+    public ClockMap copiesOfMissing(ClockMap map, CausalContext held) {
+        var wanted = new CausalContext(lineage, map);
+        var missing = new TickSet();
+        LongStream.concat(
+                        map.heads().stream().mapToLong(Tag::clock),
+                        IntStream.range(0, lineage.size())
+                                .mapToLong(index -> lineage.get(index).id()))
+                .filter(clock -> wanted.tickOf(clock) > held.tickOf(clock))
+                .forEach(clock -> missing.add(clock, held.tickOf(clock) + 1, wanted.tickOf(clock)));
+        return ClockMap.of(runsOf(missing, held).stream()
+                .filter(run -> wanted.covers(run.first()))
+                .map(run -> run.lastCopyUpTo(wanted.tickOf(run.first().clock())))
+                .toList());
     }
 
     /** The held runs that copy any of these writes, and perhaps others. It looks at every writer, so not on the loop. */

@@ -8,6 +8,11 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
+import tideline.base.bytes.ByteWriter;
+import tideline.base.disk.Disk;
+import tideline.base.disk.FramedFile;
+import tideline.clock.ClockMap;
+import tideline.clock.Tag;
 import tideline.log.LogLimits;
 import tideline.log.SalvagedLog;
 import tideline.record.Field;
@@ -28,6 +33,7 @@ class AcceptLossTest extends Script {
 
     private Machine depot;
     private Machine train;
+    private ClockMap beforeMade;
 
     @BeforeEach
     void loseSettledWrites() {
@@ -47,6 +53,7 @@ class AcceptLossTest extends Script {
         save(depot, Op.PUT, Merge.KEEP, "changed", KEPT);
         save(depot, Op.PUT, Merge.KEEP, "fleeting", KEPT);
         save(depot, Op.DELETE, Merge.KEEP, "fleeting");
+        beforeMade = depot.process().log().extent().newest();
         save(depot, Op.PUT, Merge.KEEP, "made", KEPT);
         depot.damageLog(log -> log.open(log.list().getFirst()).write(goneOffset, new byte[32]));
         depot.loseStore();
@@ -88,6 +95,31 @@ class AcceptLossTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
+    void aDeleteThatAnOldReleaseOutlinedRemovesTheCopiesOfEarlierWritesOnly() {
+        outlineDeletes(beforeMade, "changed", "made");
+        refillFromTheTrain();
+
+        acceptLossAndConverge();
+
+        assertNull(read(train, "changed"));
+        assertEquals(List.of(KEPT), read(train, "made").body());
+    }
+
+    @RepeatedTest(1)
+    void anOutlinedDeleteSurvivesAPowerCutAtAnyPoint() {
+        boolean survived = false;
+        for (int operations = 0; !survived; operations++) {
+            startAfresh();
+            loseSettledWrites();
+            outlineDeletes(beforeMade, "changed");
+
+            survived = acceptLossWithPowerCutAfter(operations);
+
+            assertNull(read(train, "changed"), "after " + operations + " operations");
+        }
+    }
+
+    @RepeatedTest(SEEDS)
     void theyAreReissuedThoughAnOperatorHasRunSalvage() {
         depot.salvage().forEach(log -> new SalvagedLog(log).markPrinted());
         refillFromTheTrain();
@@ -103,15 +135,8 @@ class AcceptLossTest extends Script {
         for (boolean survived = false; !survived; operations++) {
             startAfresh();
             loseSettledWrites();
-            refillFromTheTrain();
-            depot.cutPowerAfter(operations);
-            depot.acceptLoss();
-            fleet.runUntil(() -> !depot.isUp() || depot.state() != ReplicaState.RESTORING);
-            survived = depot.isUp();
-            fleet.endFaults();
-            fleet.runFor(ofSeconds(10));
 
-            acceptLossAndConverge();
+            survived = acceptLossWithPowerCutAfter(operations);
 
             assertEquals(List.of(KEPT), read(train, "changed").body());
             assertEquals(List.of(KEPT), read(train, "made").body());
@@ -131,6 +156,48 @@ class AcceptLossTest extends Script {
         fleet.runUntil(() -> read(train, "made") != null);
 
         assertReissued();
+    }
+
+    /** Returns whether the first attempt ended before the cut. */
+    private boolean acceptLossWithPowerCutAfter(int operations) {
+        refillFromTheTrain();
+        depot.cutPowerAfter(operations);
+        depot.acceptLoss();
+        fleet.runUntil(() -> !depot.isUp() || depot.state() != ReplicaState.RESTORING);
+        boolean survived = depot.isUp();
+        fleet.endFaults();
+        fleet.runFor(ofSeconds(10));
+
+        acceptLossAndConverge();
+        return survived;
+    }
+
+    /** Leaves the file that release 0.3.0 kept for the deletes that it took while it was restoring. */
+    private void outlineDeletes(ClockMap former, String... ids) {
+        var head = new ByteWriter();
+        former.writeTo(head);
+        var commit = new ByteWriter();
+        // An outline counts if its tag was ever logged.
+        new Tag(former.clock(0), 1).writeTo(commit);
+        commit.fixedLong(Long.MAX_VALUE);
+        for (String id : ids) {
+            var delete = new ByteWriter()
+                    .varLong(2)
+                    .string("notes")
+                    .string(id)
+                    .varLong(0)
+                    .varLong(0);
+            commit.fixedInt(id.hashCode()).sized(delete.toBytes());
+        }
+        var frames = new ByteWriter();
+        for (byte[] frame : List.of(head.toBytes(), commit.toBytes())) {
+            frames.raw(FramedFile.headerOf(frame)).raw(frame);
+        }
+        try (Disk.File file = depot.disk().open("blind-0000000000000001-0")) {
+            file.write(0, frames.toBytes());
+            file.sync();
+        }
+        depot.disk().syncFolder();
     }
 
     private void refillFromTheTrain() {
