@@ -91,11 +91,7 @@ final class ParcelRescue {
         copies.runsOf(kept.minus(reachable), reachable).forEach(reissue::noteCopied);
         long end = outbox.end();
         try {
-            outbox.forEach(entry -> {
-                if (entry.position() < end && isMeant(entry.parcel())) {
-                    rescue(entry);
-                }
-            });
+            new RescueOrder(env, this::isMeant, reachable).forEach(this::rescue);
             copiedKeys.stream()
                     .gather(Gatherers.windowFixed(Debt.MOST_RECORDS))
                     .forEach(keys -> late.owe(new Debt.OfCopies(reissued, keys)));

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
@@ -15,6 +16,8 @@ import tideline.clock.ClockMap;
 import tideline.clock.Tag;
 import tideline.log.LogLimits;
 import tideline.log.SalvagedLog;
+import tideline.log.outbox.Outbox;
+import tideline.log.outbox.Parcel;
 import tideline.record.Field;
 import tideline.record.Merge;
 import tideline.record.Op;
@@ -119,6 +122,29 @@ class AcceptLossTest extends Script {
         }
     }
 
+    /** A parcel that is made again from the log goes to the end of the outbox, after those that follow it. */
+    @RepeatedTest(SEEDS)
+    void theOrderOfTheOutboxMakesNoDifference() {
+        refillFromTheTrain();
+        reverseTheOutbox();
+
+        acceptLossAndConverge();
+
+        assertReissued();
+    }
+
+    @RepeatedTest(SEEDS)
+    void aBlindWriteReplacesAReissuedWriteWhoseParcelComesAfterIt() {
+        refillFromTheTrain();
+        save(depot, Op.DELETE, Merge.KEEP, "made");
+        reverseTheOutbox();
+
+        acceptLossAndConverge();
+
+        assertNull(read(train, "made"));
+        assertEquals(List.of(KEPT), read(train, "changed").body());
+    }
+
     @RepeatedTest(SEEDS)
     void theyAreReissuedThoughAnOperatorHasRunSalvage() {
         depot.salvage().forEach(log -> new SalvagedLog(log).markPrinted());
@@ -198,6 +224,17 @@ class AcceptLossTest extends Script {
             file.sync();
         }
         depot.disk().syncFolder();
+    }
+
+    private void reverseTheOutbox() {
+        Outbox outbox = depot.process().outbox();
+        List<Parcel> parcels = new ArrayList<>();
+        outbox.forEach(entry -> parcels.add(entry.parcel()));
+        long end = outbox.end();
+        outbox.keep(parcels.reversed());
+        outbox.discard(entry -> entry.position() < end);
+        depot.kill();
+        refillFromTheTrain();
     }
 
     private void refillFromTheTrain() {
