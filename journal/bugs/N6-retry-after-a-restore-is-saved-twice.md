@@ -24,6 +24,8 @@ Putting the receipt into the write itself was proposed. It would not survive a s
 
 The first draft made each keyed write wait for up to 5 s whenever a question was open. A depot in its first run would then have held up its clients for every new train on a bad link. The wait now happens once in a run.
 
+The mend caused one bug. A retry got 500 if its write had come back as a parcel whose clock was not yet known. It now gets the usual 503. Only the tester's script has checked that.
+
 ## What is left
 
 A retry is still saved again if the keys have not come back. That is so before the replica has linked, if their keeper is out of reach or runs an earlier build, or if the disk was lost after the write had left and before its receipt had. Before it links, a replica cannot tell a retry from a new request, and promise 5 forbids refusing both. The other cases could be narrowed by a second keeper.

@@ -131,7 +131,9 @@ public final class RepeatedWrites {
         // A blind write is saved once it is parked.
         held.add(replica.storage().outbox().lastTags());
         Receipt saved = attempts.stream()
-                .filter(receipt -> held.covers(receipt.lastTag()))
+                // A parcel that a peer has brought may be parked before its clock is known.
+                .filter(receipt -> held.covers(receipt.lastTag())
+                        && replica.storage().lineage().knows(receipt.clock()))
                 .findFirst()
                 .orElse(null);
         if (saved == null && isRestoring) {
