@@ -690,6 +690,7 @@ class RecoveryFromDamageTest {
         FileTrees.delete(dir.resolve("depot/outbox"));
         spoil(dir.resolve("depot/" + FIRST_SEGMENT), 50);
         TestServer.depot(dir, "depot").close();
+        discardStranded(dir.resolve("depot"));
 
         var lines = new StringWriter();
         try (DataFolder folder = DataFolder.open(dir.resolve("depot"), "depot")) {
@@ -909,14 +910,18 @@ class RecoveryFromDamageTest {
     }
 
     /** As if the outbox had lost the stranded writes too, since salvage otherwise leaves them to accept-loss. */
-    private String printed() throws Exception {
+    private static void discardStranded(Path folder) {
         var lineage = new Lineage();
-        ClockMap logged =
-                LogInspection.extentOf(new FileDisk(file("log")), lineage).newest();
-        try (var outbox = Outbox.open(new FileDisk(file("outbox")), lineage, Integer.MAX_VALUE)) {
+        ClockMap logged = LogInspection.extentOf(new FileDisk(folder.resolve("log")), lineage)
+                .newest();
+        try (var outbox = Outbox.open(new FileDisk(folder.resolve("outbox")), lineage, Integer.MAX_VALUE)) {
             var reachable = new CausalContext(lineage, outbox.reachableFrom(logged));
             outbox.discard(entry -> !reachable.covers(entry.parcel().lastTags()));
         }
+    }
+
+    private String printed() throws Exception {
+        discardStranded(file(""));
         var lines = new StringWriter();
         try (DataFolder folder = DataFolder.open(file(""), "train")) {
             UnplacedWrites.print(folder, lines);
