@@ -29,3 +29,5 @@ A copy of the last sector, as the log has, cannot work here. RocksDB appends aft
 ## Cost
 
 Each flush and compaction writes the whole list of tables, and syncs two more times. The format is the same.
+
+We suspected this fix when a depot's batch p99 doubled in `bench catch-up`, and that guess was wrong. In alternating runs it was 48, 78 and 81 ms just before the fix, and 88, 62 and 56 ms with it.

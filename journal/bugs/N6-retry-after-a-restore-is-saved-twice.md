@@ -24,7 +24,7 @@ Putting the receipt into the write itself was proposed. It would not survive a s
 
 The first draft made each keyed write wait for up to 5 s whenever a question was open. A depot in its first run would then have held up its clients for every new train on a bad link. The wait now happens once in a run.
 
-The mend caused one bug. A retry got 500 if its write had come back as a parcel whose clock was not yet known. It now gets the usual 503. Only the tester's script has checked that.
+The mend caused one bug. A retry got 500 if its write had come back as a parcel whose clock was not yet known. It now gets the usual 503 (`KeyedRetriesTest.aRetryWaitsWhile…`). The tester's script was lost before it could be run again.
 
 ## What is left
 

@@ -9,17 +9,24 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tideline.base.disk.FileDisk;
 import tideline.base.disk.FileTrees;
+import tideline.clock.Clock;
+import tideline.clock.ClockMap;
+import tideline.clock.Lineage;
 import tideline.clock.Tag;
+import tideline.log.outbox.Parcel;
 import tideline.record.Edit;
 import tideline.record.Field;
 import tideline.record.Key;
 import tideline.record.Merge;
 import tideline.record.Op;
+import tideline.record.Write;
+import tideline.record.block.Blocks;
 import tideline.server.TestServer;
 import tideline.server.TestServer.Answer;
 import tideline.server.backup.BackupReader;
 import tideline.server.offline.Restore;
 import tideline.sync.commit.Receipt;
+import tideline.sync.commit.ReceiptFile;
 import tideline.sync.commit.ReceiptFrames;
 
 /** A retry gets the tags of its first attempt, whatever has become of its spelling or of the replica. */
@@ -115,6 +122,24 @@ class KeyedRetriesTest {
                 assertEquals(first, put(train, BODY).tag());
                 train.get(PATH + "?wait_for=" + deleted).expect(404);
             }
+        }
+    }
+
+    @Test
+    void aRetryWaitsWhileItsWriteIsParkedUnderAnUnknownClock() throws Exception {
+        TestServer.train(dir, "train-1", NO_DEPOT).close();
+        var key = new Key("c", "1");
+        var tag = new Tag(77, 2);
+        var edit = new Edit(Op.PUT, Merge.KEEP, key, List.of(), List.of());
+        String identity = RequestIdentity.byMeaning(RequestIdentity.hashOfKey("k"), List.of(edit));
+        ReceiptFile.restore(new FileDisk(dir.resolve("train-1/log")), List.of(Receipt.of(identity, List.of(tag))));
+        var oldDisk = new Lineage();
+        oldDisk.add(new Clock(tag.clock(), "train-1", List.of()));
+        var write = new Write(tag, 1, Op.PUT, Merge.KEEP, key, List.of(), List.of());
+
+        try (var train = TestServer.train(dir, "train-1", NO_DEPOT)) {
+            train.storage().outbox().keep(List.of(Parcel.of(ClockMap.EMPTY, Blocks.encode(List.of(write), oldDisk))));
+            put(train, "{}").expect(503);
         }
     }
 
