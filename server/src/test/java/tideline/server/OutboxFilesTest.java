@@ -1,5 +1,6 @@
 package tideline.server;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
@@ -10,6 +11,7 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
@@ -56,6 +58,19 @@ class OutboxFilesTest {
     }
 
     @Test
+    void aBackupBringsBackTheSignedMaps() throws Exception {
+        byte[] maps = {1, 2, 3};
+        try (var train = TestServer.train(dir.resolve("first"), "train-1", "127.0.0.1:1")) {
+            train.storage().outbox().folder().replace("signed-maps", maps);
+            try (var in = train.uri("/v1/backup?allow_partial=true").toURL().openStream()) {
+                Restore.run(new BackupReader(in, _ -> {}), dir.resolve("train-1"), "train-1");
+            }
+        }
+
+        assertArrayEquals(maps, Files.readAllBytes(dir.resolve("train-1/outbox/signed-maps")));
+    }
+
+    @Test
     void aBackupHasTheParcelOfAWriteThatIsSavedWhileItsSnapshotOpens() throws Exception {
         var backup = new ByteArrayOutputStream();
         List<Parcel> parcels;
@@ -70,7 +85,14 @@ class OutboxFilesTest {
             try (var source = BackupSource.open(busy, storage.outbox())) {
                 BackupWriter.write(
                         new BackupHeader(
-                                "train-1", 0, new byte[0], source.snapshot().map(), true, List.of(), List.of()),
+                                "train-1",
+                                0,
+                                new byte[0],
+                                source.snapshot().map(),
+                                true,
+                                List.of(),
+                                List.of(),
+                                new byte[0]),
                         source,
                         backup);
             }
@@ -97,7 +119,7 @@ class OutboxFilesTest {
             try (var source =
                     BackupSource.open(train.storage().store(), train.storage().outbox())) {
                 var header = new BackupHeader(
-                        "train-1", 0, new byte[0], source.snapshot().map(), true, List.of(), List.of());
+                        "train-1", 0, new byte[0], source.snapshot().map(), true, List.of(), List.of(), new byte[0]);
                 assertThrows(
                         OutboxUnreadableException.class,
                         () -> BackupWriter.write(header, source, new ByteArrayOutputStream()));

@@ -18,6 +18,7 @@ import tideline.sync.commit.Receipt;
  * @param hasParcels whether the outbox follows the snapshot, as it does in every new backup
  * @param revocations the lists of revoked certificates that the replica had accepted
  * @param receipts of the latest keyed requests whose writes it holds
+ * @param signedMaps a train's file of them, by which it can prove other writers' writes; or empty
  */
 public record BackupHeader(
         String replica,
@@ -26,7 +27,8 @@ public record BackupHeader(
         ClockMap map,
         boolean hasParcels,
         List<byte[]> revocations,
-        List<Receipt> receipts) {
+        List<Receipt> receipts,
+        byte[] signedMaps) {
     private static final int VERSION = 3;
 
     /** Of the releases that had no outbox. */
@@ -41,7 +43,8 @@ public record BackupHeader(
         map.writeTo(out);
         new FieldWriter(out)
                 .values(1, revocations, (list, to) -> to.sized(list))
-                .values(2, receipts, (receipt, to) -> to.sized(receipt.toBytes()));
+                .values(2, receipts, (receipt, to) -> to.sized(receipt.toBytes()))
+                .bytes(3, signedMaps);
         return out.toBytes();
     }
 
@@ -62,6 +65,7 @@ public record BackupHeader(
                 map,
                 version == VERSION,
                 fields.values(1, Integer.MAX_VALUE, ByteReader::sized),
-                fields.values(2, Integer.MAX_VALUE, receipt -> Receipt.parse(receipt.sized())));
+                fields.values(2, Integer.MAX_VALUE, receipt -> Receipt.parse(receipt.sized())),
+                fields.bytes(3));
     }
 }

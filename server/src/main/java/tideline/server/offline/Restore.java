@@ -21,6 +21,7 @@ import tideline.store.api.SnapshotInstaller;
 import tideline.sync.commit.ReceiptFile;
 import tideline.sync.metadata.MetadataFormats;
 import tideline.sync.metadata.ReplicaMetadata;
+import tideline.sync.trust.SignedMapFile;
 
 /**
  * Makes a data folder from a backup. The replica starts from it as restoring, on a new clock, and its peers send what
@@ -77,6 +78,7 @@ public final class Restore {
             installer.install(backup.header().map());
             log.raise(backup.header().map());
             restoreParcels(backup, folder, lineage, log.limits());
+            SignedMapFile.restore(new FileDisk(folder.outbox()), backup.header().signedMaps());
         }
     }
 

@@ -15,6 +15,7 @@ import tideline.simulator.model.StoreContents;
 import tideline.simulator.model.WriteSet;
 import tideline.sync.metadata.Memo;
 import tideline.sync.metadata.ReplicaMetadata;
+import tideline.sync.trust.SignedMapFile;
 import tideline.testkit.MemoryDisk;
 
 /**
@@ -55,6 +56,9 @@ public record DiskImage(
             log.raise(process.store().applied());
             process.outbox().forEach(entry -> outbox.keep(List.of(entry.parcel())));
         }
+        SignedMapFile.restore(
+                image.outboxFolder(),
+                SignedMapFile.readFrom(new Subfolder(source.disk().copy(), OUTBOX)));
         return image;
     }
 

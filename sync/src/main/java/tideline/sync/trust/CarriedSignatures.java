@@ -23,15 +23,15 @@ final class CarriedSignatures {
     private static final long RETRY_MILLIS = 500;
 
     private final Environment env;
-    private final SignedMaps maps = new SignedMaps();
+    private final SignedMaps maps;
     private final SignedMapFile file;
     private long saves;
     private long unreviewedMillis;
 
     CarriedSignatures(Environment env) {
         this.env = env;
-        file = new SignedMapFile(env.outbox().folder());
-        file.load().forEach(maps::replaceWith);
+        file = new SignedMapFile(env.storage());
+        maps = file.load();
     }
 
     SignedMaps maps() {

@@ -16,6 +16,7 @@ import tideline.server.backup.BackupWriter;
 import tideline.server.http.Response;
 import tideline.sync.host.Storage;
 import tideline.sync.metadata.ReplicaMetadata;
+import tideline.sync.trust.SignedMapFile;
 
 /** Streams a backup of one instant, while reads and writes go on. */
 public final class BackupCall {
@@ -42,7 +43,14 @@ public final class BackupCall {
                 var receipts = replica.receipts().readThoseOf(new CausalContext(storage.lineage(), source.writes()));
                 BackupWriter.write(
                         new BackupHeader(
-                                name, System.currentTimeMillis(), metadata, map, true, revocations.get(), receipts),
+                                name,
+                                System.currentTimeMillis(),
+                                metadata,
+                                map,
+                                true,
+                                revocations.get(),
+                                receipts,
+                                SignedMapFile.readFrom(storage.outbox().folder())),
                         source,
                         out);
             }

@@ -4,7 +4,6 @@ import static java.time.Duration.ofSeconds;
 
 import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
-import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.Socket;
 
@@ -62,8 +61,7 @@ class KeptProofsTest extends BadLinkScript {
         writeUnderClocks(3, writer, carrier);
         fleet.runFor(ofSeconds(400));
         writer.kill();
-        carrier.kill();
-        carrier.disk().delete(DiskImage.OUTBOX + "signed-maps");
+        carrier.loseSignedMaps();
         carrier.start();
         for (int stay = 0; stay < 5; stay++) {
             fleet.runFor(ofSeconds(6));

@@ -63,8 +63,7 @@ class OwnWritesProofTest extends Script {
         fleet.runFor(ofSeconds(330));
         assertEquals(0, train.status().outbox().outboxBytes());
         fleet.cutOffFromDepots(List.of(train, neighbour));
-        train.process().outbox().folder().delete("signed-maps");
-        train.kill();
+        train.loseSignedMaps();
         train.start();
         meet.run();
         runUntilCaughtUp(neighbour);

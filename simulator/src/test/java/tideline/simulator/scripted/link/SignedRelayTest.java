@@ -19,8 +19,6 @@ import tideline.sync.wire.ParcelMessage;
 
 /** Honest trains still carry everybody's writes, in a fleet that demands signatures. */
 class SignedRelayTest extends Script {
-    private static final String SIGNED_MAPS = DiskImage.OUTBOX + "signed-maps";
-
     private Machine near;
     private Machine far;
     private Machine train;
@@ -348,9 +346,7 @@ class SignedRelayTest extends Script {
     }
 
     private void loseSignedMaps() {
-        train.kill();
-        assertTrue(train.disk().list().contains(SIGNED_MAPS));
-        train.disk().delete(SIGNED_MAPS);
+        train.loseSignedMaps();
         train.start();
     }
 
