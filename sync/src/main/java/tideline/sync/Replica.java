@@ -203,7 +203,7 @@ public final class Replica {
         memory = new StateMemory(
                 env, readable, fleet, lost, () -> !oldOutlines.isOver() || lateRemovals.areDue(), saved);
         snapshots = new SnapshotPool(env, memory.depots(), confirmations);
-        stateTracker = new ReplicaStateTracker(env, memory, fleet);
+        stateTracker = new ReplicaStateTracker(env, memory, fleet, confirmations.forks());
         sharedReceipts = new SharedReceipts(
                 env,
                 committer.receipts(),
@@ -604,7 +604,7 @@ public final class Replica {
             previousMembers.tick();
             trust.tick(memory.roster(), memory.own());
             reclaimer.tick(installation.hasNothingStaged() && !permit.isTaken(), snapshots.isInUse());
-            if (state() == ReplicaState.CURRENT && confirmations.unsentWrites() == 0) {
+            if (stateTracker.isCurrentButForAFork() && confirmations.unsentWrites() == 0) {
                 forks.review(logMaintenance::cutAllSoFar);
             }
             scrubber.tick(stateOfStore(), links);

@@ -32,6 +32,7 @@ public final class Revert {
     private final long wallMillis;
     private final int writesBefore;
     private final List<Key> saved = new ArrayList<>();
+    private final List<Key> deleted = new ArrayList<>();
     private WriteSet acknowledged = WriteSet.EMPTY;
     private final List<SimulatedProcess> awaited = new ArrayList<>();
     private long setBackMillis;
@@ -58,6 +59,13 @@ public final class Revert {
     /** Writes that are made under different labels differ. */
     public void write(String label, int count) {
         editsOf(label, count).forEach(edit -> request(List.of(edit)));
+    }
+
+    /** Deletes the first record that was written under a label. It must then stay deleted. */
+    public void deleteFirst(String label) {
+        Key key = editsOf(label, 1).getFirst().key();
+        deleted.add(key);
+        request(List.of(new Edit(Op.DELETE, Merge.KEEP, key, List.of(), List.of())));
     }
 
     /** A process that another fault has ended will never answer. */
@@ -94,9 +102,11 @@ public final class Revert {
         fleet.timeline().after(250, () -> (goal.getAsBoolean() ? action : (Runnable) () -> once(goal, action)).run());
     }
 
-    /** Whether a replica shows the record of every write that was saved on either side of the revert. */
-    boolean isAllShownBy(Machine reader) {
-        return saved.stream().allMatch(key -> reader.process().store().shown().get(key) != null);
+    /** Whether a replica shows the record of every write that was saved on either side of the revert, unless it was deleted. */
+    public boolean isAllShownBy(Machine reader) {
+        return saved.stream()
+                .allMatch(key -> deleted.contains(key)
+                        == (reader.process().store().shown().get(key) == null));
     }
 
     private void comeToSnapshot() {

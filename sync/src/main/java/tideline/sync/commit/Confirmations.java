@@ -106,7 +106,7 @@ public final class Confirmations {
         attribute(confirmer, this.confirmed);
         sent = written;
         delivered = this.confirmed;
-        forks = new Forks(env);
+        forks = new Forks(env, confirmed);
         unknownClocks = new UnknownOwnClocks(env.lineage());
     }
 

@@ -122,7 +122,7 @@ public final class ForkCopies {
         return copy.op() == Op.PATCH && copy.fields().stream().allMatch(field -> field.json() == null);
     }
 
-    private static List<Write> retagged(List<Write> writes, Tag after) {
+    public static List<Write> retagged(List<Write> writes, Tag after) {
         List<Write> copies = new ArrayList<>();
         writes.forEach(write -> copies.add(write.withTag(new Tag(after.clock(), after.tick() + copies.size() + 1))));
         return copies;

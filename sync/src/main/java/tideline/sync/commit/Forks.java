@@ -1,6 +1,7 @@
 package tideline.sync.commit;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import tideline.base.Invariant;
@@ -10,6 +11,7 @@ import tideline.base.bytes.FieldReader;
 import tideline.base.bytes.FieldWriter;
 import tideline.clock.ClockMap;
 import tideline.clock.Tag;
+import tideline.clock.TickSet;
 import tideline.record.block.Block;
 import tideline.store.api.StoreDamagedException;
 import tideline.sync.host.Environment;
@@ -35,14 +37,21 @@ public final class Forks {
     private static final int LACKED = 2;
     private static final int MAY_BE_SHADOWED = 3;
     private static final int UNVERIFIED = 4;
+    private static final int CONFIRMED_BEFORE = 5;
 
     /**
      * @param differing ticks that name other writes at the peer. All of this replica's from there on are copied.
      * @param theirs copies of what stands of the peer's writes, under tags that mean nothing
      * @param lacksTheirs whether the peer could not give all of those
      * @param mayCostStore false if the peer is a caller, who may be a thief
+     * @param untraced see {@link ShadowedWrites#findUntraced}
      */
-    public record Fork(TickSpan differing, List<Block> theirs, boolean lacksTheirs, boolean mayCostStore) {
+    public record Fork(
+            TickSpan differing, List<Block> theirs, boolean lacksTheirs, boolean mayCostStore, TickSet untraced) {
+        public Fork(TickSpan differing, List<Block> theirs, boolean lacksTheirs, boolean mayCostStore) {
+            this(differing, theirs, lacksTheirs, mayCostStore, new TickSet());
+        }
+
         /** Such a fork names no ticks. The commit lane looks for its writes again, since clients may have replaced some. */
         boolean isShadowed() {
             return differing.isEmpty();
@@ -50,6 +59,7 @@ public final class Forks {
     }
 
     private final Environment env;
+    private final TickIndexer indexer;
     private @Nullable Fork open;
 
     /** For each forked clock, the last tick whose other write has been dealt with. */
@@ -64,10 +74,15 @@ public final class Forks {
     /** From a start with own writes that only the outbox has, until they are known not to be {@link ShadowedWrites}. */
     private boolean mayBeShadowed;
 
+    /** Own writes that a peer had confirmed before that start. Since then, a peer may have confirmed mere tags. */
+    private ClockMap confirmedBefore;
+
     private boolean isSeekingShadowed;
 
-    Forks(Environment env) {
+    Forks(Environment env, ClockMap confirmed) {
         this.env = env;
+        indexer = new TickIndexer(env);
+        confirmedBefore = confirmed;
         mayBeShadowed = env.outbox().lastTags().heads().stream()
                 .anyMatch(last -> env.outbox().mayBeWrittenBy(env.name(), last.clock())
                         && !env.logged().covers(last));
@@ -77,10 +92,27 @@ public final class Forks {
             // The log was cut, so it is set aside with the store. The store alone would not tell, since a crash sets it
             // back.
             lacked = saved.value(LACKED, ClockMap::readFrom).headsIn(env.logged());
-            mayBeShadowed |= saved.value(MAY_BE_SHADOWED, ByteReader::bool);
+            if (saved.value(MAY_BE_SHADOWED, ByteReader::bool)) {
+                mayBeShadowed = true;
+                confirmedBefore =
+                        saved.optional(CONFIRMED_BEFORE, ClockMap::readFrom).orElse(confirmed);
+            }
             unverified = saved.optional(UNVERIFIED, ClockMap::readFrom).orElse(ClockMap.EMPTY);
         }
         save(reissued, lacked);
+    }
+
+    /** For the questions of all peers. */
+    public TickIndexer indexer() {
+        return indexer;
+    }
+
+    /** Whether the store may lack one of the two sets, and will get it. */
+    public boolean isMending() {
+        return open != null
+                || wantsNewStore()
+                || mayBeShadowed
+                || (hasUnverified() && !env.settings().peers().isEmpty());
     }
 
     /** Null unless one is waiting to be reissued. A peer's writes must wait too, or they could remove what has to be copied. */
@@ -128,17 +160,23 @@ public final class Forks {
     public void seekShadowed() {
         if (mayBeShadowed && !isSeekingShadowed && open == null) {
             isSeekingShadowed = true;
-            env.offloadRetryable(Lane.BULK, "checking parked writes", () -> ShadowedWrites.find(env), outcome -> {
+            ClockMap confirmed = confirmedBefore;
+            env.offloadRetryable(Lane.BULK, "checking parked writes", () -> findShadowed(confirmed), outcome -> {
                 isSeekingShadowed = false;
-                if (outcome.orElse(null) instanceof ShadowedWrites shadowed && open == null) {
-                    if (shadowed.copies().isEmpty()) {
-                        noteNoneShadowed();
-                    } else {
-                        found(new Fork(new TickSpan(shadowed.clock(), 0, 0), List.of(), false, false));
-                    }
+                if (outcome.isPresent() && open == null) {
+                    outcome.get().ifPresentOrElse(this::found, this::noteNoneShadowed);
                 }
             });
         }
+    }
+
+    /** Blocks. */
+    private Optional<Fork> findShadowed(ClockMap confirmed) {
+        TickSet untraced = ShadowedWrites.findUntraced(env, confirmed);
+        ShadowedWrites shadowed = ShadowedWrites.find(env, untraced);
+        return shadowed.copies().isEmpty()
+                ? Optional.empty()
+                : Optional.of(new Fork(new TickSpan(shadowed.clock(), 0, 0), List.of(), false, false, untraced));
     }
 
     public void found(Fork fork) {
@@ -151,7 +189,7 @@ public final class Forks {
     }
 
     /**
-     * For when the replica is current, and a peer has all its writes.
+     * For when the replica is otherwise current, and a peer has all its writes.
      *
      * @param cutLog says whether all that is logged so far has left the log, from which a new store would be filled
      */
@@ -204,7 +242,8 @@ public final class Forks {
                 .value(REISSUED, reissued::writeTo)
                 .value(LACKED, lacked::writeTo)
                 .value(MAY_BE_SHADOWED, field -> field.bool(mayBeShadowed))
-                .value(UNVERIFIED, unverified::writeTo);
+                .value(UNVERIFIED, unverified::writeTo)
+                .value(CONFIRMED_BEFORE, confirmedBefore::writeTo);
         boolean isNeeded = !reissued.isEmpty() || mayBeShadowed;
         if (isNeeded || env.outbox().root().get(KEY) != null) {
             env.outbox().root().stage(KEY, isNeeded ? out.toBytes() : null);

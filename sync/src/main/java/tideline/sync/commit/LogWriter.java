@@ -196,7 +196,10 @@ final class LogWriter {
         long lastTick = copiesOwn && !fork.isShadowed() ? logged.tickOf(differing.clock()) : differing.afterTick();
         var own = new TickSpan(differing.clock(), differing.afterTick(), lastTick);
         return new ForkCopies(
-                env, own, fork.isShadowed() ? ShadowedWrites.find(env).copies() : fork.theirs(), ~now.newClock());
+                env,
+                own,
+                fork.isShadowed() ? ShadowedWrites.find(env, fork.untraced()).copies() : fork.theirs(),
+                ~now.newClock());
     }
 
     /**

@@ -6,7 +6,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import tideline.clock.CausalContext;
+import tideline.clock.ClockMap;
 import tideline.clock.Tag;
+import tideline.clock.TickSet;
 import tideline.record.Key;
 import tideline.record.Write;
 import tideline.record.block.Block;
@@ -26,18 +28,42 @@ import tideline.sync.host.Environment;
  * @param copies of what stands of those that the store has never had, under tags that mean nothing
  */
 record ShadowedWrites(long clock, List<Block> copies) {
+    /**
+     * The shadowed writes that their own records do not show to be so. It may read the whole store.
+     *
+     * @param confirmed own writes that a peer had confirmed before the damage
+     */
+    static TickSet findUntraced(Environment env, ClockMap confirmed) {
+        try (View view = env.store().view()) {
+            CausalContext reclaimed = env.causalContext(env.store().reclaimed());
+            CausalContext applied = env.causalContext(view.applied());
+            CausalContext delivered = env.causalContext(confirmed);
+            return UntracedWrites.forkedAmong(
+                    action -> forEachOwn(env, write -> {
+                        if (applied.covers(write.tag()) && !delivered.covers(write.tag())) {
+                            action.accept(write);
+                        }
+                    }),
+                    view,
+                    reclaimed);
+        }
+    }
+
     /** Reads the whole outbox, and a record for each own write. */
-    static ShadowedWrites find(Environment env) {
+    static ShadowedWrites find(Environment env, TickSet untraced) {
         try (View view = env.store().view()) {
             // After the view, so that it covers every tombstone that is missing there.
             CausalContext reclaimed = env.causalContext(env.store().reclaimed());
             CausalContext applied = env.causalContext(view.applied());
+            CausalContext nothing = env.causalContext(ClockMap.EMPTY);
             var store = new RecordOutlines(view, List.of());
             Map<Key, List<Write>> byKey = new HashMap<>();
             List<Write> lacked = new ArrayList<>();
             forEachOwn(env, write -> {
-                if (applied.covers(write.tag()) && RecordProbe.lacks(write, store, reclaimed)) {
-
+                // Nothing counts as reclaimed for an untraced write, so only a tombstone keeps it from being copied.
+                CausalContext forgotten = untraced.contains(write.tag()) ? nothing : reclaimed;
+                if (applied.covers(write.tag())
+                        && RecordProbe.find(write, store, forgotten) == RecordProbe.Finding.LACKED) {
                     lacked.add(write);
                     byKey.computeIfAbsent(write.key(), _ -> new ArrayList<>()).add(write);
                 }

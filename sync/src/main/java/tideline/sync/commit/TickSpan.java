@@ -49,6 +49,11 @@ public record TickSpan(long clock, long afterTick, long lastTick) {
         return new TickSpan(clock, tick, lastTick);
     }
 
+    /** Longer, if that tick is beyond its end. */
+    TickSpan through(long tick) {
+        return new TickSpan(clock, afterTick, Math.max(lastTick, tick));
+    }
+
     /** The first few of these writes, with no hole, or none if neither the log nor the outbox can give the first. Blocks. */
     public List<Write> readFirst(Storage storage, int mostWrites, long mostBytes) {
         List<Write> logged = readFromLog(storage, mostWrites, mostBytes);

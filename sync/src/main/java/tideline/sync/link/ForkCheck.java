@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.MalformedException;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
@@ -16,8 +17,10 @@ import tideline.sync.commit.Forks;
 import tideline.sync.commit.RecordProbe;
 import tideline.sync.commit.TickSpan;
 import tideline.sync.host.Environment;
+import tideline.sync.host.FeatureLevel;
 import tideline.sync.host.Lane;
 import tideline.sync.link.PageDigests.Page;
+import tideline.sync.model.Role;
 import tideline.sync.wire.Message;
 import tideline.sync.wire.Message.CompareWrites;
 import tideline.sync.wire.Message.ProbeWrites;
@@ -55,7 +58,11 @@ final class ForkCheck {
     private record Working() implements Phase {}
 
     /** @param writes how many, from the start of the span */
-    private record Asked(TickSpan span, int writes, boolean isProbe) implements Phase {}
+    private record Asked(TickSpan span, int writes, boolean isProbe) implements Phase {
+        TickSpan ticks() {
+            return new TickSpan(span.clock(), span.afterTick(), span.afterTick() + writes);
+        }
+    }
 
     private record Verifying(Asked asked) implements Phase {}
 
@@ -71,6 +78,9 @@ final class ForkCheck {
 
     /** On this link. */
     private ClockMap compared = ClockMap.EMPTY;
+
+    /** The last of those, if the peer could not tell. They belong to the fork if the writes that follow them do. */
+    private @Nullable TickSpan untold;
 
     /** How many pages the next question may cover. */
     private int mostPages = 1;
@@ -97,7 +107,7 @@ final class ForkCheck {
                     .filter(span -> !span.isEmpty())
                     .findFirst()
                     .ifPresentOrElse(this::compare, () -> confirmations.noteChecked(peer));
-        } else if (phase instanceof Ready && forks.open() == null && forks.hasUnverified() && !peer.isCaller()) {
+        } else if (phase instanceof Ready && forks.open() == null && forks.hasUnverified() && isPeerTrusted()) {
             forks.unverified().stream()
                     .filter(span -> heldByPeer.get().covers(span.clock(), span.lastTick()))
                     .findFirst()
@@ -125,7 +135,8 @@ final class ForkCheck {
             } else if (answer.same() + answer.different() > 0) {
                 take(asked, answer, copies);
             } else if (asked.isProbe()) {
-                judgeUnseen(asked.span());
+                untold = withUntold(asked.ticks());
+                judgeUnseen(asked.ticks());
             } else {
                 probe(asked.span());
             }
@@ -241,17 +252,48 @@ final class ForkCheck {
         if (answer.same() > 0) {
             noteSame(new Tag(span.clock(), agreedTick));
         }
-        if (answer.different() == 0) {
+        var differing = new TickSpan(span.clock(), agreedTick, agreedTick + answer.different());
+        if (differing.isEmpty()) {
             carryOn();
         } else if (asked.isProbe()) {
-            report(span.after(agreedTick), List.of(), true);
+            TickSpan forked = withUntold(differing);
+            report(forked, isNewStoreEnough(forked) ? List.of() : copies, true);
         } else {
-            report(new TickSpan(span.clock(), agreedTick, agreedTick + answer.different()), copies, false);
+            report(withUntold(differing), copies, !withUntold(differing).equals(differing));
         }
     }
 
+    private TickSpan withUntold(TickSpan span) {
+        return untold != null && untold.clock() == span.clock() && untold.lastTick() == span.afterTick()
+                ? span.after(Math.max(untold.afterTick(), Math.min(span.afterTick(), forks.reissuedTick(span.clock()))))
+                : span;
+    }
+
     /**
-     * The peer has reclaimed all trace of its writes. If this process made ticks that it never sent, they are a fork, though
+     * A copy undoes an absent train's delete of its original. So the first set is copied from a peer's records only if other
+     * replicas may hold the second, or if no depot can give this one a new store.
+     */
+    private boolean isNewStoreEnough(TickSpan forked) {
+        if (!isPeerTrusted()) {
+            return env.isDepot()
+                    ? !confirmations.unsettled().isOnlyDepot()
+                    : !env.settings().peers().isEmpty();
+        }
+        boolean mayHaveSpread = (env.isDepot() || env.settings().hasNeighbours())
+                && confirmations.lastSentTick(forked.clock()) > forked.afterTick();
+        return !mayHaveSpread;
+    }
+
+    /** A caller may be a thief, unless its certificate proves it a depot. Without TLS, anybody is believed to be what it says. */
+    private boolean isPeerTrusted() {
+        return !peer.isCaller()
+                || (env.isDepot()
+                        && peer.role() == Role.DEPOT
+                        && (env.signatures() == null || FeatureLevel.reached(env) >= FeatureLevel.SIGNED));
+    }
+
+    /**
+     * The peer has no trace of any write under these tags. If this process made ticks that it never sent, they are a fork, though
      * a copy may bring back a deleted value. Any others look just like those of a disk that was rolled back.
      */
     private void judgeUnseen(TickSpan span) {
@@ -268,8 +310,7 @@ final class ForkCheck {
     private void report(TickSpan differing, List<Block> theirs, boolean lacksTheirs) {
         // If another link has come first, these ticks are looked at again once its fork is reissued.
         if (forks.open() == null && differing.afterTick() >= forks.reissuedTick(differing.clock())) {
-
-            forks.found(new Forks.Fork(differing, theirs, lacksTheirs, !peer.isCaller()));
+            forks.found(new Forks.Fork(differing, theirs, lacksTheirs, isPeerTrusted()));
         }
         carryOn();
     }

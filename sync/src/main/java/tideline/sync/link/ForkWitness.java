@@ -4,7 +4,10 @@ import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.ByteWriter;
 import tideline.base.bytes.Checksums;
 import tideline.base.bytes.MalformedException;
@@ -17,6 +20,8 @@ import tideline.record.block.Blocks;
 import tideline.store.api.View;
 import tideline.sync.commit.ForkCopies;
 import tideline.sync.commit.RecordProbe;
+import tideline.sync.commit.TickIndex;
+import tideline.sync.commit.TickIndexer;
 import tideline.sync.commit.TickSpan;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
@@ -34,12 +39,14 @@ final class ForkWitness {
 
     private final Environment env;
     private final Peer peer;
+    private final TickIndexer indexer;
     private boolean isBusy;
     private boolean isClosed;
 
-    ForkWitness(Environment env, Peer peer) {
+    ForkWitness(Environment env, Peer peer, TickIndexer indexer) {
         this.env = env;
         this.peer = peer;
+        this.indexer = indexer;
     }
 
     /** For one question. Blocks. */
@@ -56,7 +63,7 @@ final class ForkWitness {
         if (peer.name().equals(env.lineage().writerOf(~question.clock()))) {
             compareFrom(0, PageDigests.in(question));
         } else {
-            answer(() -> compare(question));
+            answer(() -> compare(question), this::reply);
         }
     }
 
@@ -67,7 +74,20 @@ final class ForkWitness {
                         && block.ranges().size() == 1,
                 "too large a comparison");
         takeTurn();
-        answer(() -> probe(block));
+        Tag last = block.ranges().lastTags().getFirst();
+        var ticks = new TickSpan(last.clock(), last.tick() - block.writeCount(), last.tick());
+        if (!peer.name().equals(env.lineage().writerOf(last.clock()))
+                || !env.causalContext(env.newest()).covers(last)) {
+            reply(CANNOT_TELL);
+            return;
+        }
+        answer(() -> probe(block, last, null), byOwnRecords -> {
+            if (byOwnRecords.same() > 0) {
+                reply(byOwnRecords);
+            } else {
+                indexer.index(ticks, () -> !isClosed, index -> answer(() -> probe(block, last, index), this::reply));
+            }
+        });
     }
 
     void close() {
@@ -102,27 +122,30 @@ final class ForkWitness {
     }
 
     /** @param work gives nothing while the store has yet to show the writes */
-    private void answer(Supplier<Optional<WritesCompared>> work) {
+    private void answer(Supplier<Optional<WritesCompared>> work, Consumer<WritesCompared> then) {
         env.offloadOptional(Lane.BULK, "comparing a peer's writes", work, outcome -> {
             if (outcome.orElse(Optional.of(CANNOT_TELL)).orElse(null) instanceof WritesCompared answer) {
-                reply(answer);
+                then.accept(answer);
             } else if (!isClosed) {
-                env.loop().schedule(RETRY_MILLIS, () -> answer(work));
+                env.loop().schedule(RETRY_MILLIS, () -> answer(work, then));
             }
         });
     }
 
-    private Optional<WritesCompared> probe(Block block) {
-        Tag last = block.ranges().lastTags().getFirst();
-        if (!peer.name().equals(env.lineage().writerOf(last.clock()))
-                || !env.causalContext(env.newest()).covers(last)) {
-            return Optional.of(CANNOT_TELL);
-        }
+    /** @param index without one, it can tell only that all the writes are the same */
+    private Optional<WritesCompared> probe(Block block, Tag last, @Nullable TickIndex index) {
         try (View view = env.store().view()) {
             CausalContext reclaimed = env.causalContext(env.store().reclaimed());
-            return env.causalContext(view.applied()).covers(last)
-                    ? Optional.of(RecordProbe.answer(block.writes(), view, reclaimed))
-                    : Optional.empty();
+            if (!env.causalContext(view.applied()).covers(last)) {
+                return Optional.empty();
+            }
+            List<Write> writes = block.writes();
+            if (index == null) {
+                int same = RecordProbe.areAllHeld(writes, view, reclaimed) ? writes.size() : 0;
+                return Optional.of(new WritesCompared(same, 0, List.of()));
+            }
+            RecordProbe.Verdict verdict = RecordProbe.judge(writes, view, reclaimed, index);
+            return Optional.of(packed(last.clock(), verdict.same(), verdict.different(), verdict.copies()));
         } catch (MalformedException _) {
             return Optional.of(CANNOT_TELL);
         }
@@ -148,17 +171,23 @@ final class ForkWitness {
             if (!env.causalContext(view.applied()).covers(different.getLast().tag())) {
                 return Optional.empty();
             }
-            // The peer gives them tags. These only must not be the first of a clock, which a block would have to
-            // define.
-            var after = new Tag(~question.clock(), 1);
-            List<Block> copies = Blocks.encode(
-                    ForkCopies.copiesOf(different, question.afterTick() + same, after, view), env.lineage());
-            boolean fits = Blocks.sizeBytes(copies) <= RecordProbe.MOST_PACKED_BYTES;
-            return Optional.of(new WritesCompared(
-                    same,
-                    different.size(),
-                    fits ? copies.stream().map(Block::bytes).toList() : List.of()));
+            // A neighbour may have brought the end of the peer's own branch, which the peer copies itself.
+            List<Write> others = IntStream.range(same, writes.size())
+                    .filter(place -> hash(writes.get(place), sha) != hashes.get(place))
+                    .mapToObj(writes::get)
+                    .toList();
+            List<Write> copies = ForkCopies.copiesOf(
+                    others, question.afterTick() + same, others.getFirst().tag(), view);
+            return Optional.of(packed(question.clock(), same, different.size(), copies));
         }
+    }
+
+    private WritesCompared packed(long clock, int same, int different, List<Write> copies) {
+        // The peer gives them tags. These only must not be the first of a clock, which a block would have to define.
+        List<Block> blocks = Blocks.encode(ForkCopies.retagged(copies, new Tag(~clock, 1)), env.lineage());
+        boolean fits = Blocks.sizeBytes(blocks) <= RecordProbe.MOST_PACKED_BYTES;
+        return new WritesCompared(
+                same, different, fits ? blocks.stream().map(Block::bytes).toList() : List.of());
     }
 
     private static long hash(Write write, MessageDigest sha) {

@@ -140,7 +140,7 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
         told = new OwnAnnouncements(env, link, sent, heard, outbound, () -> state().withholdsWord());
 
         forkCheck = new ForkCheck(env, link, confirmations);
-        witness = new ForkWitness(env, link);
+        witness = new ForkWitness(env, link, confirmations.forks().indexer());
         storeCheck = new PeerStoreCheck(env, link);
         if (isOwnDepot() || (env.isDepot() && isDepot())) {
             confirmations.keepOnly(heldByPeer());
@@ -239,7 +239,7 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
         superseded = isSuperseded;
     }
 
-    /** Until its writes have been compared, its records may rightly differ from those of a machine that was reverted. */
+    @Override
     public boolean mayHoldOnlyTags() {
         return confirmations.mayHoldOnlyTags(link);
     }

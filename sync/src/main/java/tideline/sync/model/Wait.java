@@ -49,6 +49,14 @@ public record Wait(Reason reason, @Nullable String peer, String message) {
         return new Wait(Reason.LOST_WRITES, null, "it is applying the writes that it took while it was being refilled");
     }
 
+    public static Wait forFork() {
+        return new Wait(
+                Reason.OWN_WRITES,
+                null,
+                "it may have used some tags twice, as a reverted machine does, and must hold both sets of writes."
+                        + " If that takes a new store, it first waits until two depots have its writes");
+    }
+
     public static Wait forSettling() {
         return new Wait(
                 Reason.DEPOT,

@@ -54,6 +54,11 @@ final class Freshness {
             waits.add(Pending.behind(
                     Pending.ALREADY, () -> isLinked ? Wait.forDelivery(holder) : Wait.forBacklog(holder)));
         }
+        if (around.depots().stream().allMatch(LinkedPeer::mayHoldOnlyTags)) {
+            around.depots().stream()
+                    .map(LinkedPeer::name)
+                    .forEach(name -> waits.add(Pending.behind(Pending.ALREADY, () -> Wait.forDelivery(name))));
+        }
         boolean isBriefed =
                 around.depots().stream().anyMatch(depot -> depot.state().isBriefed());
         for (LinkedPeer depot : around.depots()) {

@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tideline.sync.commit.Forks;
 import tideline.sync.host.Environment;
 import tideline.sync.metadata.FleetMembership;
 import tideline.sync.model.ReplicaEvent;
@@ -25,6 +26,7 @@ import tideline.sync.wire.Message.Heartbeat;
 public final class ReplicaStateTracker {
     private static final List<ReplicaState> WORST_FIRST = List.of(RESTORING, OFFLINE, CATCHING_UP, CURRENT);
     private static final int MOST_LISTED = 20;
+    private static final Pending FORK = Pending.behind(Pending.ALREADY, Wait::forFork);
 
     /**
      * What the replica tells its peers.
@@ -36,6 +38,7 @@ public final class ReplicaStateTracker {
     private final Environment env;
     private final StateMemory memory;
     private final Freshness freshness;
+    private final Forks forks;
     private final WaitLog waitLog;
     private final SleepDetector sleep;
 
@@ -46,9 +49,10 @@ public final class ReplicaStateTracker {
     private @Nullable ReplicaState reported;
     private @Nullable Long currentAsOfMillis;
 
-    public ReplicaStateTracker(Environment env, StateMemory memory, FleetMembership fleet) {
+    public ReplicaStateTracker(Environment env, StateMemory memory, FleetMembership fleet, Forks forks) {
         this.env = env;
         this.memory = memory;
+        this.forks = forks;
         freshness = new Freshness(env, memory.depots(), memory.backlogs(), fleet);
         sleep = new SleepDetector(env.loop());
         waitLog = new WaitLog(env);
@@ -74,6 +78,10 @@ public final class ReplicaStateTracker {
 
     public boolean isRestoring() {
         return state() == RESTORING;
+    }
+
+    public boolean isCurrentButForAFork() {
+        return due().allMatch(FORK::equals);
     }
 
     public StateMemory memory() {
@@ -151,6 +159,9 @@ public final class ReplicaStateTracker {
             waits.add(Pending.restoring(Wait::forSaving));
         }
         freshness.list(around, waits);
+        if (forks.isMending() && !memory.damage().lacksWrites()) {
+            waits.add(FORK);
+        }
         waits.sort(Comparator.comparingInt(each -> WORST_FIRST.indexOf(each.state())));
         pending = waits;
 

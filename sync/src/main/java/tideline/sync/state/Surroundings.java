@@ -33,6 +33,9 @@ public interface Surroundings {
 
         /** Whether a later link has the same name, so that this one is probably to a run that has ended. */
         boolean isSuperseded();
+
+        /** Until its writes have been compared, its records may rightly differ from those of a machine that was reverted. */
+        boolean mayHoldOnlyTags();
     }
 
     /** A depot may have thousands, so this is for ticks and for restoring. */

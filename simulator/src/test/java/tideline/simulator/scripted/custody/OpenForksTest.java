@@ -1,8 +1,5 @@
 package tideline.simulator.scripted.custody;
 
-import static java.time.Duration.ofSeconds;
-
-import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
 import tideline.simulator.scripted.ExpectedToFail;
 import tideline.simulator.scripted.Script;
@@ -12,26 +9,6 @@ import tideline.sync.model.ReplicaEvent;
 
 /** Reverts after which some replica lacks a branch for good. {@link ForksTest} has the cases that end well. */
 class OpenForksTest extends Script {
-    @ExpectedToFail(bug = "N204", saying = "replicas differ")
-    @RepeatedTest(1)
-    void writesThatOnlyANeighbourHasTakenSurviveThoughTheDepotHasReclaimed() {
-        fleet.reclaimAfter(10_000);
-        addDepots(2);
-        fleet.neighbours(List.of("train-1", "train-2"));
-        Machine train = fleet.addTrain("train-1", "depot-1");
-        Machine neighbour = fleet.addTrain("train-2", "depot-1");
-        fleet.converge();
-        Runnable neighbourIsBack = fleet.network().isolate(neighbour);
-        Runnable exit = forkLongAfter(train);
-        fleet.cutOffFromDepots(List.of(train, neighbour));
-
-        exit.run();
-        neighbourIsBack.run();
-        fleet.runFor(ofSeconds(20));
-
-        finish();
-    }
-
     @ExpectedToFail(bug = "N205", saying = "replicas differ")
     @RepeatedTest(1)
     void aWriterStillReplacesItsStoreIfItLosesItsOutboxFirst() {
