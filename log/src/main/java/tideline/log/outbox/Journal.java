@@ -159,6 +159,24 @@ final class Journal implements AutoCloseable {
         return true;
     }
 
+    /** The segment stays among the unmended, so that any damage in it is still reported. */
+    void secureLastFrame() {
+        long last = Position.segment(segments.end());
+        if (!unmended.contains(last)) {
+            return;
+        }
+        try {
+            mend(last);
+            suspect(last);
+        } catch (DiskFullException _) {
+            // Room for an unfinished frame was reserved in both copies.
+            MirroredFile.Contents contents = MirroredFile.readAll(disk, last).upTo(segments.endOf(last));
+            if (!contents.frames().isEmpty() && contents.damagedBeforeTheEnd().isEmpty()) {
+                MirroredFile.resume(disk, last, contents.frames().getLast()).close();
+            }
+        }
+    }
+
     void mend() {
         deleteLeftovers();
         unmended.retainAll(segments.numbers());

@@ -340,6 +340,16 @@ public final class Outbox implements AutoCloseable {
         return files;
     }
 
+    /**
+     * Makes the last change durable if only one copy has it. After a kill or a failed fsync, that copy may be only in the kernel's
+     * cache, so a replica calls this before it tells anybody what it keeps.
+     *
+     * @throws DiskFullException only on a file system that needs room to overwrite
+     */
+    public void secureLastChange() {
+        journal.secureLastFrame();
+    }
+
     /** Mends those from their other copies, and deletes what a crash left behind. */
     public void mend() {
         root.save();

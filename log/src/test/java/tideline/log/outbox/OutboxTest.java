@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -64,6 +65,23 @@ class OutboxTest {
         outbox.keep(List.of(dropped));
         kept.add(dropped);
         assertEquals(kept, parcelsIn(open(disk)));
+    }
+
+    @Test
+    void aParcelWhoseFsyncFailedIsSecuredAtTheNextStartEvenOnAFullDisk() {
+        List<Parcel> kept = save(1);
+        kept.add(fleet.next(1));
+        Outbox.Prepared prepared = outbox.prepare(List.of(kept.getLast()), ClockMap.EMPTY, 0);
+        disk.failNextSync();
+        assertThrows(UncheckedIOException.class, prepared::save);
+        disk.capacity(disk.usedBytes());
+        Outbox reopened = open(disk);
+        assertEquals(kept, parcelsIn(reopened));
+        assertEquals(kept.subList(0, 1), parcelsIn(open(disk.durableCopy())));
+
+        reopened.secureLastChange();
+
+        assertEquals(kept, parcelsIn(open(disk.durableCopy())));
     }
 
     @Test

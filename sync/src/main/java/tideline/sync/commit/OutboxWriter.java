@@ -89,6 +89,8 @@ public final class OutboxWriter {
         if (!mayBeBehind) {
             return;
         }
+        // A full disk must still be able to release parcels, which waits until the outbox has caught up.
+        DiskRoom.suffices(outbox::secureLastChange);
         LogExtent extent = log.extent();
         if (OutboxRebuild.in(outbox) instanceof OutboxRebuild rebuild) {
             rebuild(rebuild, extent);
