@@ -39,9 +39,10 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
 
     /**
      * @param through the position up to which the peer has the log, once it confirms this message
+     * @param ownSkipped this replica's writes that the stream has left out, because the peer had shown that it holds them
      * @param settledByIt between depots, the writes that two depots then hold for the first time
      */
-    record Sent(long through, long writes, ClockMap ownWrites, ClockMap settledByIt) {}
+    record Sent(long through, long writes, ClockMap ownWrites, ClockMap ownSkipped, ClockMap settledByIt) {}
 
     private enum Phase {
         /** Sends as soon as there is something to send, and room for it. */
@@ -86,6 +87,9 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
 
     /** Writes that have lengthened the log since the verdict, and that will not be sent because the peer sent them. */
     private long loggedFromPeer;
+
+    /** This replica's writes, as of the last message that reached the end of the log. */
+    private ClockMap ownPassed = ClockMap.EMPTY;
 
     private long restUntilMillis = Long.MIN_VALUE;
     private boolean hasBeenLive;
@@ -207,6 +211,11 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
             confirmedThrough = sent.through();
             unconfirmedBacklog -= sent.writes();
             confirmations.confirm(peer, isLoggedByPeer ? sent.ownWrites() : ClockMap.EMPTY);
+            if (!sent.ownSkipped().isEmpty()) {
+                // The peer has only their tags for certain, so this may start a comparison.
+                confirmations.confirm(peer, env.causalContext(sent.ownSkipped()));
+                env.changed();
+            }
             if (!sent.settledByIt().isEmpty()) {
                 confirmations.settle(env.causalContext(sent.settledByIt()));
             }
@@ -382,6 +391,16 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
                 .toList());
     }
 
+    /** The peer may have shown them in a message that was never logged here, and then nothing else would confirm them. */
+    private ClockMap takeOwnSkipped(ClockMap ownInMessage) {
+        if (!isLoggedByPeer || position < env.log().extent().end()) {
+            return ClockMap.EMPTY;
+        }
+        ClockMap sinceLast = confirmations.written().notPlainlyIn(ownPassed);
+        ownPassed = confirmations.written();
+        return sinceLast.notPlainlyIn(ownInMessage).notPlainlyIn(confirmations.confirmed());
+    }
+
     private void send(List<Block> blocks, ClockMap ownWrites, Unsettled unsettled) {
         Invariant.require(position <= env.log().extent().end(), "a stream at %d has passed the durable log", position);
         peer.willSendWrites(Math.max(position, partlySentThrough));
@@ -398,7 +417,7 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
         window.sent(
                 bytes.stream().mapToLong(block -> block.length).sum(),
                 env.nowMillis(),
-                new Sent(position, writes, ownWrites, settledByIt));
+                new Sent(position, writes, ownWrites, takeOwnSkipped(ownWrites), settledByIt));
         reportedThrough = position;
         confirmations.noteSent(peer, ownWrites);
         env.counters().writesSent += writes;
