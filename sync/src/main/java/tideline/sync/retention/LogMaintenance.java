@@ -87,7 +87,7 @@ public final class LogMaintenance {
         log.truncate(cutMillis, new Retention(this::mayEverDrop, this::mayDropByAge, leasedFrom, diskIsFull, overrun));
         if (hasFellowDepots) {
             long retentionAgoMillis = wallMillis - retentionMillis;
-            log.truncate(retentionAgoMillis, new Retention(this::mayEverDrop, _ -> true, leasedFrom, false));
+            log.truncate(retentionAgoMillis, new Retention(this::mayEverDrop, _ -> true, leasedFrom, false, overrun));
         }
         if (!maintaining) {
             maintaining = true;

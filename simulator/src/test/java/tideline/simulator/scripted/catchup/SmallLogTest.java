@@ -46,6 +46,20 @@ class SmallLogTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
+    void theSecondSnapshotIsTheLastInAFleetOfSeveralDepots() {
+        addSettlingDepot("depot-1");
+        beginSlowSnapshot();
+        writeEvery(ofMillis(80));
+
+        fleet.runFor(ofSeconds(150));
+
+        assertEquals(2, snapshotsInstalled(), "snapshots");
+        assertEquals(ReplicaState.CURRENT, train.state());
+        assertTrue(logBytes() < 2 * LOG_BYTES);
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
     void theLogShrinksAgainIfTheTrainGoesAway() {
         runUntilLogOverruns();
 
