@@ -1,6 +1,6 @@
 # N312. A snapshot ends a lag under version 6
 
-Status: open
+Status: mended
 
 Scripts: none
 
@@ -16,10 +16,14 @@ Version 6 passes on no targets, and a depot's lag ends as soon as it has the wri
 
 Our first two tests missed it, because the middle depot had never been cut off.
 
-## What is left to try
+## Mend
 
-No fix has been tried. `LinkManager` could make that map urgent on every link of version 6.
+The map that follows a snapshot is urgent on every link that passes on no targets.
 
 ## Test
 
-`LastingTargetsTest.underVersion6ABacklogLastsThoughTheDepotInBetweenHasTakenItAsASnapshot` is expected to fail.
+`LastingTargetsTest.underVersion6ABacklogLastsThoughTheDepotInBetweenHasTakenItAsASnapshot` failed without the mend.
+
+## Cost
+
+During an upgrade, a depot can say `catching-up` for a moment after a peer's snapshot, for want of live writes that the map names too.

@@ -221,6 +221,11 @@ public final class StateExchange implements StateFeature {
     }
 
     @Override
+    public boolean passesOnTargets() {
+        return true;
+    }
+
+    @Override
     public boolean isBriefed() {
         return hasTheirRoster && session.heard().heartbeat() != null;
     }

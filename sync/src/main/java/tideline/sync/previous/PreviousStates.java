@@ -168,6 +168,11 @@ final class PreviousStates implements StateFeature {
     }
 
     @Override
+    public boolean passesOnTargets() {
+        return false;
+    }
+
+    @Override
     public boolean isBriefed() {
         return session.heard().heartbeat() != null;
     }

@@ -334,7 +334,9 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
             if (installed) {
                 // The log's end has not moved, so only a map can tell the peers how much more there is here now.
                 // Other depots have had those writes as targets, if they came from a depot.
-                session.told().sendMap(!session.isDepot() || !env.isDepot() || stateTracker.relaysWrites());
+                boolean hasHadTargets =
+                        env.isDepot() && session.isDepot() && session.state().passesOnTargets();
+                session.told().sendMap(!hasHadTargets || stateTracker.relaysWrites());
             }
         }
     }

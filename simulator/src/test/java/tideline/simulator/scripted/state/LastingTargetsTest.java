@@ -315,7 +315,6 @@ class LastingTargetsTest extends StateScript {
         finish();
     }
 
-    @ExpectedToFail(bug = "N312", saying = "expected: <catching-up> but was: <current>")
     @RepeatedTest(SEEDS)
     void underVersion6ABacklogLastsThoughTheDepotInBetweenHasTakenItAsASnapshot() {
         fleet.speak(ProtocolVersions.OLDEST);
