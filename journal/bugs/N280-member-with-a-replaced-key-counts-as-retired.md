@@ -1,6 +1,6 @@
 # N280. A member whose key was replaced counts as retired
 
-Status: partly mended
+Status: mended
 
 Found by: a model that tested dee485f8 on real processes. d8a37b6d has the bug too.
 
@@ -19,13 +19,15 @@ The tester replaced a leaked key as the runbook says: revoke, issue and copy. No
 
 `Roster` no longer knows of revocations, so only a retirement ends a membership. The runbook already says to retire a stolen train as well as to revoke it.
 
-`Targets` had the same mistake: a replica forgot a depot's backlog, and said `current`, when that depot's key was replaced. A revocation now ends a target only below feature level 1. There a thief can pass for a depot and make up targets under any name, so the mistake remains until the level rises.
+`Targets` had the same mistake: a replica forgot a depot's backlog, and said `current`, when that depot's key was replaced. A revocation now ends a target only below feature level 1, and only if the roster does not list its holder as a depot.
+
+The first fix left the mistake in place below level 1, because a thief can pass for a depot there and make up targets under any name. But such a thief also chooses the certificate that those targets name, so its revocation never ended them.
 
 A revocation also still ends that certificate's claim that a disk is old, and a depot's hold on reclaiming.
 
 ## Test
 
-`ReplacedKeyTest` has all three cases, and its case below feature level 1 is expected to fail. `AwaitedDepotsTest.orRevokedAndThenRetired` shows that the runbook ends the wait for a thief.
+`ReplacedKeyTest` has all three cases, and `evenWhileSomeDepotsCertificateStatesNoRole` failed before the second fix. `AwaitedDepotsTest.orRevokedAndThenRetired` shows that the runbook ends the wait for a thief.
 
 ## Cost
 

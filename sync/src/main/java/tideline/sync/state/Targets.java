@@ -293,9 +293,17 @@ public final class Targets {
         return endedAt > target.sequence() && !listing.wasLastEditedBy(target.run());
     }
 
-    /** Once certificates prove roles, the holder is a real depot, which may still have the writes and a new key. */
     private boolean mayBeAThiefs(Target target) {
-        return env.host().revocations().isRevoked(target.certificate())
-                && (env.signatures() == null || FeatureLevel.reached(env) < FeatureLevel.SIGNED);
+        return env.host().revocations().isRevoked(target.certificate()) && !mayHaveANewKey(target.holder());
+    }
+
+    /**
+     * Until certificates prove roles a thief can pass for a depot, so only the roster's depots count. A thief that has listed
+     * itself there must be retired in any case, which ends its targets too.
+     */
+    private boolean mayHaveANewKey(String holder) {
+        return env.signatures() != null
+                && (FeatureLevel.reached(env) >= FeatureLevel.SIGNED
+                        || roster.depotNames().contains(holder));
     }
 }

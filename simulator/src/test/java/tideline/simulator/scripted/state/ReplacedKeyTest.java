@@ -10,7 +10,6 @@ import static tideline.sync.model.ReplicaState.RESTORING;
 
 import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
-import tideline.simulator.scripted.ExpectedToFail;
 import tideline.simulator.world.Machine;
 import tideline.sync.model.Wait;
 
@@ -64,7 +63,6 @@ class ReplacedKeyTest extends StateScript {
         replaceTheKeyOfABacklogsHolder(addDepots(3));
     }
 
-    @ExpectedToFail(bug = "N280", saying = "current")
     @RepeatedTest(SEEDS)
     void evenWhileSomeDepotsCertificateStatesNoRole() {
         fleet.issueCertificates();
