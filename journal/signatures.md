@@ -54,7 +54,7 @@ Each demands signatures once its roster shows that all members are upgraded, and
 
 ## Not done
 
-A write that removes a tag outside its needs is not refused, so S16 stays open. Copies from salvage, and writes that follow `accept-loss`, honestly name tags that no depot holds, and the same refusal would part their writer from the fleet.
+A replica that is behind does not check what a train's write removes. [S16](bugs/S16-thiefs-delete-kills-later-writes.md#proving-what-a-write-removes) says why.
 
 ## Where an operator is needed
 

@@ -2,7 +2,7 @@
 
 Status: partly mended
 
-Scripts: `thiefs-delete-reaches-into-a-tunnel`, `thiefs-delete-reaches-into-a-tunnel --latest`
+Scripts: `thiefs-delete-reaches-into-a-tunnel --latest`
 
 Found by: a helper who attacked the mend of S1.
 
@@ -44,6 +44,20 @@ One comparison for each tombstone that comes from a peer. Replicas of earlier re
 
 ## With roles and signatures
 
-Both scripts still fail, because the delete is the thief's own write. [The journal](../signatures.md#not-done) says why it is not refused.
+Signatures alone stopped neither form, because the delete is the thief's own write.
 
 The unreleased work of f4bca686 stopped the form that names unused ticks. It parked such a write until the values arrived, noted its writer's certificate in the parcel, and kept it parked after a revocation until an operator ran `accept-loss --trust`. That was read and not taken. It needs a new parcel format and a new option, and it strands an honest train's parked writes if that train is revoked. It also saves no write, because the `latest` form removes the same ones.
+
+## Proving what a write removes
+
+The form that names unused ticks is now held back where it enters the fleet (`RemovalCheck`). Each tag of another writer's that a train's own write replaces must be logged or parked at the receiver, or be covered by a signed map or a signed parcel. Otherwise the write counts as unsigned, so it is neither logged nor parked, and nothing of it outlasts the thief's link. No format changes.
+
+The same mistake was in two more places. A blind parcel removes whatever its needs stand for, and stayed parked until those ticks arrived. A snapshot of a train's own writes could hold any tombstone (`Confinement`). Both are checked now.
+
+`StolenKeyTest.aDeleteOfTicksThatHaveYetToBeUsedIsNotLogged` and the two tests after it fail without the checks. The script's first mode passes, now that it no longer demands that the depot take the delete.
+
+**A stricter first version failed.** It checked at every replica. An honest train that had lost its signed maps could then not even park its own writes at a depot that was cut off, and `SignedRelayTest.writesThatNobodySignsForWaitForAnOperatorWhileTheTrainsOwnAreKept` failed. Signed maps also leave out old clocks, so by reading an empty depot would have waited for parcels that it refused. So the check is skipped if a depot's signed map shows that the receiver is behind, and for a parcel that a depot only parks while it is not `current`.
+
+**What is left.** The `latest` form remains, by the proof above, so a thief who knows of it can still remove the same writes. The other form remains at a replica that is behind or runs an earlier build, and for a thief with two keys, since a carried write is not checked again. Checking it would let one forged write hold up an honest carrier for good.
+
+**Cost.** Each block that is decoded or encoded notes the highest tick that it replaces of each clock. That was not measured. If an honest write replaces a neighbour's value that no depot has, and the train has lost that value or its signature, the write now stays on the train until the neighbour delivers or an operator runs `accept-loss --trust`. Before, it was parked or logged.

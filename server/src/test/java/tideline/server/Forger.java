@@ -19,6 +19,7 @@ import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.clock.Tag;
 import tideline.clock.Verdict;
+import tideline.log.outbox.Parcel;
 import tideline.record.Field;
 import tideline.record.Key;
 import tideline.record.Merge;
@@ -26,12 +27,17 @@ import tideline.record.Op;
 import tideline.record.Write;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
+import tideline.record.merge.RecordState;
+import tideline.record.page.NumberedHeads;
+import tideline.record.page.PageWriter;
 import tideline.server.net.Address;
+import tideline.store.row.RowKeys;
 import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.Role;
 import tideline.sync.wire.Codec;
 import tideline.sync.wire.Message;
+import tideline.sync.wire.ParcelMessage;
 import tideline.sync.wire.TrustMessage;
 
 /** A member that speaks the link protocol by hand, as the thief of a train could. */
@@ -165,7 +171,7 @@ final class Forger implements AutoCloseable {
     /** Of no records at all, and with every tombstone reclaimed. Returns once the victim says that it holds that map. */
     void installSnapshotOf(ClockMap map, Clock... madeUp) throws IOException {
         answer(Verdict.Kind.BELOW_CUTOFF);
-        sendChunksOf(map, map, madeUp);
+        sendChunksOf(map, reclaimedChunk(map), madeUp);
         while (next(Message.MapAnnouncement.class).newest().equals(victimsMap)) {
             beat();
         }
@@ -177,27 +183,53 @@ final class Forger implements AutoCloseable {
      * @param reclaimed the values of these writes count as removed, since the snapshot lacks them
      */
     void sendSnapshotOf(ClockMap map, ClockMap reclaimed, Clock... madeUp) throws IOException {
+        sendSnapshotOf(map, reclaimedChunk(reclaimed), madeUp);
+    }
+
+    /** The same, for a snapshot that adds the first write of a clock. */
+    void sendSnapshotOf(Write write, Clock madeUp) throws IOException {
+        ClockMap map = victimsMap.union(ClockMap.of(List.of(write.tag())));
+        var page = new PageWriter(new NumberedHeads(map), new ByteWriter());
+        byte[] key = RowKeys.of(write.key());
+        byte[] state = RecordState.of(write).bytes();
+        page.add(key, 0, key.length, state, 0, state.length);
+        sendSnapshotOf(map, chunk(2, 2, new ByteWriter().raw(page.pack())), madeUp);
+    }
+
+    /** Returns whether the victim keeps it. */
+    boolean offer(Parcel parcel) throws IOException {
+        var bytes = new ByteWriter();
+        parcel.writeTo(bytes, ClockMap.EMPTY);
+        send(new ParcelMessage.Offer(parcel.writes(), parcel.writes(), List.of(bytes.toBytes())));
+        return !next(ParcelMessage.Receipt.class).kept().isEmpty();
+    }
+
+    private void sendSnapshotOf(ClockMap map, byte[] contents, Clock... madeUp) throws IOException {
         do {
             beat();
             answer(Verdict.Kind.BELOW_CUTOFF);
         } while (!(next(Message.ToSource.class) instanceof Message.Ack));
         try {
-            sendChunksOf(map, reclaimed, madeUp);
+            sendChunksOf(map, contents, madeUp);
             next(Message.Request.class);
         } catch (EOFException | SocketException _) {
             // It has refused a chunk.
         }
     }
 
-    private void sendChunksOf(ClockMap map, ClockMap removed, Clock... madeUp) throws IOException {
+    private static byte[] reclaimedChunk(ClockMap removed) {
+        var out = new ByteWriter();
+        removed.writeTo(out);
+        return chunk(9, 2, out.oneByte(0));
+    }
+
+    private void sendChunksOf(ClockMap map, byte[] contents, Clock... madeUp) throws IOException {
         send(new Message.Offer(stream, 1, ClockMap.EMPTY, map, 0));
         var start = new ByteWriter().fixedLong(1);
         map.writeTo(start);
-        var reclaimed = new ByteWriter();
-        removed.writeTo(reclaimed);
         send(new Message.Chunk(stream, 4, chunk(0, 0, start)));
         send(new Message.Chunk(stream, 4, chunk(1, 1, new ByteWriter().list(List.of(madeUp), Clock::writeTo))));
-        send(new Message.Chunk(stream, 4, chunk(9, 2, reclaimed.oneByte(0))));
+        send(new Message.Chunk(stream, 4, contents));
         send(new Message.Chunk(stream, 4, chunk(5, 3, new ByteWriter())));
         send(new Message.SnapshotSent(stream));
     }

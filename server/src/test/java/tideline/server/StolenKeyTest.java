@@ -1,6 +1,7 @@
 package tideline.server;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static tideline.server.TestServer.eventually;
@@ -10,6 +11,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -17,6 +19,12 @@ import tideline.clock.Clock;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.clock.Tag;
+import tideline.log.outbox.Parcel;
+import tideline.record.Key;
+import tideline.record.Merge;
+import tideline.record.Op;
+import tideline.record.Replaced;
+import tideline.record.Write;
 import tideline.server.Config.Security;
 import tideline.server.certs.CertificateAuthority;
 import tideline.server.certs.CertificateTerms;
@@ -63,7 +71,8 @@ class StolenKeyTest {
     void unsignedWritesAreTakenOnlyFromATrainThatTheOperatorNames() throws Exception {
         byte[] unsigned = Forger.opening(new Clock(Clock.idFor("x", 1), "x", List.of()), "unsigned");
         try (var depot = start("depot-1", Role.DEPOT)) {
-            try (var carrier = new Forger(depot, issue("stolen"))) {
+            Path key = issue("stolen");
+            try (var carrier = new Forger(depot, key)) {
                 carrier.push(List.of(unsigned));
                 carrier.awaitRequestForSignature();
                 assertEquals(
@@ -79,7 +88,7 @@ class StolenKeyTest {
             assertNotEquals(200, depot.get(note("unsigned")).status());
 
             depot.call("POST", "/v1/accept-loss?trust=stolen", "").expect(200);
-            try (var carrier = new Forger(depot, issue("stolen"))) {
+            try (var carrier = new Forger(depot, key)) {
                 assertTrue(carrier.upload(unsigned));
             }
             eventually("it is shown", () -> depot.get(note("unsigned")).status() == 200);
@@ -176,6 +185,78 @@ class StolenKeyTest {
             assertEquals(2, depot.storage().store().applied().size());
             depot.get(note("kept")).expect(200);
         }
+    }
+
+    @Test
+    void aDeleteOfTicksThatHaveYetToBeUsedIsNotLogged() throws Exception {
+        try (var depot = start("depot-1", Role.DEPOT)) {
+            Tag last = saveAtLevel1(depot);
+            try (var thief = new Forger(depot, issue("stolen"))) {
+                thief.push(
+                        List.of(thief.blockOf(List.of(delete(1, after(last)))).bytes()));
+                thief.awaitRequestForSignature();
+            }
+            depot.get(note("a")).expect(200);
+
+            try (var thief = new Forger(depot, issue("stolen"))) {
+                assertTrue(thief.upload(thief.blockOf(List.of(delete(2, last))).bytes()));
+            }
+        }
+    }
+
+    @Test
+    void norIsItParkedUntilThoseTicksArrive() throws Exception {
+        try (var depot = start("depot-1", Role.DEPOT)) {
+            Tag last = saveAtLevel1(depot);
+
+            assertFalse(isParcelKept(depot, delete(1, after(last)), after(last), false));
+            assertFalse(isParcelKept(depot, delete(2), after(last), true));
+            assertTrue(isParcelKept(depot, delete(3, last), after(last), false));
+            assertTrue(isParcelKept(depot, delete(4), last, true));
+        }
+    }
+
+    @Test
+    void norIsItTakenInASnapshot() throws Exception {
+        try (var depot = start("depot-1", Role.DEPOT)) {
+            Tag last = saveAtLevel1(depot);
+            try (var thief = new Forger(depot, issue("stolen"))) {
+                thief.sendSnapshotOf(delete(1, after(last)), clockOfThief(1));
+            }
+            try (var thief = new Forger(depot, issue("stolen"))) {
+                thief.sendSnapshotOf(delete(2, last), clockOfThief(2));
+            }
+
+            eventually("the control is installed", () -> depot.get(note("a")).status() == 404);
+            assertEquals(
+                    0,
+                    depot.storage().store().applied().headTick(clockOfThief(1).id()));
+        }
+    }
+
+    private boolean isParcelKept(TestServer depot, Write write, Tag need, boolean isBlind) throws Exception {
+        try (var thief = new Forger(depot, issue("stolen"))) {
+            return thief.offer(Parcel.ofCommit(
+                    ClockMap.of(List.of(need)), List.of(thief.blockOf(List.of(write))), Parcel.NO_HASH, isBlind));
+        }
+    }
+
+    private static Tag saveAtLevel1(TestServer depot) throws Exception {
+        awaitLevel(depot, 1);
+        depot.get(note("a") + "?wait_for=current&timeout=60s").expect(404);
+        return Lineage.parse(depot.put(note("a"), "{}").tag());
+    }
+
+    private static Tag after(Tag last) {
+        return new Tag(last.clock(), last.tick() + 1);
+    }
+
+    private static Write delete(long clockNumber, Tag... removed) {
+        List<Replaced> replaces = Stream.of(removed)
+                .map(tag -> new Replaced(tag, List.of(), true))
+                .toList();
+        var tag = new Tag(clockOfThief(clockNumber).id(), 1);
+        return new Write(tag, 1, Op.DELETE, Merge.KEEP, new Key("notes", "a"), List.of(), replaces);
     }
 
     private void sendSnapshot(TestServer victim, boolean erases, Clock... clocks) throws Exception {

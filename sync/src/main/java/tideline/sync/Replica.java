@@ -173,7 +173,7 @@ public final class Replica {
                 saved == null ? ClockMap.EMPTY : saved.confirmed(),
                 saved == null ? "" : saved.confirmer(),
                 saved == null ? ClockMap.EMPTY : saved.doubted());
-        trust = new Trust(env, confirmations.unsettled());
+        trust = new Trust(env, confirmations.unsettled(), this::state);
         applier = new Applier(env);
 
         committer = new GroupCommitter(env, outboxWriter, applier, confirmations, lost);
@@ -391,9 +391,10 @@ public final class Replica {
         return lost.areAllBack() ? memory.restoreId() : 0;
     }
 
-    /** All that keeps it from being current. From any thread. */
+    /** All that keeps it from being current, or holds writes back. From any thread. */
     public List<Wait> waitingFor() {
-        List<Wait> waits = stateTracker.waitingFor();
+        List<Wait> waits = Stream.concat(stateTracker.waitingFor().stream(), trust.waits().stream())
+                .toList();
         return confirmations.room().holdsStreamsBack()
                 ? Stream.concat(waits.stream(), Stream.of(Wait.forSettling())).toList()
                 : waits;

@@ -122,6 +122,10 @@ public record Parcel(
         return new Parcel(equal, blocks, hashBefore, hashAfter, isBlind, lacksNeeds, signature);
     }
 
+    public Parcel withBlocks(List<Block> equal) {
+        return new Parcel(needs, equal, hashBefore, hashAfter, isBlind, lacksNeeds, signature);
+    }
+
     /** Unsigned. */
     public Parcel withLoweredNeeds(ClockMap lowered) {
         return new Parcel(lowered, blocks, hashBefore, hashAfter, isBlind, true, UNSIGNED);

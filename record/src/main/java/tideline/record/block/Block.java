@@ -5,6 +5,7 @@ import java.lang.ref.SoftReference;
 import java.lang.ref.WeakReference;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,7 @@ import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
 import tideline.base.bytes.Checksums;
 import tideline.base.bytes.MalformedException;
+import tideline.clock.ClockMap;
 import tideline.clock.Stamps;
 import tideline.clock.TickRanges;
 import tideline.record.Write;
@@ -45,6 +47,8 @@ public final class Block {
      * usually long enough for a depot's store and its feed to share it.
      */
     private volatile @Nullable Reference<DecodedBlock> spare;
+
+    private volatile @Nullable ClockMap lastReplaced;
 
     private Block(byte[] bytes, BlockHeader header, int bodyOffset) {
         this.bytes = bytes;
@@ -86,7 +90,9 @@ public final class Block {
             BlockBody.write(decoded, packer);
             out.fixedInt(Checksums.of(out.buffer(), 0, out.size()));
             MalformedException.unless(out.size() <= MAX_BYTES, "a write is too large for a block");
-            return new Block(out.toBytes(), header, bodyOffset);
+            var block = new Block(out.toBytes(), header, bodyOffset);
+            block.lastReplaced = decoded.replacements.lastTags();
+            return block;
         }
     }
 
@@ -110,6 +116,11 @@ public final class Block {
 
     public long highestStamp() {
         return header.highestStamp();
+    }
+
+    /** The highest tick that its writes replace of each clock. Unknown for a block that was parsed and never decoded. */
+    public Optional<ClockMap> lastReplaced() {
+        return Optional.ofNullable(lastReplaced);
     }
 
     /**
@@ -199,6 +210,9 @@ public final class Block {
             DecodedBlock decoded = BlockBody.read(header, unpacker);
             MalformedException.unless(decoded.rawBytes() == rawBytes(), "size does not match the header");
             MalformedException.unless(decoded.highestStamp() == highestStamp(), "stamps do not match the header");
+            if (lastReplaced == null) {
+                lastReplaced = decoded.replacements.lastTags();
+            }
             return decoded;
         }
     }

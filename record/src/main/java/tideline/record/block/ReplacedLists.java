@@ -4,6 +4,8 @@ import java.util.Arrays;
 import java.util.List;
 import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.MalformedException;
+import tideline.clock.ClockMap;
+import tideline.clock.LongTable;
 import tideline.record.Replaced;
 
 /**
@@ -34,6 +36,17 @@ record ReplacedLists(int[] firsts, Replaced[] entries) {
             case 1 -> List.of(entries[firsts[row]]);
             default -> List.of(Arrays.copyOfRange(entries, firsts[row], firsts[row + 1]));
         };
+    }
+
+    ClockMap lastTags() {
+        if (entries.length == 0) {
+            return ClockMap.EMPTY;
+        }
+        var ticks = new LongTable(0);
+        for (Replaced entry : entries) {
+            ticks.raise(entry.tag().clock(), entry.tag().tick());
+        }
+        return ticks.toMap();
     }
 
     /** Stops counting once past {@link Block#MAX_BYTES}, since a long list of names can be shared many times over. */

@@ -1,15 +1,13 @@
 package tideline.record.entry;
 
-import java.util.List;
 import tideline.clock.Tag;
-import tideline.record.Replaced;
 
 /**
  * How far peers' tombstones reach into the clock that writes here. A forged one may name ticks that are yet to be used,
- * and would do away with those writes as they were made. It cannot be refused, since earlier releases pass it on, and honest
+ * and would do away with those writes as they were made. It cannot always be refused, since earlier releases pass it on, and honest
  * copies of writes also name tags that their receiver lacks. So the writer takes another clock. Thread-safe.
  */
-public final class TombstoneWatch {
+public final class TombstoneWatch implements TombstoneListener {
     private volatile long clock;
     private long reachedTick;
 
@@ -21,16 +19,10 @@ public final class TombstoneWatch {
         }
     }
 
-    /** Before the tombstone is shown. */
+    @Override
     public void note(long itsClock, long tick) {
         if (itsClock == clock) {
             raise(itsClock, tick);
-        }
-    }
-
-    public void note(List<Replaced> replaces) {
-        for (int i = 0; i < replaces.size(); i++) {
-            note(replaces.get(i).tag().clock(), replaces.get(i).tag().tick());
         }
     }
 

@@ -4,6 +4,7 @@ import org.jspecify.annotations.Nullable;
 import tideline.clock.CachedCausalContext;
 import tideline.clock.CausalContext;
 import tideline.record.column.TextBuffer;
+import tideline.record.entry.TombstoneListener;
 import tideline.record.entry.TombstoneWatch;
 
 /**
@@ -17,13 +18,13 @@ public record PageContext(
         CausalContext claimed,
         long highestStamp,
         @Nullable CachedCausalContext leftOut,
-        TombstoneWatch watch,
+        TombstoneListener watch,
         TextBuffer buffer) {
     public PageContext(CausalContext claimed, long highestStamp) {
         this(claimed, highestStamp, new TombstoneWatch());
     }
 
-    public PageContext(CausalContext claimed, long highestStamp, TombstoneWatch watch) {
+    public PageContext(CausalContext claimed, long highestStamp, TombstoneListener watch) {
         this(claimed, highestStamp, null, watch, new TextBuffer());
     }
 

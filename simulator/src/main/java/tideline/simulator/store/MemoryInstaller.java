@@ -18,6 +18,7 @@ import tideline.clock.Lineage;
 import tideline.record.Key;
 import tideline.record.Write;
 import tideline.record.block.Block;
+import tideline.record.entry.TombstoneListener;
 import tideline.record.merge.ImpliedTombstones;
 import tideline.record.merge.RecordState;
 import tideline.simulator.model.Ledger;
@@ -74,6 +75,10 @@ final class MemoryInstaller implements SnapshotInstaller {
     public void checkClocksWith(Consumer<Clock> check) {
         this.check = check;
     }
+
+    /** No simulated thief can make the chunks of a {@link MemorySnapshot}. */
+    @Override
+    public void checkTombstonesWith(TombstoneListener check) {}
 
     @Override
     public void add(byte[] chunk) {

@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import tideline.clock.Clock;
 import tideline.clock.ClockMap;
 import tideline.record.block.Block;
+import tideline.record.entry.TombstoneListener;
 import tideline.simulator.model.Milestone;
 import tideline.simulator.model.MilestoneCounts;
 import tideline.store.api.SnapshotInstaller;
@@ -41,6 +42,11 @@ public final class WatchedInstaller implements SnapshotInstaller {
     @Override
     public void checkClocksWith(Consumer<Clock> check) {
         installer.checkClocksWith(check);
+    }
+
+    @Override
+    public void checkTombstonesWith(TombstoneListener check) {
+        installer.checkTombstonesWith(check);
     }
 
     @Override

@@ -6,6 +6,7 @@ import tideline.base.bytes.MalformedException;
 import tideline.clock.Clock;
 import tideline.clock.ClockMap;
 import tideline.record.block.Block;
+import tideline.record.entry.TombstoneListener;
 
 /**
  * Stages snapshots out of sight, and then merges them in. For one thread at a time.
@@ -30,6 +31,9 @@ public interface SnapshotInstaller extends AutoCloseable {
 
     /** @param check is given each clock of the latest snapshot before the lineage is, and may throw to fail its chunk */
     void checkClocksWith(Consumer<Clock> check);
+
+    /** @param check hears of each new tombstone of the latest snapshot and the writes after it, and may throw to fail a later call */
+    void checkTombstonesWith(TombstoneListener check);
 
     /**
      * Stages the next chunk, and adds any clocks that it carries to the lineage. May block.

@@ -5,6 +5,7 @@ import tideline.base.budget.HeapShare;
 import tideline.record.Write;
 import tideline.record.block.Block;
 import tideline.record.block.DecodedBlock;
+import tideline.record.entry.TombstoneListener;
 import tideline.record.entry.TombstoneWatch;
 import tideline.record.merge.BlockEntries;
 import tideline.record.merge.Entries;
@@ -30,7 +31,7 @@ public final class WriteSorter {
         return blocks(blocks, new TombstoneWatch());
     }
 
-    public static SortedRun blocks(List<Block> blocks, TombstoneWatch watch) {
+    public static SortedRun blocks(List<Block> blocks, TombstoneListener watch) {
         SortBuffer sortBuffer = SPARE_PILE.get();
         // It is put back only once it is empty again.
         SPARE_PILE.remove();
@@ -42,7 +43,7 @@ public final class WriteSorter {
         return run;
     }
 
-    private static void add(DecodedBlock decoded, SortBuffer sortBuffer, TombstoneWatch watch) {
+    private static void add(DecodedBlock decoded, SortBuffer sortBuffer, TombstoneListener watch) {
         BlockEntries entries = new BlockEntries(decoded);
         watch.note(decoded.allReplaced());
         byte[][] prefixes = decoded.shapes().stream()

@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 import tideline.clock.Clock;
 
 /**
- * One thing that keeps a replica from being current.
+ * One thing that keeps a replica from being current, or that holds writes back on a link.
  *
  * @param peer whom it is waiting for, if it knows
  * @param message for people, with the ways out
@@ -19,7 +19,8 @@ public record Wait(Reason reason, @Nullable String peer, String message) {
         BACKLOG,
         OWN_WRITES,
         LOST_WRITES,
-        ROLL_CALL;
+        ROLL_CALL,
+        SIGNATURE;
 
         @Override
         public String toString() {
@@ -63,6 +64,24 @@ public record Wait(Reason reason, @Nullable String peer, String message) {
                 null,
                 "writes that two depots do not have yet fill their share of its disk, so it takes no more of them from peers."
                         + " Bring a second depot within reach, or make room");
+    }
+
+    public static Wait forSignaturesFrom(String train) {
+        return new Wait(
+                Reason.SIGNATURE,
+                train,
+                ("writes from %s are held back, because nobody has signed for them or for what they replace. If it is stolen, revoke it."
+                                + " If it is honest and has the only copies, run 'tideline accept-loss --trust %s' here")
+                        .formatted(train, train));
+    }
+
+    public static Wait forTrustAt(String peer, String self) {
+        return new Wait(
+                Reason.SIGNATURE,
+                peer,
+                ("%s holds back writes from this train, because nobody has signed for them or for what they replace."
+                                + " If no other replica can bring them, run 'tideline accept-loss --trust %s' on %s")
+                        .formatted(peer, self, peer));
     }
 
     public static Wait forAnyDepot() {

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.stream.Stream;
+import tideline.clock.ClockMap;
 import tideline.sync.host.Environment;
 import tideline.sync.link.Session;
 
@@ -42,6 +43,22 @@ final class ShownMaps {
 
     SignedMaps counted() {
         return counted;
+    }
+
+    /** Whether the maps that have yet to count will cover all these tags. */
+    boolean arePending(ClockMap tags) {
+        return tags.heads().stream()
+                .allMatch(tag ->
+                        pending.stream().anyMatch(map -> map.signed().writes().headTick(tag.clock()) >= tag.tick()));
+    }
+
+    /** Whether a depot has signed for writes that this replica lacks, although they have had the time to arrive. */
+    boolean proveThisIsBehind() {
+        return !env.logged().covers(counted.byDepots())
+                || pending.stream()
+                        .anyMatch(map -> map.signed().isByDepot()
+                                && env.nowMillis() - map.arrivedMillis() >= SOURCES_LEAD_MILLIS
+                                && !env.logged().covers(map.signed().writes()));
     }
 
     void add(SignedMap signed) {

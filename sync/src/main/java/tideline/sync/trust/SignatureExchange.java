@@ -14,6 +14,7 @@ import tideline.sync.host.Signatures;
 import tideline.sync.link.LinkFeature;
 import tideline.sync.link.Session;
 import tideline.sync.model.ReplicaEvent;
+import tideline.sync.model.Wait;
 import tideline.sync.wire.Message;
 import tideline.sync.wire.TrustMessage;
 import tideline.sync.wire.TrustMessage.LevelReached;
@@ -24,7 +25,6 @@ import tideline.sync.wire.TrustMessage.Signed;
 public final class SignatureExchange implements LinkFeature {
     private static final long ASK_INTERVAL_MILLIS = 500;
     private static final long REVIEW_INTERVAL_MILLIS = 10_000;
-    private static final long REPORT_AFTER_MILLIS = 15_000;
 
     /** A peer offers a parcel or a snapshot again within this time, if it still has it. */
     private static final long DECLINED_MILLIS = 5_000;
@@ -38,14 +38,11 @@ public final class SignatureExchange implements LinkFeature {
     private final ShownMaps shown;
     private final WriteCheck check;
     private final StreamGuard stream;
+    private final SignatureWait waitHere;
+    private final SignatureWait waitAtPeer;
     private int toldLevel = -1;
     private boolean saysMixed;
     private long nextAskMillis = Long.MIN_VALUE;
-
-    // The first unsigned writes that have yet to arrive, and since when. A stream may begin again many times meanwhile.
-    private ClockMap watched = ClockMap.EMPTY;
-    private long waitingSinceMillis;
-
     private boolean hasReportedWait;
 
     // The unsigned writes of the last parcel or snapshot that was declined, and until when they count as waiting.
@@ -65,9 +62,11 @@ public final class SignatureExchange implements LinkFeature {
                 session,
                 trust.sources(),
                 trust.absentTrainsMaps().take(session.link().name()));
-        check = new WriteCheck(env, session.link().name(), shown.counted(), trust.concurrentClocks());
+        check = new WriteCheck(env, session.link().name(), shown, trust.concurrentClocks());
         stream = new StreamGuard(env, check, shown.counted(), directAuthor());
-        trust.add(session);
+        waitHere = new SignatureWait(writes -> env.logged().covers(writes));
+        waitAtPeer = new SignatureWait(writes -> session.heldByPeer().covers(writes));
+        trust.add(session, this);
         session.inbound().confineSnapshotsIf(this::hasOnlyTrainsWord);
     }
 
@@ -80,7 +79,7 @@ public final class SignatureExchange implements LinkFeature {
         switch (known) {
             case LevelReached(int level) -> onLevel(level);
             case Signed(var coded) when signatures != null -> onSigned(coded, signatures);
-            case SignatureWanted(var writes) when signatures != null -> sender.onWanted(writes, signatures);
+            case SignatureWanted(var writes) when signatures != null -> onWanted(writes, signatures);
             case Signed _, SignatureWanted _ -> {}
         }
         return true;
@@ -103,13 +102,8 @@ public final class SignatureExchange implements LinkFeature {
             sender.relay();
         }
         shown.review();
-        ClockMap unsigned = unsigned();
-        ask(unsigned);
-        if (watched.isEmpty() || env.logged().covers(watched)) {
-            watched = unsigned;
-            waitingSinceMillis = env.nowMillis();
-        }
-        if (!hasReportedWait && !unsigned.isEmpty() && env.nowMillis() - waitingSinceMillis >= REPORT_AFTER_MILLIS) {
+        ask(unsigned());
+        if (!hasReportedWait && waitHere.isLasting(env.nowMillis())) {
             hasReportedWait = true;
             env.report(new ReplicaEvent.WritesUnsigned(session.link().name()));
         }
@@ -135,8 +129,13 @@ public final class SignatureExchange implements LinkFeature {
     /** @param signer whose good signature the parcel has, if anybody's */
     public boolean allows(Parcel parcel, @Nullable String signer) {
         String author = signer != null ? signer : directAuthor();
+        // A train that has lost its signed maps can prove nothing to a depot that is behind, and still needs a second
+        // copy.
+        boolean parksUnproven = trust.isLaggingDepot() && !env.logged().covers(parcel.needs());
+        ClockMap removed = parksUnproven ? ClockMap.EMPTY : RemovalCheck.removedBy(parcel);
         return !isChecked()
-                || parcel.blocks().stream().allMatch(block -> passes(check.unsignedAmong(block.ranges(), author)));
+                || parcel.blocks().stream()
+                        .allMatch(block -> passes(check.unsignedAmong(block.ranges(), author, removed)));
     }
 
     /** Whether the peer's unsettled writes must come as parcels, because its stream cannot prove them. */
@@ -153,7 +152,7 @@ public final class SignatureExchange implements LinkFeature {
 
     @Override
     public void close() {
-        trust.remove(session);
+        trust.remove(session, this);
         if (session.isDepot() && nextAskMillis != Long.MIN_VALUE) {
             trust.carried().noteUnreviewedFor(REVIEW_INTERVAL_MILLIS - (nextAskMillis - env.nowMillis()));
         }
@@ -167,6 +166,23 @@ public final class SignatureExchange implements LinkFeature {
                 || session.isDepot()
                 || (!env.isDepot() && env.settings().peers().isEmpty())) {
             trust.raise(level);
+        }
+    }
+
+    void listWaits(Consumer<Wait> waits) {
+        if (waitHere.isLasting(env.nowMillis())) {
+            waits.accept(Wait.forSignaturesFrom(session.name()));
+        }
+        if (waitAtPeer.isLasting(env.nowMillis())) {
+            waits.accept(Wait.forTrustAt(session.name(), env.name()));
+        }
+    }
+
+    private void onWanted(ClockMap writes, Signatures signatures) {
+        sender.onWanted(writes, signatures);
+        // A depot is asked only to renew a train's signed maps.
+        if (!env.isDepot()) {
+            waitAtPeer.noteAsked(writes, env.nowMillis());
         }
     }
 
@@ -194,12 +210,14 @@ public final class SignatureExchange implements LinkFeature {
 
     /** Some of the writes that are waiting for a signature, if any are. */
     private ClockMap unsigned() {
-        return env.nowMillis() < declinedUntilMillis ? stream.unsigned().union(declined) : stream.unsigned();
+        return env.nowMillis() < declinedUntilMillis && !env.logged().covers(declined)
+                ? stream.unsigned().union(declined)
+                : stream.unsigned();
     }
 
     private boolean isChecked() {
         return !session.isDepot()
-                && !trust.waivers().covers(session.link().name())
+                && !trust.waivers().covers(session.link())
                 && trust.requiresSignatures()
                 && !refillsDuringUpgrade();
     }
@@ -238,10 +256,14 @@ public final class SignatureExchange implements LinkFeature {
     private void ask(ClockMap unsigned) {
         if (!unsigned.isEmpty() && env.nowMillis() >= nextAskMillis) {
             nextAskMillis = env.nowMillis() + ASK_INTERVAL_MILLIS;
-            send.accept(new SignatureWanted(unsigned));
+            // Writes that a pending map covers have their signatures, and wait only for the usual sources.
+            if (!shown.arePending(unsigned)) {
+                send.accept(new SignatureWanted(unsigned));
+                waitHere.noteAsked(unsigned, env.nowMillis());
+            }
             trust.waivers()
                     .noteWaiting(
-                            session.link().name(),
+                            session.link(),
                             unsigned,
                             session.heard().announcement().newest());
         }

@@ -49,7 +49,7 @@ final class StreamGuard {
             return false;
         }
         for (int index = last == null ? 0 : last.index(); index < blocks.size(); index++) {
-            ClockMap unsigned = check.unsignedAmong(blocks.get(index).ranges(), author);
+            ClockMap unsigned = unsignedIn(blocks.get(index));
             if (!unsigned.isEmpty()) {
                 ClockMap upTo = signedOrHeldOf(unsigned);
                 boolean isStill = last != null && last.index() == index && upTo.equals(last.loggedUpTo());
@@ -70,6 +70,10 @@ final class StreamGuard {
         return wait != null && env.nowMillis() - wait.checkedMillis() <= 10 * RECHECK_MILLIS
                 ? wait.unsigned()
                 : ClockMap.EMPTY;
+    }
+
+    private ClockMap unsignedIn(Block block) {
+        return check.unsignedAmong(block.ranges(), author, RemovalCheck.removedBy(block));
     }
 
     private ClockMap signedOrHeldOf(ClockMap unsigned) {
@@ -93,8 +97,7 @@ final class StreamGuard {
                                 (clock, tick) -> at.unsigned().headTick(clock) > 0 && tick > upTo.headTick(clock)),
                         leading -> {
                             leading.stream()
-                                    .takeWhile(each -> check.unsignedAmong(each.ranges(), author)
-                                            .isEmpty())
+                                    .takeWhile(each -> unsignedIn(each).isEmpty())
                                     .forEach(part::add);
                             part.removeIf(each -> env.logged().covers(each.ranges()));
                             if (!part.isEmpty()) {

@@ -2,11 +2,14 @@ package tideline.sync.trust;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import tideline.sync.custody.UnsettledWrites;
 import tideline.sync.host.Environment;
 import tideline.sync.host.FeatureLevel;
 import tideline.sync.host.Signatures;
 import tideline.sync.link.Session;
+import tideline.sync.model.ReplicaState;
+import tideline.sync.model.Wait;
 import tideline.sync.roster.OwnEntry;
 import tideline.sync.roster.Roster;
 
@@ -16,6 +19,7 @@ public final class Trust {
 
     private final Environment env;
     private final UnsettledWrites unsettled;
+    private final Supplier<ReplicaState> state;
     private final LevelReview review;
     private final SparingReview sparing = new SparingReview();
     private final CarriedSignatures carried;
@@ -28,11 +32,14 @@ public final class Trust {
     /** The links that may bring the fleet's writes: on a depot those to depots, and on a train all. */
     private final List<Session> sources = new ArrayList<>();
 
+    private final List<SignatureExchange> exchanges = new ArrayList<>();
+    private volatile List<Wait> waits = List.of();
     private int level;
     private boolean isLevelKnown;
     private long nextReviewMillis = Long.MIN_VALUE;
 
-    public Trust(Environment env, UnsettledWrites unsettled) {
+    public Trust(Environment env, UnsettledWrites unsettled, Supplier<ReplicaState> state) {
+        this.state = state;
         this.env = env;
         level = FeatureLevel.reached(env);
         isLevelKnown = FeatureLevel.isKnown(env);
@@ -46,6 +53,7 @@ public final class Trust {
 
     /** Says what this replica supports. A depot that is level knows all the members, and raises the level if they all allow. */
     public void tick(Roster roster, OwnEntry own) {
+        waits = exchanges.stream().mapMulti(SignatureExchange::listWaits).toList();
         if (level >= FeatureLevel.SIGNED) {
             own.supportFeatureLevel(FeatureLevel.supported(env));
         } else if (env.nowMillis() >= nextReviewMillis) {
@@ -75,6 +83,11 @@ public final class Trust {
         return review.awaited() instanceof List<String> awaited ? awaited : List.of();
     }
 
+    /** The writes that have long waited for signatures, at either end of a link. From any thread. */
+    public List<Wait> waits() {
+        return waits;
+    }
+
     public Waivers waivers() {
         return waivers;
     }
@@ -90,17 +103,23 @@ public final class Trust {
                 && signatures.self().role() != null;
     }
 
+    boolean isLaggingDepot() {
+        return env.isDepot() && state.get() != ReplicaState.CURRENT;
+    }
+
     boolean isLevelKnown() {
         return isLevelKnown;
     }
 
-    void add(Session session) {
+    void add(Session session, SignatureExchange exchange) {
+        exchanges.add(exchange);
         if (session.isDepot() || !env.isDepot()) {
             sources.add(session);
         }
     }
 
-    void remove(Session session) {
+    void remove(Session session, SignatureExchange exchange) {
+        exchanges.remove(exchange);
         sources.remove(session);
     }
 

@@ -22,21 +22,25 @@ final class WriteCheck {
     private final SignedMaps signed;
     private final ConcurrentClocks concurrent;
     private final OwnClocks ownClocks;
+    private final RemovalCheck removals;
 
-    WriteCheck(Environment env, String train, SignedMaps signed, ConcurrentClocks concurrent) {
+    WriteCheck(Environment env, String train, ShownMaps shown, ConcurrentClocks concurrent) {
         this.env = env;
         this.train = train;
-        this.signed = signed;
+        signed = shown.counted();
         this.concurrent = concurrent;
         ownClocks = new OwnClocks(env.lineage());
+        removals = new RemovalCheck(env, shown, clock -> ownClocks.isOwn(train, clock, null));
     }
 
     /**
-     * The last tag of each clock that has any such write. A write that is held already does no harm.
+     * The last tag of each clock that has any such write. A write that is held already does no harm. The train's own
+     * count as unsigned if they fail the {@link RemovalCheck}.
      *
      * @param author the writer whose word there is for the contents of these writes, if any
+     * @param removed the last tag of each clock whose values they remove
      */
-    ClockMap unsignedAmong(TickRanges ranges, @Nullable String author) {
+    ClockMap unsignedAmong(TickRanges ranges, @Nullable String author, ClockMap removed) {
         Map<Long, Clock> openings = ranges.openings().stream().collect(toMap(Clock::id, each -> each));
         List<Tag> unsigned = new ArrayList<>();
         List<Tag> onTrainsWord = new ArrayList<>();
@@ -55,10 +59,16 @@ final class WriteCheck {
                 onTrainsWord.add(last);
             }
         }
-        boolean isTooMany = unsigned.isEmpty()
-                && !onTrainsWord.isEmpty()
-                && !concurrent.allow(train, heads -> heads.advance(ranges), ClockMap.of(onTrainsWord));
-        return ClockMap.of(isTooMany ? onTrainsWord : unsigned);
+        if (!unsigned.isEmpty()) {
+            return ClockMap.of(unsigned);
+        }
+        if (author != null && !author.equals(train)) {
+            removals.noteCarried(ranges);
+        }
+        ClockMap own = ClockMap.of(onTrainsWord);
+        boolean isTaken = own.isEmpty()
+                || (removals.allows(removed) && concurrent.allow(train, heads -> heads.advance(ranges), own));
+        return isTaken ? ClockMap.EMPTY : own;
     }
 
     /**

@@ -14,6 +14,7 @@ import tideline.simulator.world.NetworkRoute;
 import tideline.sync.host.Lane;
 import tideline.sync.model.ReplicaEvent;
 import tideline.sync.model.ReplicaState;
+import tideline.sync.model.Wait;
 import tideline.sync.wire.Message;
 import tideline.sync.wire.ParcelMessage;
 
@@ -84,13 +85,7 @@ class SignedRelayTest extends Script {
 
     @RepeatedTest(SEEDS)
     void writesThatNobodySignsForWaitForAnOperatorWhileTheTrainsOwnAreKept() {
-        cutOffAThirdDepot();
-        save(near, 5);
-        runUntilCaughtUp(train);
-        fleet.network().isolate(near);
-        loseSignedMaps();
-        goToTheFarDepot();
-        fleet.runFor(ofSeconds(45));
+        bringUnsignedWritesToTheFarDepot();
 
         assertFalse(far.held().containsAll(near.held()));
         assertEquals(0, train.status().unsentWrites());
@@ -102,6 +97,36 @@ class SignedRelayTest extends Script {
         train.start();
         fleet.runUntil(() -> far.shown().containsAll(train.held()));
         finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void bothEndsNameTheWaitForASignatureWhileItLasts() {
+        bringUnsignedWritesToTheFarDepot();
+
+        assertEquals(List.of("train-1"), peersOfSignatureWaits(far));
+        assertEquals(List.of("depot-3"), peersOfSignatureWaits(train));
+
+        trustTheTrain();
+        fleet.runUntil(() -> far.shown().containsAll(train.held()));
+        fleet.runFor(ofSeconds(7));
+        assertEquals(List.of(), peersOfSignatureWaits(far));
+        assertEquals(List.of(), peersOfSignatureWaits(train));
+    }
+
+    @RepeatedTest(SEEDS)
+    void aWaiverDoesNotPassToAnotherKeyOfTheSameName() {
+        bringUnsignedWritesToTheFarDepot();
+        train.kill();
+        fleet.runFor(ofSeconds(15));
+        trustTheTrain();
+
+        train.replaceKey();
+        train.start();
+        fleet.runFor(ofSeconds(45));
+
+        assertFalse(far.held().containsAll(near.held()));
+        trustTheTrain();
+        fleet.runUntil(() -> far.shown().containsAll(train.held()));
     }
 
     @RepeatedTest(SEEDS)
@@ -306,6 +331,27 @@ class SignedRelayTest extends Script {
         save(train, 1);
         runUntilCaughtUp(other);
         finish();
+    }
+
+    private void bringUnsignedWritesToTheFarDepot() {
+        cutOffAThirdDepot();
+        save(near, 5);
+        runUntilCaughtUp(train);
+        fleet.network().isolate(near);
+        loseSignedMaps();
+        goToTheFarDepot();
+        fleet.runFor(ofSeconds(45));
+    }
+
+    private void trustTheTrain() {
+        far.loop().run(() -> far.replica().waiveSignatures("train-1").orElseThrow());
+    }
+
+    private static List<String> peersOfSignatureWaits(Machine machine) {
+        return machine.status().waitingFor().stream()
+                .filter(wait -> wait.reason().toString().equals("signature"))
+                .map(Wait::peer)
+                .toList();
     }
 
     private void refillTheOnlyDepot(boolean isLogCut) {

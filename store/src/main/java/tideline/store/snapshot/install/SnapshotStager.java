@@ -11,6 +11,7 @@ import tideline.clock.Clock;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.record.block.Block;
+import tideline.record.entry.TombstoneListener;
 import tideline.record.entry.TombstoneWatch;
 import tideline.store.api.SnapshotInstaller;
 import tideline.store.rocks.StagedFiles;
@@ -39,6 +40,22 @@ public final class SnapshotStager implements SnapshotInstaller {
         void install(StagedFiles staging, ClockMap map, long highestStamp, ClockMap reclaimed);
     }
 
+    /** One snapshot's, since workers may still be staging that when the next begins. */
+    private static final class CheckedTombstones implements TombstoneListener {
+        private final TombstoneListener next;
+        private volatile TombstoneListener check = (_, _) -> {};
+
+        CheckedTombstones(TombstoneListener next) {
+            this.next = next;
+        }
+
+        @Override
+        public void note(long clock, long tick) {
+            check.note(clock, tick);
+            next.note(clock, tick);
+        }
+    }
+
     private final Lineage lineage;
     private final StagedFiles staging;
     private final ClockMap held;
@@ -49,6 +66,7 @@ public final class SnapshotStager implements SnapshotInstaller {
     private final List<Block> blocks = new ArrayList<>();
     private long blocksBytes;
     private @Nullable ChunkStager snapshot;
+    private CheckedTombstones tombstones;
     private ClockMap reclaimed = ClockMap.EMPTY;
     private long highestStamp;
     private boolean closed;
@@ -67,6 +85,7 @@ public final class SnapshotStager implements SnapshotInstaller {
         this.threads = workers.count();
         this.mergeBytes = mergeBytes;
         this.target = target;
+        tombstones = new CheckedTombstones(target.watch());
     }
 
     @Override
@@ -76,16 +95,25 @@ public final class SnapshotStager implements SnapshotInstaller {
         } else {
             target.listener().stageUnseen();
             snapshot.breakOff();
+            if (!blocks.isEmpty()) {
+                startFileOfWrites();
+            }
             reclaimed = reclaimed.join(snapshot.reclaimed(), lineage);
         }
+        tombstones = new CheckedTombstones(target.watch());
         StagedTables tables =
-                new StagedTables(staging, lineage, held.join(floor, lineage), target.listener(), target.watch());
+                new StagedTables(staging, lineage, held.join(floor, lineage), target.listener(), tombstones);
         snapshot = new ChunkStager(map, tables, jobs, target::view, mergeBytes);
     }
 
     @Override
     public void checkClocksWith(Consumer<Clock> check) {
         Objects.requireNonNull(snapshot, "no snapshot has begun").checkClocksWith(check);
+    }
+
+    @Override
+    public void checkTombstonesWith(TombstoneListener check) {
+        tombstones.check = check;
     }
 
     @Override
@@ -157,11 +185,12 @@ public final class SnapshotStager implements SnapshotInstaller {
 
     private void startFileOfWrites() {
         List<Block> taken = List.copyOf(blocks);
+        TombstoneListener listener = tombstones;
         blocks.clear();
         blocksBytes = 0;
         jobs.start(() -> {
             List<SortedRun> runs = taken.stream()
-                    .map(block -> WriteSorter.blocks(List.of(block), target.watch()))
+                    .map(block -> WriteSorter.blocks(List.of(block), listener))
                     .toList();
             staging.write(new KeyRange(RowKeys.first(), null).of(runs));
         });

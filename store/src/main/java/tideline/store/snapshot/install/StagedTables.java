@@ -6,7 +6,7 @@ import tideline.clock.CachedCausalContext;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
-import tideline.record.entry.TombstoneWatch;
+import tideline.record.entry.TombstoneListener;
 import tideline.record.page.PageContext;
 import tideline.store.rocks.StagedFiles;
 import tideline.store.row.RowCursor;
@@ -22,7 +22,8 @@ import tideline.store.row.StoreListener.StagedRows;
  * @param held what the store had applied when the transfer began, which covers its reclaimed map until the transfer
  *     ends; and what earlier passes have staged, which may also lack a tombstone that their source had reclaimed
  */
-record StagedTables(StagedFiles staging, Lineage lineage, ClockMap held, StoreListener listener, TombstoneWatch watch) {
+record StagedTables(
+        StagedFiles staging, Lineage lineage, ClockMap held, StoreListener listener, TombstoneListener watch) {
 
     /** @param name stands for these rows and no others */
     void write(String name, Supplier<RowCursor> rows) {
