@@ -56,10 +56,16 @@ public final class Forks {
         boolean isShadowed() {
             return differing.isEmpty();
         }
+
+        /** If not, two depots have found it among their {@link ParallelDeliveries}, and only the differing ticks are copied. */
+        boolean isOwn(Environment env) {
+            return env.name().equals(env.lineage().writerOf(differing.clock()));
+        }
     }
 
     private final Environment env;
     private final TickIndexer indexer;
+    private final ParallelDeliveries parallel;
     private @Nullable Fork open;
 
     /** For each forked clock, the last tick whose other write has been dealt with. */
@@ -82,6 +88,7 @@ public final class Forks {
     Forks(Environment env, ClockMap confirmed) {
         this.env = env;
         indexer = new TickIndexer(env);
+        parallel = new ParallelDeliveries(env);
         confirmedBefore = confirmed;
         mayBeShadowed = env.outbox().lastTags().heads().stream()
                 .anyMatch(last -> env.outbox().mayBeWrittenBy(env.name(), last.clock())
@@ -105,6 +112,10 @@ public final class Forks {
     /** For the questions of all peers. */
     public TickIndexer indexer() {
         return indexer;
+    }
+
+    public ParallelDeliveries parallel() {
+        return parallel;
     }
 
     /** Whether the store may lack one of the two sets, and will get it. */
@@ -210,6 +221,9 @@ public final class Forks {
         open = null;
         if (fork.isShadowed()) {
             noteNoneShadowed();
+            return;
+        }
+        if (!fork.isOwn(env)) {
             return;
         }
         TickSpan differing = fork.differing();

@@ -194,7 +194,7 @@ final class LogWriter {
         leaveClock(now);
         TickSpan differing = fork.differing();
         long lastTick = copiesOwn && !fork.isShadowed() ? logged.tickOf(differing.clock()) : differing.afterTick();
-        var own = new TickSpan(differing.clock(), differing.afterTick(), lastTick);
+        TickSpan own = fork.isOwn(env) ? new TickSpan(differing.clock(), differing.afterTick(), lastTick) : differing;
         return new ForkCopies(
                 env,
                 own,

@@ -1,6 +1,7 @@
 package tideline.sync.link;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -14,6 +15,7 @@ import tideline.record.block.Block;
 import tideline.record.block.Blocks;
 import tideline.sync.commit.Confirmations;
 import tideline.sync.commit.Forks;
+import tideline.sync.commit.ParallelDeliveries;
 import tideline.sync.commit.RecordProbe;
 import tideline.sync.commit.TickSpan;
 import tideline.sync.host.Environment;
@@ -37,6 +39,8 @@ import tideline.sync.wire.Peer;
  *
  * <p>A depot is also asked about the {@linkplain Forks#unverified forks that only a caller has shown}. Only hashes can answer that,
  * because the copies may already have removed the originals from the depot's records.
+ *
+ * <p>When it has nothing else to ask, a depot asks another about the {@link ParallelDeliveries}, likewise by hashes.
  *
  * <pre>
  * Ready   -> Working   some ticks are unchecked, and no fork is open
@@ -68,6 +72,8 @@ final class ForkCheck {
 
     private record AskedPages(PageDigests question) implements Phase {}
 
+    private record AskedAboutOthers(int writes) implements Phase {}
+
     private record Closed() implements Phase {}
 
     private final Environment env;
@@ -82,6 +88,9 @@ final class ForkCheck {
     /** The last of those, if the peer could not tell. They belong to the fork if the writes that follow them do. */
     private @Nullable TickSpan untold;
 
+    /** Another writer's ticks, while this link has the turn to compare them. */
+    private @Nullable TickSpan others;
+
     /** How many pages the next question may cover. */
     private int mostPages = 1;
 
@@ -95,6 +104,21 @@ final class ForkCheck {
         this.peer = peer;
         this.confirmations = confirmations;
         forks = confirmations.forks();
+    }
+
+    /** For a new link, before the peer's map settles anything. */
+    void start(CausalContext heldByPeer) {
+        confirmations.checkFirst(peer, heldByPeer);
+        if (isBetweenDepots()) {
+            forks.parallel()
+                    .add(
+                            peer.name(),
+                            confirmations
+                                    .unsettled()
+                                    .overdue()
+                                    .within(env.logged())
+                                    .within(heldByPeer));
+        }
     }
 
     void pump(Supplier<CausalContext> heldByPeer) {
@@ -112,6 +136,11 @@ final class ForkCheck {
                     .filter(span -> heldByPeer.get().covers(span.clock(), span.lastTick()))
                     .findFirst()
                     .ifPresent(this::verify);
+        } else if (phase instanceof Ready
+                && forks.open() == null
+                && forks.parallel().isDueWith(peer.name())
+                && isBetweenDepots()) {
+            compareOthers(forks.parallel().take(peer.name()));
         }
     }
 
@@ -121,16 +150,17 @@ final class ForkCheck {
             take(question, answer.same());
             return;
         }
+        if (phase instanceof AskedAboutOthers(int writes) && answer.same() + answer.different() <= writes) {
+            withCopies(answer, copies -> takeOthers(answer, copies));
+            return;
+        }
         boolean isVerifying = phase instanceof Verifying;
         if (!((phase instanceof Verifying(var question) ? question : phase) instanceof Asked asked)
                 || answer.same() + answer.different() > asked.writes()) {
             throw new MalformedException("a comparison that nobody asked for");
         }
-        long writesHere = env.countWrites(env.newest());
-        work(() -> verified(answer, writesHere), copies -> {
-            if (copies.size() < answer.copies().size()) {
-                peer.drop("it broke the protocol: bad copies of its writes");
-            } else if (isVerifying) {
+        withCopies(answer, copies -> {
+            if (isVerifying) {
                 takeVerdict(asked.span(), answer.same(), answer.different(), copies);
             } else if (answer.same() + answer.different() > 0) {
                 take(asked, answer, copies);
@@ -146,6 +176,59 @@ final class ForkCheck {
     void close() {
         phase = new Closed();
         confirmations.forgetUnchecked(peer);
+        if (others != null) {
+            endTurn(others.afterTick());
+        }
+    }
+
+    private void withCopies(WritesCompared answer, Consumer<List<Block>> then) {
+        long writesHere = env.countWrites(env.newest());
+        work(() -> verified(answer, writesHere), copies -> {
+            if (copies.size() < answer.copies().size()) {
+                peer.drop("it broke the protocol: bad copies of its writes");
+            } else {
+                then.accept(copies);
+            }
+        });
+    }
+
+    private boolean isBetweenDepots() {
+        return env.isDepot() && peer.role() == Role.DEPOT && isPeerTrusted();
+    }
+
+    private void compareOthers(TickSpan span) {
+        others = span;
+        phase = new Working();
+        env.offloadOptional(
+                Lane.BULK, "comparing a peer's writes", () -> ForkWitness.hashesOfFirst(span, env), read -> {
+                    List<Long> hashes = read.orElse(List.of());
+                    if (phase instanceof Working && hashes.isEmpty()) {
+                        endTurn(span.lastTick());
+                        carryOn();
+                    } else if (phase instanceof Working) {
+                        ask(
+                                new AskedAboutOthers(hashes.size()),
+                                new CompareWrites(span.clock(), span.afterTick(), hashes));
+                    }
+                });
+    }
+
+    private void takeOthers(WritesCompared answer, List<Block> copies) {
+        TickSpan span = Objects.requireNonNull(others);
+        long agreedTick = span.afterTick() + answer.same();
+        var differing = new TickSpan(span.clock(), agreedTick, agreedTick + answer.different());
+        if (!differing.isEmpty() && forks.open() == null) {
+            forks.found(new Forks.Fork(differing, copies, false, false));
+            endTurn(differing.lastTick());
+        } else {
+            endTurn(answer.same() + answer.different() == 0 ? span.lastTick() : agreedTick);
+        }
+        carryOn();
+    }
+
+    private void endTurn(long doneTick) {
+        forks.parallel().putBack(peer.name(), Objects.requireNonNull(others).after(doneTick));
+        others = null;
     }
 
     private TickSpan uncomparedPartOf(TickSpan span) {

@@ -25,6 +25,7 @@ import tideline.sync.commit.TickIndexer;
 import tideline.sync.commit.TickSpan;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
+import tideline.sync.model.Role;
 import tideline.sync.wire.Message.CompareWrites;
 import tideline.sync.wire.Message.ProbeWrites;
 import tideline.sync.wire.Message.WritesCompared;
@@ -51,6 +52,9 @@ final class ForkWitness {
 
     /** For one question. Blocks. */
     static List<Long> hashesOfFirst(TickSpan span, Environment env) {
+        if (span.isEmpty()) {
+            return List.of();
+        }
         MessageDigest sha = Checksums.sha256();
         return span.readFirst(env.storage(), CompareWrites.MOST_HASHES, MOST_BYTES).stream()
                 .map(write -> hash(write, sha))
@@ -153,7 +157,8 @@ final class ForkWitness {
 
     private Optional<WritesCompared> compare(CompareWrites question) {
         List<Long> hashes = question.hashes();
-        if (!peer.name().equals(env.lineage().writerOf(question.clock()))) {
+        String writer = env.lineage().writerOf(question.clock());
+        if (writer == null || !(writer.equals(peer.name()) || peer.role() == Role.DEPOT)) {
             return Optional.of(CANNOT_TELL);
         }
         List<Write> writes = new TickSpan(question.clock(), question.afterTick(), question.afterTick() + hashes.size())

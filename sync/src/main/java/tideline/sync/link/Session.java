@@ -147,7 +147,7 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
         } else if (env.isDepot()) {
             confirmations.keepOnly(link.name(), heldByPeer());
         }
-        confirmations.checkFirst(link, heldByPeer());
+        forkCheck.start(heldByPeer());
         notePeerHolds(heard.announcement());
     }
 

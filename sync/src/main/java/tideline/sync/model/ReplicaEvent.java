@@ -144,8 +144,8 @@ public sealed interface ReplicaEvent {
             case Following(var neighbour, var reason) ->
                 "%s: %s".formatted(neighbour == null ? "following no neighbour" : "following " + neighbour, reason);
             case ForkFound() ->
-                "a peer holds other writes under this replica's tags, as after a revert of this machine."
-                        + " It goes on under a new clock, and those writes are written again";
+                "a peer holds other writes under some of the same tags, as after a revert of their writer's machine."
+                        + " Those writes are written again under a new clock";
             case StateChanged(var state) -> "state is " + state;
             case OldDisk(var peer) -> "this disk is old: " + peer + " holds writes of this replica's that it lacks";
             case Waiting(var awaited) -> "waiting: " + awaited.message();

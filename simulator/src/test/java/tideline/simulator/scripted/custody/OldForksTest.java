@@ -14,6 +14,7 @@ import tideline.record.Merge;
 import tideline.record.Merged;
 import tideline.record.Op;
 import tideline.simulator.model.Ledger;
+import tideline.simulator.scripted.ExpectedToFail;
 import tideline.simulator.scripted.Script;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.Revert;
@@ -133,6 +134,21 @@ class OldForksTest extends Script {
             assertNull(read(train, "order"));
             assertFalse(wasReported(ReplicaEvent.ForkFound.class));
         }
+    }
+
+    /** The depot then holds just what it would if it had received the second branch, and somebody had deleted that. */
+    @ExpectedToFail(bug = "L17", saying = "replicas differ")
+    @RepeatedTest(1)
+    void aRestartedWriterLosesNothingThoughAllOfTheFirstBranchWasDeleted() {
+        Machine train = startReclaimingFleet();
+        revert = new Revert(fleet, train, 0);
+        revert.write("first", 1);
+        revert.deleteFirst("first");
+        passTime(fleet.at("depot-1"));
+        writeSecondBranch(train, 2);
+        train.cutPower();
+
+        finish();
     }
 
     private Machine startReclaimingFleet() {
