@@ -1,4 +1,4 @@
-import { conflictTags, fieldLosingUnseen, hasNull, wouldReplaceUnseen } from "./conflicts.js";
+import { conflictTags, fieldLosingUnseen, hasNull, showsOnlyPart, wouldReplaceUnseen } from "./conflicts.js";
 import { isRefusal, NoAnswer, Refused } from "./errors.js";
 import { follow } from "./events.js";
 import { answerTo, type Http, paged, requireKnown, waiting, waitingToOpen } from "./http.js";
@@ -187,9 +187,15 @@ export class Collection<T extends object = Body> {
     const resolves = conflictTags(record, field);
     for (;;) {
       const { record: now, text = "" } = (await this.#read(record.id, { signal, allowPartial })) ?? {};
+      const what = `'${String(field)}' of ${this.name}/${record.id}`;
       if (!now || wouldReplaceUnseen(record, now, field)) {
-        const what = `'${String(field)}' of ${this.name}/${record.id}`;
         throw new Refused(412, `Nothing was saved, because ${what} has changed. Read it, and decide again.`);
+      }
+      if (showsOnlyPart(record, now, field)) {
+        throw new Refused(
+          412,
+          `Nothing was saved, because a query showed only part of ${what}. Read it whole, and decide again.`,
+        );
       }
       requireUnrounded(value, text);
       const nulls = value === null && hasNull(now, field) ? [String(field)] : undefined;

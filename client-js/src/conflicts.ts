@@ -35,6 +35,22 @@ export function wouldReplaceUnseen<T>(seen: Stored<T>, now: Stored<T>, field: ke
   return JSON.stringify(own(seen.body, field)) !== JSON.stringify(own(now.body, field));
 }
 
+/** Whether a query's `fields` left out part of one of the field's values. Both records must show the same writes. */
+export const showsOnlyPart = <T>(seen: Stored<T>, whole: Stored<T>, field: keyof T): boolean =>
+  !("etag" in seen) &&
+  (lacksPartOf(own(seen.body, field), own(whole.body, field)) ||
+    (own(whole.conflicts, field) ?? []).some(({ tag, value }) =>
+      lacksPartOf(own(seen.conflicts, field)?.find((conflict) => conflict.tag === tag)?.value, value),
+    ));
+
+/** Other differences do not count, since a form may have edited the value in place. */
+const lacksPartOf = (seen: unknown, whole: unknown): boolean =>
+  isContainer(seen) && isContainer(whole)
+    ? Object.keys(whole).some((name) => lacksPartOf(own(seen, name), whole[name]))
+    : seen === undefined && whole !== undefined;
+
+const isContainer = (value: unknown): value is Record<string, unknown> => typeof value === "object" && value !== null;
+
 /** A field from which this patch would take a value that is not in the body, if there is one. */
 export const fieldLosingUnseen = <T>(record: Stored<T>, patch: object, isLatest: boolean) =>
   [...choices(record).keys()].find((field) => {

@@ -33,14 +33,46 @@ export const overWebSocket =
     return bytesOf(new WebSocket(url), signal);
   };
 
+/** The body of a long answer. Reading it throws `NoAnswer` if it is cut short. */
+export async function download(
+  call: Promise<{ data?: Bytes | null; error?: unknown; response: Response }>,
+  signal?: AbortSignal,
+): Promise<Bytes> {
+  const saysItIsEmpty = (response: Response) => response.headers.get("Content-Length") === "0";
+  // The library gives no stream for such an answer, which the export of no records is.
+  const filled = call.then((answer) =>
+    saysItIsEmpty(answer.response) ? { ...answer, data: new Blob().stream() } : answer,
+  );
+  const { data, response } = await answerTo(filled, signal);
+  const reader = data!.getReader();
+  // A browser takes the end of a connection for the end of the headers, and then gives an empty body.
+  let mayEnd = saysItIsEmpty(response);
+  return new ReadableStream({
+    async pull(controller) {
+      const piece = await reader.read().catch(cutShort(signal));
+      if (piece.done) {
+        if (!mayEnd) throw new NoAnswer("the answer was cut short");
+        controller.close();
+      } else {
+        mayEnd = true;
+        controller.enqueue(piece.value);
+      }
+    },
+    cancel: (reason) => reader.cancel(reason),
+  });
+}
+
+const cutShort =
+  (signal?: AbortSignal) =>
+  (cause: unknown): never => {
+    signal?.throwIfAborted();
+    throw cause instanceof NoAnswer ? cause : new NoAnswer(cause);
+  };
+
 /** The lines of an answer in which every line ends with a line feed. */
 export async function* linesOf(bytes: Bytes, signal?: AbortSignal): AsyncGenerator<string, void> {
   const text = bytes.pipeThrough(new TextDecoderStream(), { signal }).getReader();
-  const read = () =>
-    text.read().catch((cause: unknown) => {
-      signal?.throwIfAborted();
-      throw new NoAnswer(cause);
-    });
+  const read = () => text.read().catch(cutShort(signal));
   let partial = "";
   try {
     for (let piece = await read(); !piece.done; piece = await read()) {

@@ -2,7 +2,7 @@ import { Collection } from "./collection.js";
 import { follow } from "./events.js";
 import { answerTo, connect, type Connection, type Http, paged, requireKnown, waiting, waitingToOpen } from "./http.js";
 import type { Index } from "./query.js";
-import { type Bytes, linesOf, type OpenStream, overFetch, overWebSocket } from "./streams.js";
+import { type Bytes, download, linesOf, type OpenStream, overFetch, overWebSocket } from "./streams.js";
 import type {
   Answer,
   BatchLine,
@@ -74,18 +74,14 @@ export class Tideline {
   /** Every record as of one instant. An export that is cut short throws `NoAnswer`, rather than ending. */
   async *export(options: ReadOptions = {}): AsyncGenerator<ExportedRecord, void> {
     const call = this.#http.GET("/v1/export", { ...reading(options), parseAs: "stream" });
-    // The library gives no stream for an answer that says it is empty, as the export of no records does.
-    const whole = call.then((answer) =>
-      answer.response.headers.get("Content-Length") === "0" ? { ...answer, data: new Blob().stream() } : answer,
-    );
-    const { data } = await answerTo(whole, options.signal);
-    for await (const line of linesOf(data!, options.signal)) yield JSON.parse(line);
+    const data = await download(call, options.signal);
+    for await (const line of linesOf(data, options.signal)) yield JSON.parse(line);
   }
 
   /** The bytes of a backup as of one instant, for `tideline restore`. Needs admin access. */
   async backup(options: ReadOptions = {}): Promise<Bytes> {
     const call = this.#http.GET("/v1/backup", { ...reading(options), parseAs: "stream" });
-    return (await answerTo(call, options.signal)).data!;
+    return download(call, options.signal);
   }
 
   /** The same on replicas that hold the same data. */

@@ -291,3 +291,43 @@ test("the crews' page sends each write under a key of its own", async (t) => {
   const save = () => page.call("POST", "batch?allow_partial=true", []);
   assert.notEqual((await save()).key, (await save()).key);
 });
+
+test("an export or a backup that ends before its body, or breaks in it, is no answer", async () => {
+  const answering = (body: () => ReadableStream) =>
+    new Tideline({
+      url: "http://replica",
+      fetch: async () => new Response(body(), { headers: { "Tideline-State": "current" } }),
+    });
+  const broken = () => new ReadableStream({ pull: (controller) => controller.error(new TypeError("network error")) });
+
+  for (const client of [answering(() => new Blob().stream()), answering(broken)]) {
+    await assert.rejects(client.export().next(), { name: "NoAnswer" });
+    await assert.rejects((await client.backup()).getReader().read(), { name: "NoAnswer" });
+  }
+});
+
+test("resolving replaces no member that a query left out", async () => {
+  const disputed = (shown: object, other: object) => ({
+    id: "A1",
+    tag: "a:1:1",
+    body: { site: shown },
+    winners: { site: { tag: "a:1:1" } },
+    conflicts: { site: [{ value: other, tag: "b:1:1" }] },
+  });
+  const resolveAgainst = async (whole: object) => {
+    const fetch = async ({ method, url }: Request) => {
+      const listed = { records: [disputed({ km: 1 }, { km: 2 })] };
+      const answer = url.includes("/query") ? listed : method === "GET" ? whole : { tags: ["a:1:2"] };
+      return Response.json(answer, { headers: { "Tideline-State": "current", ETag: "e" } });
+    };
+    const assets = new Tideline({ url: "http://replica", fetch }).collection<{ site: { km: number } }>("assets");
+    const seen = (await assets.query({})).records[0]!;
+    seen.body.site!.km = 3;
+    return assets.resolve(seen, "site", seen.body.site!);
+  };
+
+  const refusal = { status: 412, message: /only part/ };
+  await assert.rejects(resolveAgainst(disputed({ km: 1, hazard: "rail" }, { km: 2 })), refusal);
+  await assert.rejects(resolveAgainst(disputed({ km: 1 }, { km: 2, hazard: "slip" })), refusal);
+  assert.equal((await resolveAgainst(disputed({ km: 1 }, { km: 2 }))).tag, "a:1:2");
+});

@@ -167,6 +167,12 @@ public final class Records<T> {
                             412,
                             "Nothing was saved, because '%s' of %s/%s has changed. Read it, and decide again."
                                     .formatted(field, collection, seen.id())));
+            if (seen.etag() == null && showsOnlyPart(seen, now, field)) {
+                throw new Refused(
+                        412,
+                        "Nothing was saved, because a query showed only part of '%s' of %s/%s. Read it whole, and decide again."
+                                .formatted(field, collection, seen.id()));
+            }
             boolean keepsNull = Json.of(value).equals(NULL) && hasNull(now, field);
             Optional<Tag> saved = attempt(
                     choice.keepingNull(keepsNull ? List.of(field) : List.of()).ifUnchanged(now.etag()));
@@ -208,10 +214,25 @@ public final class Records<T> {
                 seen.bodyAsRead().members().get(field), now.body().members().get(field));
     }
 
+    /** Whether {@link Query#only} left out part of one of the field's values. Both records show the same writes. */
+    private boolean showsOnlyPart(Stored<T> seen, Stored<Json> whole, String field) {
+        boolean hasItsJson = seen.wholeBody() != null || seen.body() instanceof Json;
+        return !conflictingValues(seen, field).containsAll(conflictingValues(whole, field))
+                || (hasItsJson
+                        && !Objects.equals(
+                                seen.bodyAsRead().members().get(field),
+                                whole.body().members().get(field)));
+    }
+
+    private static List<Json> conflictingValues(Stored<?> record, String field) {
+        return record.conflicts().getOrDefault(field, List.of()).stream()
+                .map(Stored.Conflict::value)
+                .toList();
+    }
+
     private static boolean hasNull(Stored<Json> record, String field) {
         return Objects.equals(record.body().members().get(field), NULL)
-                || record.conflicts().getOrDefault(field, List.of()).stream()
-                        .anyMatch(conflict -> conflict.value().equals(NULL));
+                || conflictingValues(record, field).contains(NULL);
     }
 
     private Stored<T> typed(Stored<Json> record) {

@@ -128,6 +128,24 @@ class TidelineTest {
     }
 
     @Test
+    void resolvingReplacesNoMemberThatAQueryLeftOut() {
+        String record = """
+                {"id":"A1","body":{"site":{"km":1%s}},"tag":"a:1:2","winners":{"site":{"tag":"a:1:2","written_at_millis":1}},
+                 "conflicts":{"site":[{"value":{"km":2%s},"tag":"b:2:9"}]}}""";
+        Records<Json> assets = replica.client.records("assets", Json.class);
+        for (String whole : List.of(record.formatted(",\"hazard\":1", ""), record.formatted("", ",\"hazard\":1"))) {
+            replica.answers(200, "{\"records\":[" + record.formatted("", "") + "]}");
+            replica.answers(200, whole);
+            Stored<Json> seen =
+                    assets.query(Query.ALL.only(List.of("site.km"))).findFirst().orElseThrow();
+
+            Refused refused = assertThrows(Refused.class, () -> assets.resolve(seen, "site", 1));
+
+            assertTrue(refused.getMessage().contains("only part"), refused.getMessage());
+        }
+    }
+
+    @Test
     void resolvingReplacesNoValueThatWonSinceTheRecordWasListed() {
         replica.answers(200, "{\"records\":[" + disputed(2, "a:1:2") + "]}");
         replica.answers(200, disputed(2, "a:1:2"));
