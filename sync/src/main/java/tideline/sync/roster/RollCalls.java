@@ -27,8 +27,8 @@ import tideline.sync.wire.StateMessage.Answers;
  *
  * <p>A member that has lost its disk may have given writes to any of its contacts, so it asks them all. A depot's contacts
  * are the other depots and the trains that list any depot, since no train knows where an address will lead next. A
- * train's are those that its entries list, and every depot if it lists one. If a contact is calling too, it may have lost
- * those writes in turn, so its own contacts must have answered it.
+ * train's are those that its entries list, those whose entries list it, and every depot if it lists one. If a contact is
+ * calling too, it may have lost those writes in turn, so its own contacts must have answered it.
  */
 public final class RollCalls {
     /** Each waiting offer has a map of the whole fleet. This comes to some 30 MB. */
@@ -221,10 +221,8 @@ public final class RollCalls {
     private static boolean isAsked(Listing caller, Listing member) {
         return contactsIn(caller).anyMatch(member.name()::equals)
                 || (mayMeetAny(caller) && mayMeetAny(member) && isDepotIn(member))
-                || (isDepotIn(caller)
-                        && (isDepotIn(member)
-                                || mayMeetAny(member)
-                                || contactsIn(member).anyMatch(caller.name()::equals)));
+                || contactsIn(member).anyMatch(caller.name()::equals)
+                || (isDepotIn(caller) && (isDepotIn(member) || mayMeetAny(member)));
     }
 
     private static boolean mayMeetAny(Listing listing) {

@@ -196,12 +196,38 @@ class RollCallTest extends StateScript {
         fleet.converge();
         save(train, 5);
         settle();
+        passing.restartWith(passing.settings().withNeighbours(List.of()));
+        fleet.runFor(ofSeconds(20));
         fleet.network().isolate(passing);
-        fleet.runFor(ofSeconds(25));
+        fleet.runFor(ofSeconds(5));
 
         wipe(train);
 
         become(CURRENT, train);
+    }
+
+    @RepeatedTest(SEEDS)
+    void butOneThatListsTheWipedTrainIsAskedSinceTheyMayHaveMetAgainInATunnel() {
+        fleet.addDepot("depot-1");
+        fleet.neighbours(List.of(ReplicaSettings.AUTO));
+        Machine train = fleet.addTrain("train-1", "depot-1");
+        fleet.neighbours(List.of("train-1"));
+        Machine passing = fleet.addTrain("train-2", "depot-1");
+        settle();
+        Runnable meet = fleet.network().isolate(passing);
+        fleet.runFor(ofSeconds(25));
+        Runnable exit = fleet.cutOffFromDepots(List.of(train, passing));
+        meet.run();
+        save(train, 5);
+        runUntilCaughtUp(passing);
+        Runnable back = fleet.network().isolate(passing);
+
+        wipe(train);
+        exit.run();
+
+        waitsFor(train, "train-2");
+        back.run();
+        isRestoredWhole(train);
     }
 
     @RepeatedTest(SEEDS)
