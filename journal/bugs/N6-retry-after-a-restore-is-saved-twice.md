@@ -2,7 +2,7 @@
 
 Status: partly mended
 
-Scripts: `retry-after-a-restore-is-saved-twice --empty --early`, `retry-on-a-linked-new-disk-is-saved-twice`
+Scripts: `retry-after-a-restore-is-saved-twice --empty --early`
 
 Found by: a model that tested d8a37b6d, on real processes.
 
@@ -30,7 +30,13 @@ The mend caused one bug. A retry got 500 if its write had come back as a parcel 
 
 A retry is still saved again if the keys have not come back. That is so before the replica has linked, if their keeper is out of reach or runs an earlier build, or if the disk was lost after the write had left and before its receipt had. Before it links, a replica cannot tell a retry from a new request, and promise 5 forbids refusing both. The other cases could be narrowed by a second keeper.
 
-A tester found three more gaps. The wait ended while a slow answer was still coming, which is mended. The other two are open: a key is given to a keeper only once, so it is gone if the keeper's disk is replaced first, and keys from before the upgrade are given to nobody. Sending all keys again to each new run of a keeper would mend both, but a depot's restart would then draw up to 0.7 MB from each train, just as they all return. A keeper would have to say what it has.
+A depot passes a train's question on to depots that link later only while that train's link lasts.
+
+## Later gaps
+
+Two testers found five more gaps, which are mended. The wait ended while a slow answer was still coming. A depot asked only the depots that it was linked with at that instant. And a key was never sent, or never sent again, if it was made before the upgrade, if its keeper's disk was replaced, or if its writer restarted between a write's confirmation and its receipt's.
+
+The last three had one cause: the writer guessed what its keeper had. It now asks on each link for the keeper's last receipt, and sends those after it. Sending all keys to each new run of a keeper was rejected, because a depot's restart would draw up to 0.7 MB from each train just as they all return. A restoring replica does not offer its delivered receipts, since those of an old backup would push newer copies out. Our first draft asked for the state before it had been decided, and so never offered any.
 
 ## Test
 
@@ -38,7 +44,7 @@ A tester found three more gaps. The wait ended while a slow answer was still com
 
 ## Cost
 
-A new family of messages, which is sent only to peers that offer to take it. About 70 bytes cross a link for each keyed request. A depot keeps up to 1.5 MB on disk for each member that has given it keys. On a new or restored disk, keyed writes wait for up to 2 s after the start for a link, and then for the answer until it pauses for 3 s.
+A new family of messages, which is sent only to peers that offer to take it. About 70 bytes cross a link for each keyed request, and again for each other depot that becomes its keeper. A keeper reads its file of copies once for each link. A depot keeps up to 1.5 MB on disk for each member that has given it keys. On a new or restored disk, keyed writes wait for up to 2 s after the start for a link, and then for the answer until it pauses for 3 s.
 
 ## Attempt to refute
 

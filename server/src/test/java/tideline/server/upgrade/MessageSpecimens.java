@@ -142,6 +142,8 @@ final class MessageSpecimens {
             new StateMessage.Answers(List.of(new Answer(-1, 2, true)), ClockMap.of(List.of(new Tag(2, 301)))),
             new ReceiptMessage.KeepReceipts(List.of(new byte[] {1})),
             new ReceiptMessage.ReceiptsKept(1),
+            new ReceiptMessage.LastReceiptWanted(),
+            new ReceiptMessage.LastReceipt(List.of(new byte[] {1})),
             new ReceiptMessage.ReceiptsWanted("train-17"),
             new ReceiptMessage.ReceiptsReturned("train-17", List.of(new byte[] {1})),
             new TrustMessage.LevelReached(1),

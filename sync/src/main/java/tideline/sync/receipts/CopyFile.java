@@ -1,7 +1,9 @@
 package tideline.sync.receipts;
 
 import java.util.List;
+import java.util.Optional;
 import tideline.base.disk.Disk;
+import tideline.sync.commit.Receipt;
 import tideline.sync.commit.ReceiptFrames;
 import tideline.sync.commit.ReceiptFrames.Frame;
 
@@ -13,6 +15,14 @@ record CopyFile(Disk disk, String name) {
 
     List<ReceiptCopy> read() {
         return latestIn(new ReceiptFrames(disk).read(name));
+    }
+
+    /** The one that was added last, whatever the wall clock said. */
+    Optional<Receipt> readLast() {
+        return new ReceiptFrames(disk)
+                .read(name).frames().reversed().stream()
+                        .findFirst()
+                        .map(frame -> ReceiptCopy.parse(frame.bytes()).receipt());
     }
 
     void add(List<ReceiptCopy> copies) {

@@ -3,8 +3,9 @@ package tideline.sync.receipts;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
-import java.util.NavigableMap;
+import java.util.Set;
 import java.util.stream.Gatherers;
 import tideline.base.bytes.MalformedException;
 import tideline.sync.commit.Receipt;
@@ -16,6 +17,8 @@ import tideline.sync.model.Role;
 import tideline.sync.wire.Message;
 import tideline.sync.wire.ReceiptMessage;
 import tideline.sync.wire.ReceiptMessage.KeepReceipts;
+import tideline.sync.wire.ReceiptMessage.LastReceipt;
+import tideline.sync.wire.ReceiptMessage.LastReceiptWanted;
 import tideline.sync.wire.ReceiptMessage.ReceiptsKept;
 import tideline.sync.wire.ReceiptMessage.ReceiptsReturned;
 import tideline.sync.wire.ReceiptMessage.ReceiptsWanted;
@@ -23,7 +26,7 @@ import tideline.sync.wire.StateMessage.Standing;
 
 /**
  * On one link: each end may keep the other's receipts, and gives them back when asked. A train may have left some at any
- * depot, so the depot that it asks also asks the others.
+ * depot, so the depot that it asks also asks the others, even those that link later.
  */
 final class ReceiptExchange implements LinkFeature {
     /** The links whose peers keep receipts, oldest first. */
@@ -45,21 +48,25 @@ final class ReceiptExchange implements LinkFeature {
     /** The links whose answers to this train's question are still to come. This link stands for the local file. */
     private final List<ReceiptExchange> sources = new ArrayList<>();
 
+    /** The depots that have answered this train's question in full. */
+    private final Set<String> answeredBy = new HashSet<>();
+
     private boolean keepsReceipts;
+    private boolean hasAsked;
     private boolean wasAsked;
+    private boolean wasAskedForLast;
     private boolean isAsking;
     private long unsavedBytes;
     private long returnedBytes;
 
-    ReceiptExchange(
-            Environment env, Peers peers, NavigableMap<Long, Receipt> unkept, ReturnedReceipts returned, Link link) {
+    ReceiptExchange(Environment env, Peers peers, OwnReceipts own, ReturnedReceipts returned, Link link) {
         this.env = env;
         this.peers = peers;
         this.returned = returned;
         this.link = link;
         isDepot = link.role() == Role.DEPOT;
         // A train may never meet the same neighbour again.
-        upload = new ReceiptUpload(link, unkept, isDepot || env.isDepot());
+        upload = new ReceiptUpload(link, own, isDepot || env.isDepot());
         saver = new CopySaver(env, CopyFile.of(link.name(), env.storage().disk()), this::confirm);
     }
 
@@ -68,6 +75,9 @@ final class ReceiptExchange implements LinkFeature {
         if (message instanceof Standing standing && standing.keepsReceipts() && !keepsReceipts) {
             keepsReceipts = true;
             peersOfItsRole().add(this);
+            if (isDepot && env.isDepot()) {
+                List.copyOf(peers.trains()).forEach(train -> train.passQuestionTo(this));
+            }
             pump();
         }
         if (!(message instanceof ReceiptMessage news)) {
@@ -76,6 +86,8 @@ final class ReceiptExchange implements LinkFeature {
         switch (news) {
             case KeepReceipts(var receipts) -> keep(receipts);
             case ReceiptsKept(int count) -> upload.confirm(count);
+            case LastReceiptWanted _ -> tellLast();
+            case LastReceipt(var receipts) -> upload.resumeAfter(receipts);
             case ReceiptsWanted(String writer) -> answer(writer);
             case ReceiptsReturned(String writer, var copies) when writer.equals(env.name()) -> takeBack(copies);
             case ReceiptsReturned part -> relay(part);
@@ -91,6 +103,7 @@ final class ReceiptExchange implements LinkFeature {
         }
         if (!isAsking && returned.areWantedFrom(link.name())) {
             isAsking = true;
+            hasAsked = true;
             returned.noteAsked();
             link.send(new ReceiptsWanted(env.name()));
         }
@@ -135,15 +148,33 @@ final class ReceiptExchange implements LinkFeature {
         send(new ReceiptsKept(saved.size()));
     }
 
+    private void tellLast() {
+        MalformedException.unless(!wasAskedForLast, "a peer asks once for its last receipt");
+        wasAskedForLast = true;
+        CopyFile file = CopyFile.of(link.name(), env.storage().disk());
+        env.offloadOptional(
+                Lane.UPKEEP,
+                "reading the last copy of a receipt",
+                () -> file.readLast().map(Receipt::toBytes).stream().toList(),
+                last -> send(new LastReceipt(last.orElse(List.of()))));
+    }
+
+    private void passQuestionTo(ReceiptExchange depot) {
+        if (wasAsked && !answeredBy.contains(depot.link.name())) {
+            sources.add(depot);
+            depot.send(new ReceiptsWanted(link.name()));
+        }
+    }
+
     private void answer(String writer) {
         if (!isDepot) {
             MalformedException.unless(
                     !wasAsked && writer.equals(link.name()), "a train asks once, for its own receipts");
             wasAsked = true;
-            List<ReceiptExchange> others = env.isDepot() ? List.copyOf(peers.depots()) : List.of();
             sources.add(this);
-            sources.addAll(others);
-            others.forEach(depot -> depot.send(new ReceiptsWanted(writer)));
+            if (env.isDepot()) {
+                List.copyOf(peers.depots()).forEach(this::passQuestionTo);
+            }
         }
         CopyFile file = CopyFile.of(writer, env.storage().disk());
         env.offloadOptional(Lane.BULK, "reading copies of receipts", file::read, found -> {
@@ -164,6 +195,7 @@ final class ReceiptExchange implements LinkFeature {
         for (ReceiptExchange train : List.copyOf(peers.trains())) {
             if (train.link.name().equals(part.writer()) && train.sources.contains(this)) {
                 if (part.copies().isEmpty()) {
+                    train.answeredBy.add(link.name());
                     train.noteEndOf(this);
                 } else {
                     train.send(part);
@@ -180,18 +212,18 @@ final class ReceiptExchange implements LinkFeature {
 
     private void takeBack(List<byte[]> copies) {
         MalformedException.unless(
-                isAsking && (isDepot || returnedBytes < 2L * ReceiptCopy.KEPT_BYTES),
+                isDepot ? hasAsked : isAsking && returnedBytes < 2L * ReceiptCopy.KEPT_BYTES,
                 "more receipts than were asked for");
-        if (copies.isEmpty()) {
-            isAsking = false;
-            returned.noteAnswered(link.name());
-        } else {
+        if (!copies.isEmpty()) {
             // A stolen train could hold writes up by answering slowly.
             if (isDepot) {
                 returned.allowMoreTime();
             }
             copies.forEach(copy -> returnedBytes += copy.length);
             returned.add(copies.stream().map(ReceiptCopy::parse).toList());
+        } else if (isAsking) {
+            isAsking = false;
+            returned.noteAnswered(link.name());
         }
     }
 

@@ -5,34 +5,62 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import tideline.base.bytes.MalformedException;
 import tideline.sync.commit.Receipt;
 import tideline.sync.link.Link;
 import tideline.sync.wire.ReceiptMessage;
 
-/** Sends this replica's receipts to their keeper, on one link. */
+/**
+ * Sends this replica's receipts to their keeper, in order, on one link. A lasting keeper is first asked for the last that it
+ * has, since it may have lost some, and a restart makes their writer forget which it has sent.
+ */
 final class ReceiptUpload {
     /** No receipt is sent while so much is unconfirmed, which bounds a keeper's memory. */
     static final int WINDOW_BYTES = 32 << 10;
 
     private record Sent(long number, int sizeBytes) {}
 
+    private enum Phase {
+        UNASKED,
+        ASKING,
+        SENDING
+    }
+
     private final Link link;
-    private final NavigableMap<Long, Receipt> unkept;
-    private final boolean isEnough;
+    private final OwnReceipts own;
+    private final boolean isLasting;
     private final Deque<Sent> unconfirmed = new ArrayDeque<>();
+    private Phase phase;
     private long unconfirmedBytes;
     private long lastSent;
 
-    /** @param isEnough whether a receipt needs no other keeper once this peer has it */
-    ReceiptUpload(Link link, NavigableMap<Long, Receipt> unkept, boolean isEnough) {
+    /** @param isLasting whether a receipt needs no other keeper once this peer has it */
+    ReceiptUpload(Link link, OwnReceipts own, boolean isLasting) {
         this.link = link;
-        this.unkept = unkept;
-        this.isEnough = isEnough;
+        this.own = own;
+        this.isLasting = isLasting;
+        phase = isLasting ? Phase.UNASKED : Phase.SENDING;
     }
 
     void pump() {
+        if (phase == Phase.SENDING) {
+            sendMore();
+        } else if (phase == Phase.UNASKED && !own.isEmpty()) {
+            phase = Phase.ASKING;
+            link.send(new ReceiptMessage.LastReceiptWanted());
+        }
+    }
+
+    void resumeAfter(List<byte[]> lastKept) {
+        MalformedException.unless(phase == Phase.ASKING, "its last receipt was not asked for");
+        lastSent = own.lastNumberAmong(lastKept.stream().map(Receipt::parse).toList());
+        phase = Phase.SENDING;
+    }
+
+    private void sendMore() {
+        if (!isLasting) {
+            lastSent = Math.max(lastSent, own.lastDelivered());
+        }
         for (List<byte[]> batch = nextBatch(); !batch.isEmpty(); batch = nextBatch()) {
             link.send(new ReceiptMessage.KeepReceipts(batch));
         }
@@ -43,8 +71,8 @@ final class ReceiptUpload {
         for (int i = 0; i < count; i++) {
             Sent kept = unconfirmed.remove();
             unconfirmedBytes -= kept.sizeBytes();
-            if (isEnough) {
-                unkept.remove(kept.number());
+            if (isLasting) {
+                own.noteDelivered(kept.number());
             }
         }
     }
@@ -53,7 +81,7 @@ final class ReceiptUpload {
         List<byte[]> batch = new ArrayList<>();
         while (unconfirmedBytes < WINDOW_BYTES
                 && batch.size() < ReceiptMessage.MOST_RECEIPTS
-                && unkept.higherEntry(lastSent) instanceof Map.Entry<Long, Receipt> next) {
+                && own.after(lastSent) instanceof Map.Entry<Long, Receipt> next) {
             byte[] bytes = next.getValue().toBytes();
             lastSent = next.getKey();
             unconfirmed.add(new Sent(lastSent, bytes.length));

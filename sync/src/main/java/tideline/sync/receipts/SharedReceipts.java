@@ -1,8 +1,6 @@
 package tideline.sync.receipts;
 
 import java.util.ArrayList;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
@@ -17,33 +15,29 @@ import tideline.sync.link.Session;
  * replica that is restoring, or that cannot read its own receipts, asks its peers for them. On the loop.
  */
 public final class SharedReceipts {
-    private static final int MOST_UNKEPT = 11_000;
-
     private final Environment env;
+    private final BooleanSupplier isRestoring;
     private final ReturnedReceipts returned;
-
-    /** Numbered in the order in which they were made. The oldest give way. */
-    private final NavigableMap<Long, Receipt> unkept = new TreeMap<>();
-
+    private final OwnReceipts own = new OwnReceipts();
     private final ReceiptExchange.Peers peers = new ReceiptExchange.Peers(new ArrayList<>(), new ArrayList<>());
-    private long lastNumber;
 
-    /** @param delivered the writes that depots had confirmed in earlier runs, and whose receipts went with them */
+    /** @param delivered the writes that depots had confirmed in earlier runs */
     public SharedReceipts(Environment env, ReceiptFile file, ClockMap delivered, BooleanSupplier isRestoring) {
         this.env = env;
+        this.isRestoring = isRestoring;
         returned = new ReturnedReceipts(env, () -> file.hasUnread() || isRestoring.getAsBoolean());
         CausalContext held = env.causalContext(delivered);
-        file.readKept().stream()
-                .filter(receipt -> !held.covers(receipt.lastTag()))
-                .forEach(this::add);
+        for (Receipt receipt : file.readKept()) {
+            long number = own.add(receipt);
+            if (held.covers(receipt.lastTag())) {
+                own.noteDelivered(number);
+            }
+        }
     }
 
     /** For a request that has been saved. */
     public void add(Receipt receipt) {
-        unkept.put(++lastNumber, receipt);
-        if (unkept.size() > MOST_UNKEPT) {
-            unkept.pollFirstEntry();
-        }
+        own.add(receipt);
     }
 
     public ReturnedReceipts returned() {
@@ -51,6 +45,10 @@ public final class SharedReceipts {
     }
 
     public LinkFeature exchangeOn(Session session) {
-        return new ReceiptExchange(env, peers, unkept, returned, session.link());
+        if (isRestoring.getAsBoolean()) {
+            // Those of an old disk would push the keeper's newer copies out.
+            own.forgetDelivered();
+        }
+        return new ReceiptExchange(env, peers, own, returned, session.link());
     }
 }

@@ -64,6 +64,30 @@ public sealed interface ReceiptMessage extends Message.Tagged {
         }
     }
 
+    /** Asks how far the receiver has kept the sender's receipts. */
+    record LastReceiptWanted() implements ReceiptMessage {
+        @Override
+        public int kind() {
+            return 5;
+        }
+
+        @Override
+        public void writeTo(FieldWriter out, ClockMap base) {}
+    }
+
+    /** @param receipts the last that the sender has kept for the receiver, or none */
+    record LastReceipt(List<byte[]> receipts) implements ReceiptMessage {
+        @Override
+        public int kind() {
+            return 6;
+        }
+
+        @Override
+        public void writeTo(FieldWriter out, ClockMap base) {
+            out.values(1, receipts, (receipt, to) -> to.sized(receipt));
+        }
+    }
+
     static ReceiptMessage read(int kind, FieldReader in, ClockMap base) {
         return switch (kind) {
             case 1 -> new KeepReceipts(in.values(1, MOST_RECEIPTS, ByteReader::sized));
@@ -71,6 +95,8 @@ public sealed interface ReceiptMessage extends Message.Tagged {
             case 3 -> new ReceiptsWanted(in.value(1, Clock::readWriter));
             case 4 ->
                 new ReceiptsReturned(in.value(1, Clock::readWriter), in.values(2, MOST_RECEIPTS, ByteReader::sized));
+            case 5 -> new LastReceiptWanted();
+            case 6 -> new LastReceipt(in.values(1, 1, ByteReader::sized));
             default -> throw new MalformedException("an unknown message about receipts");
         };
     }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -12,7 +13,9 @@ import org.jspecify.annotations.Nullable;
 import tideline.base.budget.LimitExceededException;
 import tideline.clock.CausalContext;
 import tideline.clock.Tag;
+import tideline.clock.TickSet;
 import tideline.record.Edit;
+import tideline.record.origin.CopiedRun;
 import tideline.server.api.call.BlockingReplica;
 import tideline.server.api.json.KeysKeptHeader;
 import tideline.server.http.Problem;
@@ -22,6 +25,7 @@ import tideline.sync.commit.Receipt;
 import tideline.sync.commit.ReceiptFile;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.receipts.ReturnedReceipts;
+import tideline.sync.refill.CopyFinder;
 
 /**
  * Gives a request that comes again, with the same {@code Idempotency-Key} and the same edits, the tags that it got the
@@ -49,6 +53,7 @@ public final class RepeatedWrites {
     private final Map<String, CompletableFuture<Boolean>> underWay = new ConcurrentHashMap<>();
     private final KeptReceipts receipts;
     private final EarlierReceipts earlier;
+    private final CopyFinder copies;
 
     /** How many requests that are being served have each hash of a key. */
     private final Map<String, Integer> uses = new ConcurrentHashMap<>();
@@ -57,6 +62,7 @@ public final class RepeatedWrites {
         this.replica = replica;
         receipts = new KeptReceipts(replica.receipts());
         earlier = new EarlierReceipts(replica.storage());
+        copies = new CopyFinder(replica.storage().lineage());
     }
 
     /** An empty one is none, or else all who send such a one would share it. */
@@ -101,8 +107,8 @@ public final class RepeatedWrites {
             underKey.addAll(awaitReturned().startingWith(keyHash));
             List<Receipt> attempts = new ArrayList<>(earlier.matching(keyHash, edits, underKey));
             underKey.stream().filter(receipt -> receipt.key().equals(identity)).forEach(attempts::add);
-            if (!attempts.isEmpty() && savedAmong(attempts) instanceof Receipt saved) {
-                return saved.tags();
+            if (!attempts.isEmpty() && savedAmong(attempts) instanceof List<Tag> saved) {
+                return saved;
             }
             List<Tag> tags = saving.run(identity);
             if (!tags.isEmpty()) {
@@ -124,16 +130,14 @@ public final class RepeatedWrites {
     }
 
     /** A crash may have come between a receipt and its writes. A replica that is restoring may also have lost them. */
-    private @Nullable Receipt savedAmong(List<Receipt> attempts) {
+    private @Nullable List<Tag> savedAmong(List<Receipt> attempts) {
         boolean isRestoring = replica.state() == ReplicaState.RESTORING;
         var held = new CausalContext(
                 replica.storage().lineage(), replica.storage().store().applied());
         // A blind write is saved once it is parked.
         held.add(replica.storage().outbox().lastTags());
-        Receipt saved = attempts.stream()
-                // A parcel that a peer has brought may be parked before its clock is known.
-                .filter(receipt -> held.covers(receipt.lastTag())
-                        && replica.storage().lineage().knows(receipt.clock()))
+        List<Tag> saved = attempts.stream()
+                .flatMap(receipt -> heldTagsOf(receipt, held).stream())
                 .findFirst()
                 .orElse(null);
         if (saved == null && isRestoring) {
@@ -142,8 +146,28 @@ public final class RepeatedWrites {
         return saved;
     }
 
+    /** Empty unless all its writes are held. One that {@code accept-loss} has reissued goes by its copy's tag. */
+    private Optional<List<Tag>> heldTagsOf(Receipt receipt, CausalContext held) {
+        List<CopiedRun> reissued = List.of();
+        if (!held.covers(receipt.lastTag())) {
+            var originals = new TickSet();
+            receipt.runs().forEach(run -> originals.add(receipt.clock(), run.first(), run.last()));
+            reissued = copies.runsOf(originals, held);
+        }
+        List<Tag> tags = new ArrayList<>(receipt.tags());
+        for (CopiedRun run : reissued) {
+            tags.replaceAll(tag -> run.hasCopyOf(tag) ? run.lastCopyUpTo(tag.tick()) : tag);
+        }
+        // A parcel that a peer has brought may be parked before its clock is known.
+        boolean areHeld = tags.stream()
+                .allMatch(tag -> held.covers(tag) && replica.storage().lineage().knows(tag.clock()));
+        return areHeld ? Optional.of(tags) : Optional.empty();
+    }
+
     private Problem withReach(Problem refusal, String keyHash) {
-        boolean isCopy = uses.getOrDefault(keyHash, 0) > 1 || receipts.has(keyHash);
+        boolean isCopy = uses.getOrDefault(keyHash, 0) > 1
+                || receipts.has(keyHash)
+                || !replica.returnedReceipts().startingWith(keyHash).isEmpty();
         return refusal.withHeader(KeysKeptHeader.NAME, Long.toString(isCopy ? 0 : receipts.reachMillis()));
     }
 }

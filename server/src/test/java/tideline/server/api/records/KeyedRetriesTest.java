@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tideline.base.bytes.ByteWriter;
 import tideline.base.disk.FileDisk;
 import tideline.base.disk.FileTrees;
 import tideline.clock.Clock;
@@ -35,6 +36,7 @@ class KeyedRetriesTest {
     private static final String NO_DEPOT = "127.0.0.1:1";
     private static final String BODY = "{\"b\":{\"y\":1,\"x\":[2,3]},\"a\":4}";
     private static final String RESPELLED = "{ \"a\": 4,\n \"b\": { \"x\": [2, 3], \"y\": 1 } }";
+    private static final Clock OLD_CLOCK = new Clock(Clock.idFor("train-1", 77), "train-1", List.of());
 
     @TempDir
     private Path dir;
@@ -127,20 +129,53 @@ class KeyedRetriesTest {
 
     @Test
     void aRetryWaitsWhileItsWriteIsParkedUnderAnUnknownClock() throws Exception {
-        TestServer.train(dir, "train-1", NO_DEPOT).close();
-        var key = new Key("c", "1");
-        var tag = new Tag(77, 2);
-        var edit = new Edit(Op.PUT, Merge.KEEP, key, List.of(), List.of());
-        String identity = RequestIdentity.byMeaning(RequestIdentity.hashOfKey("k"), List.of(edit));
-        ReceiptFile.restore(new FileDisk(dir.resolve("train-1/log")), List.of(Receipt.of(identity, List.of(tag))));
-        var oldDisk = new Lineage();
-        oldDisk.add(new Clock(tag.clock(), "train-1", List.of()));
-        var write = new Write(tag, 1, Op.PUT, Merge.KEEP, key, List.of(), List.of());
-
-        try (var train = TestServer.train(dir, "train-1", NO_DEPOT)) {
-            train.storage().outbox().keep(List.of(Parcel.of(ClockMap.EMPTY, Blocks.encode(List.of(write), oldDisk))));
+        try (var train = trainWithAStrandedPut()) {
             put(train, "{}").expect(503);
         }
+    }
+
+    @Test
+    void aRefusalVouchesForNothingIfAPeerHasGivenItsKeyBack() throws Exception {
+        TestServer.train(dir, "train-1", NO_DEPOT).close();
+        Receipt receipt = receiptFor(new Tag(77, 1));
+        byte[] copy = new ByteWriter().sized(receipt.toBytes()).signedLong(0).toBytes();
+        new FileDisk(dir.resolve("train-1/log"))
+                .replace(ReceiptFile.RETURNED, ReceiptFrames.framed(List.of(new ReceiptFrames.Frame(copy))));
+
+        try (var train = TestServer.train(dir, "train-1", NO_DEPOT)) {
+            assertEquals("0", put(train, "{}").expect(503).header("Tideline-Keys-Kept-Millis"));
+        }
+    }
+
+    @Test
+    void afterItsWriteHasBeenReissuedUnderAnotherTag() throws Exception {
+        try (var train = trainWithAStrandedPut()) {
+            train.call("POST", "/v1/accept-loss?force=true", "").expect(200);
+            TestServer.eventually("the copy is shown", () -> train.get(PATH).status() == 200);
+            String copy = train.get(PATH).tag();
+            train.call("DELETE", PATH, "").expect(200);
+
+            assertEquals(copy, put(train, "{}").tag());
+            train.get(PATH).expect(404);
+        }
+    }
+
+    private TestServer trainWithAStrandedPut() throws Exception {
+        var tag = new Tag(OLD_CLOCK.id(), 2);
+        var write = new Write(tag, 1, Op.PUT, Merge.KEEP, new Key("c", "1"), List.of(), List.of());
+        var oldDisk = new Lineage();
+        oldDisk.add(OLD_CLOCK);
+        try (var train = TestServer.train(dir, "train-1", NO_DEPOT)) {
+            train.storage().outbox().keep(List.of(Parcel.of(ClockMap.EMPTY, Blocks.encode(List.of(write), oldDisk))));
+        }
+        ReceiptFile.restore(new FileDisk(dir.resolve("train-1/log")), List.of(receiptFor(tag)));
+        return TestServer.train(dir, "train-1", NO_DEPOT);
+    }
+
+    /** For a put of an empty record. */
+    private static Receipt receiptFor(Tag tag) {
+        var edit = new Edit(Op.PUT, Merge.KEEP, new Key("c", "1"), List.of(), List.of());
+        return Receipt.of(RequestIdentity.byMeaning(RequestIdentity.hashOfKey("k"), List.of(edit)), List.of(tag));
     }
 
     private void leaveTrainWithAReceiptForAnUnloggedWrite() throws Exception {
@@ -149,9 +184,7 @@ class KeyedRetriesTest {
             train.put("/v1/records/c/other", "{}").expect(200);
             last = train.storage().store().applied().heads().getFirst();
         }
-        var edit = new Edit(Op.PUT, Merge.KEEP, new Key("c", "1"), List.of(), List.of());
-        String identity = RequestIdentity.byMeaning(RequestIdentity.hashOfKey("k"), List.of(edit));
-        leave("train-1", Receipt.of(identity, List.of(new Tag(last.clock(), last.tick() + 1))));
+        leave("train-1", receiptFor(new Tag(last.clock(), last.tick() + 1)));
     }
 
     private void leave(String replica, Receipt receipt) {

@@ -36,9 +36,7 @@ class SharedReceiptsTest extends Script {
         exit.run();
         settle();
 
-        ReplicaSettings was = train.settings();
-        train.restartWith(new ReplicaSettings(was.name(), was.role(), was.address(), List.of("depot-2"), was.fleet())
-                .withTuning(was.tuning()));
+        moveToDepot2(train);
         requireAllBackAfterAWipe(train);
     }
 
@@ -58,6 +56,48 @@ class SharedReceiptsTest extends Script {
         saveKeyed(depot, 3);
         settle();
         requireAllBackAfterAWipe(depot);
+    }
+
+    @RepeatedTest(SEEDS)
+    void evenIfTheirKeepersDiskWasReplacedFirst() {
+        Machine keeper = addDepots(2).getFirst();
+        Machine train = fleet.addTrain("train-1", "depot-1");
+        fleet.converge();
+        saveKeyed(train, 600);
+        settle();
+        train.kill();
+        keeper.restore(DiskImage.blank());
+        settle();
+        requireAllBackAfterAWipe(train);
+    }
+
+    @RepeatedTest(SEEDS)
+    void evenIfTheirKeeperLinksOnlyAfterTheQuestion() {
+        Machine keeper = addDepots(3).getFirst();
+        Machine train = fleet.addTrain("train-1", "depot-1");
+        fleet.converge();
+        saveKeyed(train, 3);
+        settle();
+        Runnable heal = fleet.network().isolate(keeper);
+        train.restore(DiskImage.blank());
+        moveToDepot2(train);
+        fleet.runFor(ofSeconds(20));
+        heal.run();
+        settle();
+        assertEquals(made, Set.copyOf(train.replica().returnedReceipts().startingWith("k")));
+    }
+
+    @RepeatedTest(SEEDS)
+    void aRestartSendsNoneThatTheKeeperHas() {
+        Machine keeper = addDepots(2).getFirst();
+        Machine train = fleet.addTrain("train-1", "depot-1");
+        fleet.converge();
+        saveKeyed(train, 600);
+        settle();
+        long sizeBytes = keeper.disk().sizeOf("receipts-of-train-1.copies");
+        train.kill();
+        settle();
+        assertEquals(sizeBytes, keeper.disk().sizeOf("receipts-of-train-1.copies"));
     }
 
     @RepeatedTest(SEEDS)
@@ -104,6 +144,12 @@ class SharedReceiptsTest extends Script {
                                     outcome -> made.add(Receipt.of(key, ((WriteOutcome.Saved) outcome).tags()))));
         }
         fleet.runUntil(() -> made.size() == requests);
+    }
+
+    private static void moveToDepot2(Machine train) {
+        ReplicaSettings was = train.settings();
+        train.restartWith(new ReplicaSettings(was.name(), was.role(), was.address(), List.of("depot-2"), was.fleet())
+                .withTuning(was.tuning()));
     }
 
     private void settle() {
