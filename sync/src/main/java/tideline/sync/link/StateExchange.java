@@ -22,6 +22,7 @@ import tideline.sync.state.ReplicaStateTracker.Report;
 import tideline.sync.state.StateMemory;
 import tideline.sync.wire.Answer;
 import tideline.sync.wire.AwaitedRun;
+import tideline.sync.wire.AwaitedWrite;
 import tideline.sync.wire.Listing;
 import tideline.sync.wire.Member;
 import tideline.sync.wire.Membership;
@@ -277,6 +278,9 @@ public final class StateExchange implements StateFeature {
             memory.own().noteCertificate(standing.yourCertificate());
         }
         theirs = standing;
+        if (env.isDepot()) {
+            standing.awaitedWrites().forEach(tracker.awaitedWrites()::note);
+        }
         theirAwaitedRuns = standing.awaitedRuns().stream()
                 .map(each -> each.shifted(env.nowMillis()))
                 .toList();
@@ -319,8 +323,9 @@ public final class StateExchange implements StateFeature {
         boolean isBetweenDepots = env.isDepot() && session.isDepot();
         boolean isToOwnTrain = env.isDepot() && !session.isDepot();
         List<Long> ended = isToOwnTrain ? findEndedRuns() : List.of();
+        List<AwaitedWrite> awaited = session.isDepot() ? tracker.awaitedWrites().toTell() : List.of();
         if (told != null && ended.equals(told.endedRuns())) {
-            if (toldRoster == roster.revision()) {
+            if (toldRoster == roster.revision() && awaited.equals(told.awaitedWrites())) {
                 return;
             }
         } else if (!ended.isEmpty()) {
@@ -337,7 +342,8 @@ public final class StateExchange implements StateFeature {
                                 .anyMatch(each -> !each.holder().equals(session.name())),
                 "",
                 !env.isDepot() && session.isDepot() ? runsAwaitedElsewhere() : List.of(),
-                isToOwnTrain ? ended : null);
+                isToOwnTrain ? ended : null,
+                awaited);
         if (told == null) {
             session.link().send(standing.sentAt(env.nowMillis(), env.isDepot() ? session.certificate() : ""));
             session.link().send(roster.digest());

@@ -39,6 +39,7 @@ public final class ReplicaStateTracker {
     private final StateMemory memory;
     private final Freshness freshness;
     private final Forks forks;
+    private final AwaitedWrites awaitedWrites;
     private final WaitLog waitLog;
     private final SleepDetector sleep;
 
@@ -55,6 +56,7 @@ public final class ReplicaStateTracker {
         this.forks = forks;
         freshness = new Freshness(env, memory.depots(), memory.backlogs(), fleet);
         sleep = new SleepDetector(env.loop());
+        awaitedWrites = new AwaitedWrites(env, memory);
         waitLog = new WaitLog(env);
     }
 
@@ -86,6 +88,10 @@ public final class ReplicaStateTracker {
 
     public StateMemory memory() {
         return memory;
+    }
+
+    public AwaitedWrites awaitedWrites() {
+        return awaitedWrites;
     }
 
     public SleepDetector sleep() {
@@ -144,6 +150,7 @@ public final class ReplicaStateTracker {
     public void tick(Surroundings around) {
         sleep.tick();
         memory.tick(around);
+        awaitedWrites.tick();
         waitLog.note(waitingFor());
     }
 

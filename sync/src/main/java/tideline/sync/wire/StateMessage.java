@@ -29,6 +29,7 @@ public sealed interface StateMessage extends Message.Tagged {
      * @param awaitedRuns from a train: those that gave its targets, other than the receiver's
      * @param endedRuns to a train: those of them that have ended; null from a release that does not say
      * @param keepsReceipts whether the sender takes a {@link ReceiptMessage}
+     * @param awaitedWrites to a depot, which passes each on towards the run that announced it
      */
     record Standing(
             long sequence,
@@ -39,7 +40,8 @@ public sealed interface StateMessage extends Message.Tagged {
             String yourCertificate,
             List<AwaitedRun> awaitedRuns,
             @Nullable List<Long> endedRuns,
-            boolean keepsReceipts)
+            boolean keepsReceipts,
+            List<AwaitedWrite> awaitedWrites)
             implements StateMessage {
         /** As this release sends it. */
         public Standing(
@@ -50,7 +52,8 @@ public sealed interface StateMessage extends Message.Tagged {
                 boolean awaitsOthers,
                 String yourCertificate,
                 List<AwaitedRun> awaitedRuns,
-                @Nullable List<Long> endedRuns) {
+                @Nullable List<Long> endedRuns,
+                List<AwaitedWrite> awaitedWrites) {
             this(
                     sequence,
                     relaysWrites,
@@ -60,7 +63,8 @@ public sealed interface StateMessage extends Message.Tagged {
                     yourCertificate,
                     awaitedRuns,
                     endedRuns,
-                    true);
+                    true,
+                    awaitedWrites);
         }
 
         /** As an earlier release sends it. */
@@ -80,7 +84,8 @@ public sealed interface StateMessage extends Message.Tagged {
                     yourCertificate,
                     List.of(),
                     null,
-                    false);
+                    false,
+                    List.of());
         }
 
         /** As it is sent at this time. */
@@ -96,7 +101,8 @@ public sealed interface StateMessage extends Message.Tagged {
                     certificate,
                     relative,
                     endedRuns,
-                    keepsReceipts);
+                    keepsReceipts,
+                    awaitedWrites);
         }
 
         @Override
@@ -117,6 +123,7 @@ public sealed interface StateMessage extends Message.Tagged {
             if (endedRuns != null) {
                 out.flag(9, true).values(10, endedRuns, (run, to) -> to.fixedLong(run));
             }
+            out.groups(11, awaitedWrites, AwaitedWrite::writeTo);
         }
     }
 
@@ -200,7 +207,8 @@ public sealed interface StateMessage extends Message.Tagged {
                         Member.readCertificate(in, 4),
                         in.groups(8, Membership.MOST_DEPOTS, AwaitedRun::readFrom),
                         in.flag(9) ? in.values(10, Membership.MOST_DEPOTS, ByteReader::fixedLong) : null,
-                        in.flag(7));
+                        in.flag(7),
+                        in.groups(11, Membership.MOST_DEPOTS, AwaitedWrite::readFrom));
             case 2 -> new RosterDigest(in.values(1, RosterDigest.BUCKETS, StateMessage::readBucket));
             case 3 -> new Listings(in.groups(1, MOST_NAMES, Listing::readFrom));
             case 4 -> new Unmet(Target.readFrom(in, base), in.numberUpTo(15, Integer.MAX_VALUE));

@@ -426,7 +426,6 @@ class LastingTargetsTest extends StateScript {
         revertTheHolderAfter(() -> cutShort(holder, train));
     }
 
-    @ExpectedToFail(bug = "N256", saying = "[backlog:depot-1]")
     @RepeatedTest(SEEDS)
     void evenIfNoneOfThatBacklogHadLeftIt() {
         revertTheHolderAfter(() -> {
