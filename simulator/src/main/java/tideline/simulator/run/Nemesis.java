@@ -362,6 +362,8 @@ final class Nemesis {
     private Runnable cloneDisk(Machine original) {
         // Nobody dials a clone, so it needs peers of its own to dial.
         boolean clonable = !original.settings().peers().isEmpty() && clones++ < MOST_CLONES;
+        // A clone may deliver writes that the original has never sent, which the original can take for a fork.
+        original.replaceStoreWhenGivenUp();
         return (clonable ? fleet.addClone(original) : original)::start;
     }
 

@@ -12,7 +12,6 @@ import tideline.record.Op;
 import tideline.simulator.model.Ledger;
 import tideline.simulator.model.Violation;
 import tideline.simulator.model.WriteSet;
-import tideline.sync.model.ReplicaEvent;
 import tideline.sync.model.Role;
 import tideline.sync.model.WriteOutcome;
 
@@ -48,11 +47,7 @@ public final class Revert {
         seed = fleet.random().nextLong();
         wallMillis = machine.wallMillis();
         fleet.noteRevert(this);
-        fleet.listen((reporter, event) -> {
-            if (reporter.equals(machine) && event instanceof ReplicaEvent.StoreGivenUp) {
-                fleet.timeline().after(0, this::replaceStore);
-            }
-        });
+        machine.replaceStoreWhenGivenUp();
         comeToSnapshot();
     }
 
@@ -141,11 +136,5 @@ public final class Revert {
                         edits.forEach(edit -> saved.add(edit.key()));
                     }
                 }));
-    }
-
-    /** As a server does. */
-    private void replaceStore() {
-        machine.loseStore();
-        machine.start();
     }
 }
