@@ -1,8 +1,6 @@
 # N201. An only depot on a new disk never catches up if its trains' unsent writes do not fit twice
 
-Status: open
-
-Scripts: none
+Status: mended
 
 ## How it showed
 
@@ -14,8 +12,12 @@ A depot keeps two copies of each unsettled write in its outbox. An only depot se
 
 ## Mend
 
-None was tried. The depot could settle alone once every member of the roster has answered its roll call and none has named another depot. Settling any earlier would let trains drop writes that only one depot has.
+The depot now also settles alone while a level peer that has sent it the roster is linked, if that roster names no other depot. Catching up with that peer, which it used to wait for, told it nothing more about other depots.
 
 ## Test
 
-`SmallOnlyDepotTest.soDoesADepotOnANewDisk` is expected to fail, and the other case there is its control.
+`SmallOnlyDepotTest.soDoesADepotOnANewDisk` fails without the fix, and the other case there is its control. It was not tried on real processes.
+
+## Cost
+
+None is known.

@@ -1,7 +1,6 @@
 package tideline.simulator.scripted.custody;
 
 import org.junit.jupiter.api.RepeatedTest;
-import tideline.simulator.scripted.ExpectedToFail;
 import tideline.simulator.scripted.Script;
 import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Machine;
@@ -19,7 +18,6 @@ class SmallOnlyDepotTest extends Script {
         finish();
     }
 
-    @ExpectedToFail(bug = "N201", saying = "replicas differ")
     @RepeatedTest(1)
     void soDoesADepotOnANewDisk() {
         Machine depot = buildBacklog();
