@@ -99,6 +99,11 @@ public final class OwnEntry {
         return stage == Stage.LEVEL_CALLING || stage == Stage.RESTORED;
     }
 
+    /** Whether it has yet to learn if its name has had another disk. */
+    public boolean isJoining() {
+        return stage == Stage.JOINING;
+    }
+
     public boolean isCalling() {
         return stage == Stage.CALLING || stage == Stage.LEVEL_CALLING;
     }
@@ -154,7 +159,7 @@ public final class OwnEntry {
         run = 0;
     }
 
-    /** For a fleet that has met this name, and has no roster to say so. */
+    /** For a name that has had another disk, though the roster does not say so. */
     public void noteNameIsKnown() {
         if (stage == Stage.JOINING && !followsRetirement()) {
             openCall();

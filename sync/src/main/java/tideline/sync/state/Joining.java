@@ -10,6 +10,7 @@ import tideline.sync.roster.PeerDepots;
 import tideline.sync.roster.RollCalls;
 import tideline.sync.roster.Roster;
 import tideline.sync.state.Surroundings.LinkedPeer;
+import tideline.sync.wire.Target;
 
 /**
  * Takes a new, empty or old disk through its two steps. It becomes <em>level</em> by holding a map that a level depot
@@ -65,7 +66,8 @@ final class Joining {
         revisionsSeen = -1;
     }
 
-    void review(Surroundings around) {
+    /** @param ownWrites of this name's, which peers have been found to hold beyond this disk's */
+    void review(Surroundings around, List<Target> ownWrites) {
         if (env.isDepot()
                 && !own.isLevel()
                 && around.unansweredPeers().isEmpty()
@@ -77,6 +79,7 @@ final class Joining {
                 fleet.found();
             }
             mayFound = false;
+            ownWrites.forEach(this::noteEarlierDisk);
             own.becomeLevel();
         }
         if (revisionsSeen != revisions()) {
@@ -117,6 +120,14 @@ final class Joining {
         }
         mayFound = false;
         own.endRestoring();
+    }
+
+    /** An image from before the disk was level has the id of the disk that went on, so the roster shows no other. */
+    private void noteEarlierDisk(Target itsWrites) {
+        own.noteNameIsKnown();
+        if (roster.knows(itsWrites.holder())) {
+            own.addContact(itsWrites.holder());
+        }
     }
 
     private void reviewCalls(Surroundings around) {

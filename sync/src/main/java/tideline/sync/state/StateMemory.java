@@ -277,8 +277,11 @@ public final class StateMemory {
             }
         }
         backlogs.review(isHeard);
-        ownWrites.review(isLinked);
-        joining.review(around);
+        joining.review(around, ownWrites.all());
+        // A train's target lapses with that train's next edition, so a roll call must be able to take over by then.
+        if (!own.isJoining()) {
+            ownWrites.review(isLinked);
+        }
 
         if (needsRestoring() == (restoreId == 0)) {
             restoreId = restoreId == 0 ? env.host().random().nextLong() | 1 : 0;
