@@ -1,8 +1,6 @@
 # N205. A reverted train that loses its outbox forgets that it must replace its store
 
-Status: open
-
-Scripts: none
+Status: mended
 
 ## How it showed
 
@@ -10,12 +8,16 @@ A model found it with `simulate --wider`. A reverted train has found its fork, a
 
 ## Cause
 
-From reading: `Forks` saves its decision to replace the store only in the outbox's root.
+`Forks` saved its decision to replace the store only in the outbox's root. A backup has the store but not the root, so a train that was restored from a backup of that store forgot the decision too.
 
 ## Mend
 
-None was tried. The decision could be saved in the log's metadata too.
+The log's metadata, which backups include, has a copy of how far the repair has come (`SavedForks`). A start uses it if the root says nothing.
 
 ## Test
 
-`OpenForksTest.aWriterStillReplacesItsStoreIfItLosesItsOutboxFirst` is expected to fail.
+Both cases of `RememberedForksTest` fail without the fix. It was not tried on real processes.
+
+## Cost
+
+One more numbered field in the metadata, which earlier builds skip.

@@ -50,6 +50,7 @@ import tideline.sync.metadata.FleetMembership;
 import tideline.sync.metadata.Memo;
 import tideline.sync.metadata.MetadataSaver;
 import tideline.sync.metadata.ReplicaMetadata;
+import tideline.sync.metadata.SavedForks;
 import tideline.sync.migration.Migrations;
 import tideline.sync.migration.OldOutlines;
 import tideline.sync.model.ClockMaps;
@@ -172,7 +173,8 @@ public final class Replica {
                 lost,
                 saved == null ? ClockMap.EMPTY : saved.confirmed(),
                 saved == null ? "" : saved.confirmer(),
-                saved == null ? ClockMap.EMPTY : saved.doubted());
+                saved == null ? ClockMap.EMPTY : saved.doubted(),
+                saved == null ? SavedForks.NONE : saved.forks());
         trust = new Trust(env, confirmations.unsettled(), this::state);
         applier = new Applier(env);
 
@@ -580,7 +582,8 @@ public final class Replica {
                 leases.all(),
                 confirmations.doubted(),
                 confirmations.confirmer(),
-                memory.saved());
+                memory.saved(),
+                confirmations.forks().saved());
     }
 
     private void tick() {

@@ -16,6 +16,7 @@ import tideline.sync.custody.OutboxRoom;
 import tideline.sync.custody.ParkedParcels;
 import tideline.sync.custody.UnsettledWrites;
 import tideline.sync.host.Environment;
+import tideline.sync.metadata.SavedForks;
 import tideline.sync.model.ReplicaStatus;
 import tideline.sync.model.Role;
 import tideline.sync.wire.Peer;
@@ -91,7 +92,8 @@ public final class Confirmations {
             LostWrites lost,
             ClockMap confirmed,
             String confirmer,
-            ClockMap doubted) {
+            ClockMap doubted,
+            SavedForks savedForks) {
         this.env = env;
         this.lost = lost;
         mayHaveUncounted = !lost.areAllBack();
@@ -106,7 +108,7 @@ public final class Confirmations {
         attribute(confirmer, this.confirmed);
         sent = written;
         delivered = this.confirmed;
-        forks = new Forks(env, confirmed);
+        forks = new Forks(env, confirmed, savedForks);
         unknownClocks = new UnknownOwnClocks(env.lineage());
     }
 

@@ -16,6 +16,7 @@ import tideline.record.block.Block;
 import tideline.store.api.StoreDamagedException;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
+import tideline.sync.metadata.SavedForks;
 import tideline.sync.model.ReplicaEvent;
 
 /**
@@ -85,7 +86,7 @@ public final class Forks {
 
     private boolean isSeekingShadowed;
 
-    Forks(Environment env, ClockMap confirmed) {
+    Forks(Environment env, ClockMap confirmed, SavedForks inMetadata) {
         this.env = env;
         indexer = new TickIndexer(env);
         parallel = new ParallelDeliveries(env);
@@ -96,17 +97,26 @@ public final class Forks {
         if (env.outbox().root().get(KEY) instanceof byte[] bytes) {
             var saved = new FieldReader(new ByteReader(bytes));
             reissued = saved.value(REISSUED, ClockMap::readFrom);
-            // The log was cut, so it is set aside with the store. The store alone would not tell, since a crash sets it
-            // back.
-            lacked = saved.value(LACKED, ClockMap::readFrom).headsIn(env.logged());
+            lacked = saved.value(LACKED, ClockMap::readFrom);
             if (saved.value(MAY_BE_SHADOWED, ByteReader::bool)) {
                 mayBeShadowed = true;
                 confirmedBefore =
                         saved.optional(CONFIRMED_BEFORE, ClockMap::readFrom).orElse(confirmed);
             }
             unverified = saved.optional(UNVERIFIED, ClockMap::readFrom).orElse(ClockMap.EMPTY);
+        } else {
+            reissued = inMetadata.reissued();
+            lacked = inMetadata.lacked();
+            // A backup may have been restored under another name.
+            unverified = inMetadata.unverified().writtenBy(env.name(), env.lineage());
         }
-        save(reissued, lacked);
+        // The log was cut, so it is set aside with the store. The store alone would not tell, since a crash sets it
+        // back.
+        save(reissued, lacked.headsIn(env.logged()));
+    }
+
+    public SavedForks saved() {
+        return new SavedForks(reissued, lacked, unverified);
     }
 
     /** For the questions of all peers. */

@@ -91,7 +91,7 @@ final class MetadataOfVersion4 {
                 hasUnnamedDepot || depots.contains(UNNAMED_DEPOT));
         // The rest said which writes had left the replica. Those that are in doubt are now compared instead.
         in.skip(in.remaining());
-        return new ReplicaMetadata(membership, contacts, confirmed, leases, doubted, confirmer, state);
+        return new ReplicaMetadata(membership, contacts, confirmed, leases, doubted, confirmer, state, SavedForks.NONE);
     }
 
     /** The replica gives it its role and an id. One that was restoring must join afresh. */

@@ -108,6 +108,7 @@ public final class MetadataSaver {
                 || !hasSaved(revision.getAsLong())
                 || saved.restoring() != metadata.restoring()
                 || !saved.membership().equals(metadata.membership())
+                || !saved.forks().equals(metadata.forks())
                 || !saved.contacts().equals(metadata.contacts())
                 || saved.leases().size() != metadata.leases().size()
                 || (atRest && !saved.confirmed().equals(metadata.confirmed()));

@@ -25,7 +25,8 @@ public record ReplicaMetadata(
         List<Lease> leases,
         ClockMap doubted,
         String confirmer,
-        SavedState state) {
+        SavedState state,
+        SavedForks forks) {
 
     public static final String FILE = "memo";
 
@@ -47,7 +48,8 @@ public record ReplicaMetadata(
                 in.values(4, Integer.MAX_VALUE, from -> new Lease(from.string(), from.varLong())),
                 in.value(5, ClockMap::readFrom),
                 in.string(6),
-                in.value(7, from -> SavedState.readFrom(new FieldReader(from))));
+                in.value(7, from -> SavedState.readFrom(new FieldReader(from))),
+                in.optional(8, SavedForks::readFrom).orElse(SavedForks.NONE));
     }
 
     /** For a log that starts again with other positions, and may lack what this one had. */
@@ -76,11 +78,12 @@ public record ReplicaMetadata(
                 .values(4, leases, (lease, to) -> to.string(lease.holder()).varLong(lease.position()))
                 .value(5, doubted::writeTo)
                 .string(6, confirmer)
-                .value(7, to -> state.writeTo(new FieldWriter(to)));
+                .value(7, to -> state.writeTo(new FieldWriter(to)))
+                .value(8, forks::writeTo);
         return ChecksummedFile.toBytes(bytes);
     }
 
     private ReplicaMetadata doubting(SavedState doubtful) {
-        return new ReplicaMetadata(membership, contacts, confirmed, List.of(), doubted, confirmer, doubtful);
+        return new ReplicaMetadata(membership, contacts, confirmed, List.of(), doubted, confirmer, doubtful, forks);
     }
 }

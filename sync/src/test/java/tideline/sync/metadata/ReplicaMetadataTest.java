@@ -37,7 +37,8 @@ class ReplicaMetadataTest {
                     List.of(new Answer(-1, -3, true)),
                     List.of(new Target("depot-1", 4, -9, "c3", WRITES)),
                     List.of(),
-                    true));
+                    true),
+            new SavedForks(WRITES, WRITES, ClockMap.EMPTY));
 
     @Test
     void metadataIsReadBackAsItWasSaved() {

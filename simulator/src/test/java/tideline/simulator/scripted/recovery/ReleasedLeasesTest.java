@@ -30,7 +30,8 @@ class ReleasedLeasesTest extends Script {
                         leases,
                         saved.doubted(),
                         saved.confirmer(),
-                        saved.state())
+                        saved.state(),
+                        saved.forks())
                 .save(depot.disk());
         depot.start();
 
