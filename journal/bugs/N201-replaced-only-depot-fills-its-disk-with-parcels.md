@@ -12,11 +12,11 @@ A depot keeps two copies of each unsettled write in its outbox. An only depot se
 
 ## Mend
 
-The depot now also settles alone while a level peer that has sent it the roster is linked, if that roster names no other depot. Catching up with that peer, which it used to wait for, told it nothing more about other depots.
+The depot now also settles alone while a level peer that has sent it the roster is linked, if that roster names no other depot. Catching up with that peer, which it used to wait for, told it nothing more about other depots. The first version left a fleet with no level replica stuck, because `accept-loss` first fetches those same writes. So after that command any peer's roster will do.
 
 ## Test
 
-`SmallOnlyDepotTest.soDoesADepotOnANewDisk` fails without the fix, and the other case there is its control. It was not tried on real processes.
+Two cases of `SmallOnlyDepotTest` fail without the fix, and the first is their control. It was not tried on real processes.
 
 ## Cost
 

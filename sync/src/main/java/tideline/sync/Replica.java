@@ -523,18 +523,19 @@ public final class Replica {
                 then);
     }
 
-    /**
-     * One that is not level may have forgotten the others, until a level peer has sent it the roster. It cannot wait to be level
-     * itself, because the writes that it lacks may fit on its disk only once they are settled.
-     */
     private boolean isOnlyDepot() {
-        return env.isDepot()
-                && !links.knowsOfDepots()
-                && memory.depots().isEmpty()
-                && (memory.isLevel()
-                        || links.sessions().stream()
-                                .anyMatch(peer ->
-                                        peer.state().isBriefed() && peer.state().isLevel()));
+        return env.isDepot() && !links.knowsOfDepots() && memory.depots().isEmpty() && knowsTheDepots();
+    }
+
+    /**
+     * A depot that is not level may have forgotten the others, until a level peer has sent the roster or an operator has stopped
+     * waiting for one. It cannot wait to be level, since the writes that it lacks may fit on its disk only once they are settled.
+     */
+    private boolean knowsTheDepots() {
+        return memory.isLevel()
+                || links.sessions().stream()
+                        .anyMatch(peer ->
+                                peer.state().isBriefed() && (peer.state().isLevel() || lossAcceptance.isUnderWay()));
     }
 
     private SessionFactory sessionFactory(CatchUpMethodPolicy methodPolicy) {

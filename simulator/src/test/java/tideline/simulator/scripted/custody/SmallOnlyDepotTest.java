@@ -1,9 +1,14 @@
 package tideline.simulator.scripted.custody;
 
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
 import org.junit.jupiter.api.RepeatedTest;
 import tideline.simulator.scripted.Script;
 import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Machine;
+import tideline.sync.metadata.ReplicaMetadata;
+import tideline.sync.model.ReplicaState;
 
 /** A train has rewritten a few records so often that its unsent writes do not fit twice on the only depot's disk. */
 class SmallOnlyDepotTest extends Script {
@@ -25,6 +30,24 @@ class SmallOnlyDepotTest extends Script {
         depot.restore(DiskImage.blank());
         depot.start();
         depot.limitDisk(BACKLOG_BYTES);
+
+        finish();
+    }
+
+    @RepeatedTest(1)
+    void soDoesOneThatAnOperatorStartsAgainFrom() {
+        Machine depot = buildBacklog();
+        Machine train = fleet.at("train-1");
+        train.kill();
+        train.disk().delete(ReplicaMetadata.FILE);
+        depot.restore(DiskImage.blank());
+        depot.start();
+        depot.limitDisk(BACKLOG_BYTES);
+        fleet.endFaults();
+        fleet.runFor(ofSeconds(10));
+        assertEquals(ReplicaState.RESTORING, train.state());
+
+        depot.acceptLoss();
 
         finish();
     }
