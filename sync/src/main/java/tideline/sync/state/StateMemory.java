@@ -356,7 +356,8 @@ public final class StateMemory {
         if (lacked.isEmpty()) {
             return false;
         }
-        ownWrites.replace(targetOf(peer, lacked));
+        // Only the handshake can name the writes of a clock that this disk has never heard of, so later maps just add.
+        ownWrites.extend(targetOf(peer, lacked));
         // A disk that is joining learns from the roster whether its name is known, or has been retired.
         if (own.isLevel() && !expectsLateWrites) {
             if (lacked.heads().stream().anyMatch(head -> wasBegunInThisRun(head.clock()))) {

@@ -2,6 +2,7 @@ package tideline.simulator.scripted.state;
 
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 import static tideline.sync.model.ReplicaState.CURRENT;
 import static tideline.sync.model.ReplicaState.RESTORING;
 
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.RepeatedTest;
 import tideline.simulator.scripted.ExpectedToFail;
+import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
 import tideline.sync.model.ReplicaEvent;
@@ -52,6 +54,38 @@ class LateWritesTest extends StateScript {
 
         become(CURRENT, depot);
         stay(CURRENT, ofSeconds(30), depot);
+    }
+
+    /** Such a disk holds no roll call, so only its target keeps it restoring. */
+    @RepeatedTest(SEEDS)
+    void aSuccessorThatIsRolledBackWaitsForTheWritesOfAClockThatItNeverHeardOf() {
+        Machine depot = fleet.addDepot("depot-1");
+        Machine train = fleet.addTrain("train-1", "depot-1");
+        fleet.converge();
+        train.kill();
+        fleet.runFor(ofSeconds(12));
+        fleet.retire("train-1", depot);
+        wipe(train);
+        become(CURRENT, train);
+        save(train, 1);
+        fleet.runFor(ofSeconds(6));
+        DiskImage image = train.backUp();
+        save(train, 1);
+        runUntilCaughtUp(depot);
+        Runnable exit = fleet.network().isolate(train);
+        train.restore(image);
+        train.start();
+        saveBacklog(train);
+        exit.run();
+        runUntilCaughtUp(depot);
+
+        train.restore(image);
+        fleet.network().setRoute(depot, train, NetworkRoute.slow(1));
+        train.start();
+
+        become(RESTORING, train);
+        fleet.runUntil(() -> train.state() != RESTORING);
+        assertTrue(train.shown().containsAll(fleet.clients().saved()));
     }
 
     private static boolean bringsWrites(Message message) {
