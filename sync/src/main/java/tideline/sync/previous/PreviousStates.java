@@ -26,6 +26,7 @@ import tideline.sync.wire.Message.Overdue;
 import tideline.sync.wire.Message.PeerStatus;
 import tideline.sync.wire.Message.UploadsAwaited;
 import tideline.sync.wire.Message.UploadsDelivered;
+import tideline.sync.wire.Target;
 import tideline.sync.wire.UpstreamLag;
 
 /**
@@ -92,7 +93,7 @@ final class PreviousStates implements StateFeature {
             }
             case LetOff(var run) -> {
                 if (session.isDepot() && toldAwaited.contains(run)) {
-                    memory.backlogs().removeIf(target -> target.holder().equals(run.name()));
+                    memory.backlogs().removeIf(target -> runOf(target).equals(run));
                 }
             }
             case Fellows(var names) -> {
@@ -256,13 +257,21 @@ final class PreviousStates implements StateFeature {
     private void tellAwaited() {
         List<Run> awaited = memory.backlogs().all().stream()
                 .filter(target -> session.isDepot() && !members.isLinked(target.holder()))
-                .map(target -> new Run(target.holder(), Run.ANY))
+                .map(this::runOf)
                 .limit(Awaiting.MOST_RUNS)
                 .toList();
         if (!awaited.equals(toldAwaited)) {
             toldAwaited = awaited;
             session.link().send(new Awaiting(awaited));
         }
+    }
+
+    /**
+     * A train's depot lets it off only when it is owed nothing itself. A depot's peer may reach the holder through this very depot,
+     * and know of no lag, so it is asked only whether that run has ended.
+     */
+    private Run runOf(Target target) {
+        return new Run(target.holder(), env.isDepot() ? target.run() : Run.ANY);
     }
 
     /** Another run must have been in reach for as long as a dead link can seem alive, or it might be the earlier of the two. */
