@@ -82,8 +82,8 @@ final class Parking {
     }
 
     private void save(List<Parcel> parcels) {
-
         env.outbox().keep(parcels);
+        parked.noteArrival();
         parked.review();
     }
 }

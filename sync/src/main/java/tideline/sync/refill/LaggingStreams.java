@@ -17,11 +17,14 @@ import tideline.sync.link.Session;
  */
 final class LaggingStreams {
     private final Environment env;
+    private final long depotsAsOfMillis;
     private final Map<Session, Long> awaitedSinceMillis = new LinkedHashMap<>();
     private final Set<String> cutDepots = new LinkedHashSet<>();
 
-    LaggingStreams(Environment env, List<Session> linked) {
+    /** @param depotsAsOfMillis depots must also deliver what they come to hold until then */
+    LaggingStreams(Environment env, List<Session> linked, long depotsAsOfMillis) {
         this.env = env;
+        this.depotsAsOfMillis = depotsAsOfMillis;
         linked.forEach(this::await);
     }
 
@@ -48,11 +51,13 @@ final class LaggingStreams {
         }
     }
 
-    private static boolean hasDelivered(Session peer, long sinceMillis) {
-        return peer.heard().hasDeliveredAsOf(sinceMillis) || peer.mayBeUnableToServe();
+    private boolean hasDelivered(Session peer, long sinceMillis) {
+        return (env.nowMillis() >= sinceMillis && peer.heard().hasDeliveredAsOf(sinceMillis))
+                || peer.mayBeUnableToServe();
     }
 
     private void await(Session peer) {
-        awaitedSinceMillis.putIfAbsent(peer, env.nowMillis());
+        awaitedSinceMillis.putIfAbsent(
+                peer, peer.isDepot() ? Math.max(env.nowMillis(), depotsAsOfMillis) : env.nowMillis());
     }
 }

@@ -18,18 +18,25 @@ import tideline.sync.link.Session;
  * for, since it was there after the operator spoke. That ends only if it is retired. On the loop.
  */
 final class LastFetch {
+    /** A parcel can overtake the live writes that it follows. Within this time they reach the linked depots, or are overdue. */
+    private static final long OVERTAKING_MILLIS = 5_000;
+
     private final Environment env;
     private final TickSet parked;
     private final LaggingStreams streams;
     private final Predicate<String> isRetired;
     private final Map<String, ClockMap> awaited = new LinkedHashMap<>();
 
-    /** @param parked a peer that links later is waited for only if it holds some of these */
-    LastFetch(Environment env, TickSet parked, List<Session> linked, Predicate<String> isRetired) {
+    /**
+     * @param parked a peer that links later is waited for only if it holds some of these
+     * @param arrivedMillis when a peer last brought any parcel
+     */
+    LastFetch(Environment env, TickSet parked, long arrivedMillis, List<Session> linked, Predicate<String> isRetired) {
         this.isRetired = isRetired;
         this.env = env;
         this.parked = parked;
-        streams = new LaggingStreams(env, linked);
+        streams =
+                new LaggingStreams(env, linked, parked.isEmpty() ? Long.MIN_VALUE : arrivedMillis + OVERTAKING_MILLIS);
         linked.forEach(peer -> await(peer, peer.heard().announcement().newest()));
         review(linked);
     }

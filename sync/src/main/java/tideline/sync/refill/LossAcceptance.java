@@ -81,7 +81,7 @@ public final class LossAcceptance {
     public List<String> accept(
             boolean isForced, List<Session> linked, Predicate<String> isRetired, EndableWaits waits) {
         TickSet parked = confirmations.parked().writes();
-        var fetch = new LastFetch(env, parked, linked, isRetired);
+        var fetch = new LastFetch(env, parked, confirmations.parked().arrivedMillis(), linked, isRetired);
         if (waiting instanceof Command earlier) {
             fetch.takeOver(earlier.fetch, linked);
         }
