@@ -5,12 +5,21 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
+import tideline.clock.ClockMap;
+import tideline.log.outbox.Outbox;
+import tideline.log.outbox.Parcel;
+import tideline.record.Field;
+import tideline.record.Merge;
+import tideline.record.Op;
+import tideline.simulator.scripted.ExpectedToFail;
 import tideline.simulator.scripted.Script;
 import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
+import tideline.sync.custody.ParcelSeal;
 import tideline.sync.host.Lane;
 import tideline.sync.model.ReplicaEvent;
 import tideline.sync.model.ReplicaState;
@@ -127,6 +136,31 @@ class SignedRelayTest extends Script {
         assertFalse(far.held().containsAll(near.held()));
         trustTheTrain();
         fleet.runUntil(() -> far.shown().containsAll(train.held()));
+    }
+
+    @ExpectedToFail(bug = "N363", saying = "a write is shown without writes that it followed")
+    @RepeatedTest(SEEDS)
+    void aCarrierCannotFreeANeighboursWriteFromWhatItFollowed() {
+        fleet.issueCertificates();
+        fleet.neighbours(List.of("train-1", "train-2"));
+        Machine writer = fleet.addTrain("train-2", "depot-1");
+        cutOffAThirdDepot();
+        save(near, 5);
+        List.of(train, writer).forEach(this::runUntilCaughtUp);
+        fleet.runFor(BEYOND_RETENTION);
+        fleet.cutOffFromDepots(List.of(train, writer));
+        save(writer, Op.PUT, Merge.KEEP, "effect", Field.of("limit", "40"));
+        runUntilCaughtUp(train);
+        writer.kill();
+
+        Outbox stolen = train.process().outbox();
+        List<Parcel> freed = new ArrayList<>();
+        stolen.forEach(entry -> freed.add(ParcelSeal.free(entry.parcel(), ClockMap.EMPTY)));
+        stolen.keep(freed);
+        goToTheFarDepot();
+        fleet.runFor(ofSeconds(30));
+
+        assertTrue(read(far, "effect") == null || far.shown().containsAll(near.held()));
     }
 
     @RepeatedTest(SEEDS)

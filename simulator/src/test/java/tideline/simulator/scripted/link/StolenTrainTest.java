@@ -5,9 +5,13 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.RepeatedTest;
+import tideline.clock.ClockMap;
 import tideline.simulator.model.Violation;
+import tideline.simulator.scripted.ExpectedToFail;
 import tideline.simulator.scripted.Script;
 import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Forgery;
@@ -15,6 +19,11 @@ import tideline.simulator.world.Machine;
 import tideline.simulator.world.StolenTrain;
 import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.ReplicaState;
+import tideline.sync.model.Role;
+import tideline.sync.model.Wait;
+import tideline.sync.wire.Answer;
+import tideline.sync.wire.Listing;
+import tideline.sync.wire.StateMessage;
 
 /** A thief with a train's certificate tries every forgery. The ledger fails the run if any replica takes one. */
 class StolenTrainTest extends Script {
@@ -63,6 +72,33 @@ class StolenTrainTest extends Script {
             tryAt(depot, forgery, ProtocolVersions.NEWEST);
         }
         finish();
+    }
+
+    @ExpectedToFail(bug = "N362", saying = "the forged answer counts")
+    @RepeatedTest(SEEDS)
+    void aThiefCannotAnswerARollCallForAnotherTrain() {
+        Map<String, Listing> roster = new HashMap<>();
+        fleet.network().eavesdrop((_, _, message) -> {
+            if (message instanceof StateMessage.Listings(var listings)) {
+                listings.forEach(listing -> roster.merge(listing.name(), listing, Listing::merge));
+            }
+        });
+        build(2);
+        Machine caller = depots.getFirst();
+        fleet.network().isolate(train);
+        caller.restore(DiskImage.blank());
+        caller.start();
+        fleet.runFor(ofSeconds(40));
+        assertEquals(List.of(Wait.forAnswer("train-1")), caller.status().waitingFor());
+
+        var answer = new Answer(
+                roster.get("depot-1").current().getFirst().disk(),
+                roster.get("train-1").current().getFirst().disk(),
+                true);
+        new Thief(caller, Role.TRAIN, 1).say(new StateMessage.Answers(List.of(answer), ClockMap.EMPTY));
+        fleet.runFor(ofSeconds(5));
+
+        assertTrue(caller.status().waitingFor().contains(Wait.forAnswer("train-1")), "the forged answer counts");
     }
 
     /** The control, which shows that the forgeries are well formed and that the ledger sees them. */
