@@ -8,6 +8,7 @@ import static tideline.server.TestServer.eventually;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
@@ -231,6 +232,53 @@ class StolenKeyTest {
             assertEquals(
                     0,
                     depot.storage().store().applied().headTick(clockOfThief(1).id()));
+        }
+    }
+
+    @Test
+    void belowLevel1AConfirmedWriteOutlivesASnapshotThatClaimsUnusedTicks() throws Exception {
+        Files.writeString(dir.resolve("certs/issued.txt"), "1f york\n", StandardOpenOption.APPEND);
+        try (var york = start("york", Role.DEPOT);
+                var tunnel = new Tunnel(york.listenAddress());
+                var train = start("train-1", Role.TRAIN, tunnel.address())) {
+            Tag last = Lineage.parse(
+                    train.put(note("confirmed") + CONFIRMED, "{}").expect(200).tag());
+            tunnel.enter();
+            train.put(note("unsent"), "{}").expect(200);
+            ClockMap claimed = ClockMap.of(List.of(new Tag(last.clock(), 1L << 43)));
+            try (var thief = new Forger(york, issue("stolen"))) {
+                thief.sendSnapshotOf(claimed, claimed);
+            }
+            eventually(
+                    "the forgery erases it", () -> york.get(note("confirmed")).status() == 404);
+            authority.revoke(List.of("stolen"));
+            Files.copy(
+                    dir.resolve("certs/revoked.pem"),
+                    dir.resolve("certs/york/revoked.pem"),
+                    StandardCopyOption.REPLACE_EXISTING);
+            eventually(
+                    "it is revoked",
+                    () -> york.get("/v1/status")
+                                    .json()
+                                    .get("revoked_certificates")
+                                    .asInt()
+                            == 1);
+
+            tunnel.leave();
+
+            eventually(
+                    "the train takes the snapshot",
+                    () -> train.get("/v1/status")
+                                    .json()
+                                    .at("/received/snapshots")
+                                    .asInt()
+                            > 0);
+            for (String id : List.of("unsent", "confirmed")) {
+                eventually(
+                        id + " is kept",
+                        () -> york.get(note(id)).status() == 200
+                                && train.get(note(id)).status() == 200);
+            }
         }
     }
 

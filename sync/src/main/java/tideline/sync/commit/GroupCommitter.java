@@ -316,7 +316,11 @@ public final class GroupCommitter {
 
     private void reissue(Forks.Fork fork) {
         committing = true;
-        boolean copiesOwn = confirmations.forks().reissuedTick(fork.differing().clock()) == 0;
+        long reissuedTick = confirmations.forks().reissuedTick(fork.differing().clock());
+        // A depot reopens reissued ticks only to give its own set. Otherwise a forged snapshot claims earlier ticks
+        // too.
+        boolean reachesFurtherBack = !fork.mayCostStore() && fork.differing().afterTick() < reissuedTick;
+        boolean copiesOwn = reissuedTick == 0 || reachesFurtherBack;
         LogWriter.Moment now = now();
         env.loop().offload(Lane.COMMIT, () -> logWriter.leave(fork, copiesOwn, now), reissue -> copy(fork, reissue));
     }

@@ -1,6 +1,7 @@
 package tideline.sync.model;
 
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.SequencedSet;
 import tideline.clock.CausalContext;
 
@@ -66,6 +67,11 @@ public final class RunningClock {
     /** If so, this process has seen all that was done under it, unless the machine was reverted with no sign at all. */
     public synchronized boolean isOfThisRun(long clock) {
         return ofThisRun.contains(clock);
+    }
+
+    /** Oldest first. */
+    public synchronized List<Long> allOfThisRun() {
+        return List.copyOf(ofThisRun);
     }
 
     /** Whether every member can read a {@linkplain tideline.record.Write#isSparing sparing write}. */

@@ -70,6 +70,7 @@ public final class SnapshotInstallation {
     private final VisibleMap visible;
     private final StagedTransfer staged;
     private final Listener listener;
+    private final ForgedClaims forgedClaims;
     private final LaggingSource laggingSource = new LaggingSource();
     private Phase phase = Phase.IDLE;
     private byte[] startedAtKey = {};
@@ -98,6 +99,7 @@ public final class SnapshotInstallation {
         this.visible = visible;
         staged = new StagedTransfer(env);
         this.listener = listener;
+        forgedClaims = new ForgedClaims(env, confirmations);
         uploadFirst = toUpload();
     }
 
@@ -260,6 +262,9 @@ public final class SnapshotInstallation {
     private Phase drain() {
         if (staged.isOvertaken()) {
             return discard();
+        }
+        if (staged.isJoined() && forgedClaims.reissueBefore(staged.map())) {
+            return Phase.IDLE;
         }
         committer.holdDeliveries(true);
         env.changed();
