@@ -2,7 +2,7 @@
 
 Status: partly mended
 
-Scripts: `reverted-machine-with-its-old-time restarted`
+Scripts: none
 
 ## How it showed
 
@@ -62,3 +62,39 @@ One more clock in the lineage for each jump of a wall clock that is followed by 
 
 The sections above describe release 0.3.0, and [forks](../forks.md) have replaced its disputes. A writer that is still running now knows which ticks it never sent, so the mode `reclaimed` passes.
 If it restarts before it links, it cannot be told from a disk that was rolled back. In the mode `restarted` 20 of its 30 new writes are lost, and the train also lacks the 20 earlier ones.
+
+## With the records as evidence
+
+A model made these fixes. The earlier proof assumed that the first set had left nothing behind, but usually some of its values still stand. They were missed because the depot looked only in the records of the second set.
+
+| case | fix | test |
+|---|---|---|
+| The writer restarts or is damaged after a revert beyond `--reclaim-after`. | The store is searched for values under the disputed tags (`TickIndex`). A value in another record proves the fork. | `OldForksTest.aRestartedWriterLosesNothingThoughTheDepotHasReclaimed`, `norDoesOne…` |
+| The writer says `current` without the first set. | It is `catching-up` while it compares with its only linked depots, copies, or awaits a new store. | `OldForksTest.aWriterIsNotCurrent…` |
+| A neighbour took the second set, and the first has left the log. | The depot rebuilds the first set from its records, and the writer copies it. | `OldForksTest.aNeighbourThatTook…` |
+| A depot that dials nobody never regains the first set. | It believes a caller that is a depot. An only depot copies the set from a train's records, and keeps its store. | `OldForksTest.aDepotThatDialsNobody…` |
+| The sets reach parted depots. | A depot compares its unsettled writes with a depot that already holds their tags (`ParallelDeliveries`). | The first two cases of `PartedForksTest` |
+
+Each of these tests failed without its fix. The script's mode `restarted` now passes on real processes.
+
+Lasting hashes were not built. An earlier attempt took the lack of a hash for evidence, and so invented forks. A value under the same tag in another record cannot occur without one.
+
+**Cost.** If a peer returns with unconfirmed writes that have left the log, and their records do not show them, its depot reads the whole store before that link streams. One pass serves 64 peers. It has not been timed on a large store.
+After a partition, depots read their logs in the background for the writes that trains carried to both sides. That has not been timed either. No message changed, and the outbox's root has one more field.
+
+**Wrong guess.** The new wait made about one random run in 1,500 fail ([N375](N375-simulator-keeps-a-store-that-was-given-up.md)).
+
+### What no bounded system can prevent
+
+Suppose that no value of the first set stands under the disputed ticks, and that the tombstones are reclaimed. In one past the depot received these very writes, somebody deleted them, and then the writer's disk was rolled back or its acknowledgement was lost.
+In the other the depot received different writes, which were deleted. The writer's disk and the depot's store are the same in both. The depot could tell them apart only by keeping something of every deleted write for ever, since any tick may be the last that a disk has.
+
+A running writer that never sent the writes saves them again. Any other takes them for delivered, since the first past is then far more common, and a copy would bring deleted records back.
+`OldForksTest.aRestartedWriterLosesNothingThoughAllOfTheFirstBranchWasDeleted` is expected to fail. The same doubt begins as soon as the log is cut, for a value whose field a later tick of the first set has overwritten.
+
+### What is left, and could be prevented
+
+- Parted depots do not compare if each side has settled its set. `PartedForksTest.branchesThatEachSideHasSettled…` is expected to fail. By reading, they also miss a set that has left either log, or if a depot restarts before it has compared, or first meets a depot that has neither set.
+- A neighbour does not compare the writes that it carries, so a set whose writer never reaches a depot is lost. `OldForksTest.aNeighbourSavesTheSecondBranch…` is expected to fail.
+- By reading, a copy undoes a delete of its original that the copier had not heard of. Copies from the records widen that, so they are made only where a new store would not be enough.
+- By reading, a reclaimed delete of the first set cannot be copied. A neighbour or an only depot keeps that record until it gets a whole snapshot.

@@ -1,6 +1,6 @@
 # N204. A reverted train loses new writes that a neighbour took, if the depot has reclaimed
 
-Status: open
+Status: mended
 
 Scripts: none
 
@@ -14,8 +14,8 @@ The depot can no longer compare those ticks. `ForkCheck.judgeUnseen` then takes 
 
 ## Mend
 
-None was tried. It needs the lasting hashes that L17 needs.
+The depot searches its store for other values under those tags, which proves the fork, and gives the writer copies of them for the neighbour. We first thought that this needed lasting hashes. [L17](L17-reverted-machine-reuses-tags.md#with-the-records-as-evidence) has the cost, and the case in which nothing of the first set stands.
 
 ## Test
 
-`OpenForksTest.writesThatOnlyANeighbourHasTakenSurviveThoughTheDepotHasReclaimed` is expected to fail.
+`OldForksTest.writesThatOnlyANeighbourHasTakenSurviveThoughTheDepotHasReclaimed` failed without the fix.

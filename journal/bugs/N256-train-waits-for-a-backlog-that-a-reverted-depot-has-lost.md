@@ -1,6 +1,6 @@
 # N256. A train waits for a backlog that a reverted depot has lost
 
-Status: open
+Status: mended
 
 Scripts: none
 
@@ -14,10 +14,16 @@ A depot announces a backlog to a train, which moves to another depot. The first 
 
 A reverted depot keeps its run, so `DepotRuns` sees no later one. The depot disowns its run only if a peer shows it one of the lost writes. By reading, that edition must also be dated after the train's target, which a reverted wall clock can prevent.
 
-## What is left to try
+## Mend
 
-No fix has been tried. A depot could end its train's target once it holds a map that the holder announced after the target last grew.
+A replica that has waited 15 seconds for a run to which it has no link names one missing write to its depots, which pass that on (`AwaitedWrites`). If the run itself lacks the write, it disowns its earlier targets.
+
+We first meant to end the target once another depot held a later map of that run. That needs the time at which the target last grew, which a restart forgets, and a mistake would give a false `current`. Only the holder knows for certain.
 
 ## Test
 
-`LastingTargetsTest.evenIfNoneOfThatBacklogHadLeftIt` is expected to fail.
+`LastingTargetsTest.evenIfNoneOfThatBacklogHadLeftIt` failed without the fix.
+
+## Cost
+
+`Standing` has one more numbered field. While some replica waits in this way, it and each depot send a `Standing` to their linked depots every 5 seconds. Depots of earlier builds do not pass the field on.

@@ -21,6 +21,7 @@ import tideline.simulator.world.Revert;
 import tideline.sync.model.ReplicaEvent;
 import tideline.sync.model.ReplicaSettings;
 import tideline.sync.model.ReplicaState;
+import tideline.sync.wire.Message.CompareWrites;
 
 /** Reverts whose first branch has left every log, so that only the records can show it. {@link ForksTest} has the others. */
 class OldForksTest extends Script {
@@ -39,6 +40,21 @@ class OldForksTest extends Script {
 
             finish();
         }
+    }
+
+    /** Nothing stands under the tags of the first question, which covers fewer writes than these. */
+    @RepeatedTest(1)
+    void evenIfOnlyALaterQuestionShowsTheFork() {
+        Machine train = startReclaimingFleet();
+        revert = new Revert(fleet, train, 0);
+        for (int i = 0; i < CompareWrites.MOST_HASHES + 10; i++) {
+            revert.write("overwritten", 1);
+        }
+        passTime(fleet.at("depot-1"));
+        writeSecondBranch(train, CompareWrites.MOST_HASHES + 20);
+        train.cutPower();
+
+        finish();
     }
 
     @RepeatedTest(SEEDS)
@@ -147,6 +163,16 @@ class OldForksTest extends Script {
         passTime(fleet.at("depot-1"));
         writeSecondBranch(train, 2);
         train.cutPower();
+
+        finish();
+    }
+
+    @ExpectedToFail(bug = "L17", saying = "replicas differ")
+    @RepeatedTest(1)
+    void aNeighbourSavesTheSecondBranchThoughItsWriterNeverReachesADepot() {
+        forkIntoNeighbour(3);
+
+        fleet.scrap(fleet.at("train-1"));
 
         finish();
     }
