@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import tideline.sync.fleet.FleetTracker;
 import tideline.sync.fleet.FleetTracker.Seen;
 import tideline.sync.host.Environment;
@@ -192,13 +191,14 @@ public final class PreviousMembers {
 
     private void answerForOthers(Listing caller, long call, List<Session> depots) {
         if (view.get().orElse(null) instanceof FleetTracker tracker) {
-            Set<String> inReach = tracker.latest().stream()
+            // A train may know of reasons to ask a depot that this roster has only a stand-in for.
+            Set<String> asked = Set.copyOf(memory.rollCalls().askedBy(caller));
+            tracker.latest().stream()
                     .filter(seen -> seen.isLinked() && !seen.sighting().isUploading())
-                    .map(seen -> seen.sighting().name())
-                    .collect(Collectors.toSet());
-            memory.rollCalls().askedBy(caller).stream()
-                    .filter(inReach::contains)
-                    .forEach(name -> answer(call, name));
+                    .map(Seen::sighting)
+                    .filter(member ->
+                            asked.contains(member.name()) || member.build().role() == Role.DEPOT)
+                    .forEach(member -> answer(call, member.name()));
         } else if (caller.name().equals(env.name())
                 && depots.stream().anyMatch(depot -> depot.state().hasGivenWord())) {
             memory.own().endRestoring();

@@ -207,4 +207,27 @@ class RollCallAmidFaultsTest extends StateScript {
         become(RESTORING, train);
         become(CURRENT, train);
     }
+
+    /** Only the train's roster says that depot-3 must be asked, and a depot does not believe a train's news of depots. */
+    @RepeatedTest(SEEDS)
+    void andForOneThatTheCallerHasNeverMet() {
+        fleet.addDepot("depot-1", "depot-2");
+        fleet.addDepot("depot-3", "depot-2");
+        Machine far = fleet.addDepot("depot-4", "depot-3");
+        Machine train = fleet.addTrain("train-1", "depot-4", "depot-1");
+        fleet.speak(ProtocolVersions.OLDEST);
+        fleet.addDepot("depot-2");
+        fleet.converge();
+        fleet.runFor(ofSeconds(20));
+        DiskImage old = train.backUp();
+        save(train, 1);
+        finish();
+        fleet.network().separate(train, far);
+
+        train.restore(old);
+        train.start();
+
+        become(RESTORING, train);
+        become(CURRENT, train);
+    }
 }
