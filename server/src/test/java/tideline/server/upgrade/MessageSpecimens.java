@@ -130,7 +130,7 @@ final class MessageSpecimens {
             new CreditMessage.Credit(1),
             new ParcelMessage.Unsettled(false, ticks()),
             new ParcelMessage.Offer(ticks(), ticks(), List.of(new byte[] {1})),
-            new ParcelMessage.Receipt(ticks(), ticks().lastTags(), ticks().lastTags(), true, true, 1),
+            new ParcelMessage.Receipt(ticks(), ticks().lastTags(), ticks().lastTags(), true, true, 1, false),
             new StateMessage.Standing(5, true, List.of("depot-2"), List.of(), false, "1f ca"),
             new StateMessage.RosterDigest(List.of(new StateMessage.RosterDigest.Bucket(200, -3))),
             new StateMessage.Listings(List.of(new Listing(

@@ -15,6 +15,7 @@ public final class PeerCustody {
     private TickSet kept = new TickSet();
     private boolean isStreamPaused;
     private boolean hasOutbox = true;
+    private boolean areParcelsWaived;
 
     public PeerCustody(Environment env, Peer peer, UnsettledWrites unsettled) {
         this.peer = peer;
@@ -30,6 +31,11 @@ public final class PeerCustody {
     /** The peer has no outbox, so nothing need wait for it to keep a parcel. */
     public void noteNoOutbox() {
         hasOutbox = false;
+    }
+
+    /** See {@link tideline.sync.wire.ParcelMessage.Receipt#waivesParcels}. */
+    public void waiveParcels(boolean areWaived) {
+        areParcelsWaived = areWaived;
     }
 
     /** It may have kept them before, and have dropped them since for their copies. */
@@ -72,6 +78,7 @@ public final class PeerCustody {
     public boolean keepsParcelsOf(ClockMap map) {
         return !hasOutbox
                 || isBetweenDepots()
+                || areParcelsWaived
                 || unsettled.areAllSettled(map)
                 || unsettled.all().within(env.causalContext(map)).minus(kept).isEmpty();
     }

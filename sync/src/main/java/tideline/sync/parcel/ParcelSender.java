@@ -164,6 +164,7 @@ final class ParcelSender {
         offerBytes = Math.clamp(offerBytes, leastBytes, Math.max(leastBytes, receipt.creditBytes()));
         TickSet kept = receipt.kept().within(last.writes());
         custody.noteKept(kept);
+        custody.waiveParcels(session.isDepot() && receipt.waivesParcels());
         custody.noteLacking(last.writes().minus(kept));
         if (last.hasParcels() && !receipt.isDeclined()) {
             passOver(lastSent.minus(kept));

@@ -73,9 +73,16 @@ public sealed interface ParcelMessage extends Message.Tagged {
      * @param wantsAll whether it wants those that the peer has logged too, since no stream will bring them soon
      * @param isDeclined whether it had no room for the offer's parcels, and took none of them
      * @param creditBytes how much the next offer may bring. One block may be larger, if it comes alone.
+     * @param waivesParcels whether it is the fleet's only depot and has no room for them. Installing a snapshot settles its writes.
      */
     record Receipt(
-            TickSet kept, ClockMap logged, ClockMap settled, boolean wantsAll, boolean isDeclined, long creditBytes)
+            TickSet kept,
+            ClockMap logged,
+            ClockMap settled,
+            boolean wantsAll,
+            boolean isDeclined,
+            long creditBytes,
+            boolean waivesParcels)
             implements ParcelMessage {
         @Override
         public int kind() {
@@ -89,7 +96,8 @@ public sealed interface ParcelMessage extends Message.Tagged {
                     .value(3, settled::writeTo)
                     .flag(4, wantsAll)
                     .flag(5, isDeclined)
-                    .number(6, creditBytes);
+                    .number(6, creditBytes)
+                    .flag(7, waivesParcels);
         }
     }
 
@@ -108,7 +116,8 @@ public sealed interface ParcelMessage extends Message.Tagged {
                         in.value(3, ClockMap::readFrom),
                         in.flag(4),
                         in.flag(5),
-                        in.numberUpTo(6, Message.MAX_FRAME_BYTES));
+                        in.numberUpTo(6, Message.MAX_FRAME_BYTES),
+                        in.flag(7));
             default -> throw new MalformedException("an unknown message about parcels");
         };
     }
