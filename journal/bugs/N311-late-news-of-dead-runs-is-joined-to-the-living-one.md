@@ -1,6 +1,6 @@
 # N311. Late news of dead runs is joined to the living one
 
-Status: partly mended
+Status: mended
 
 Scripts: none
 
@@ -16,16 +16,18 @@ A replica awaits the backlogs of five runs of one depot, some of which a wiped d
 
 ## Mend
 
-A run that this replica or a linked depot hears counts as the newest.
+Each run keeps its own target until the replica has 64 targets. Beyond that a holder's runs are still joined, but not one that this replica or a linked depot hears, nor the one with the latest date.
+
+The first mend spared only a run that was heard, which did not help a replica that is further away.
 
 ## What is left
 
-A depot that is further away does not know which run lives, and nor does another depot's train. Keeping every run's target apart would mend that, and needs another bound on their number. It was not tried.
+The wait can still arise beyond 64 targets, if the news comes late and the holder's clock has also been set back. The bound stays because each target is a whole map, and is saved and sent to every peer.
 
 ## Test
 
-`LastingTargetsTest.evenIfNewsOfThoseRunsComesLate`. `evenIfNoPeerHearsTheRunThatLives` is expected to fail.
+`LastingTargetsTest.evenIfNewsOfThoseRunsComesLate`, `evenIfNoPeerHearsTheRunThatLives` and `evenIfThoseRunsAreTooManyToKeepApart`.
 
 ## Cost
 
-None.
+One depot that restarts again and again can leave 64 targets at a replica, where it left four.

@@ -1,5 +1,7 @@
 package tideline.sync.state;
 
+import static java.util.stream.Collectors.toCollection;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -23,7 +25,10 @@ import tideline.sync.wire.Target;
  * lost them.
  */
 public final class Targets {
-    /** Beyond this, a holder's oldest target is joined to the next. The newest is of a run that may never end. */
+    /** Up to so many targets, each run has its own. A joined target lapses only with the later of its runs. */
+    private static final int MOST_KEPT_APART = 64;
+
+    /** Beyond both bounds, a holder's oldest target is joined to the next. The newest is of a run that may never end. */
     private static final int MOST_FOR_A_HOLDER = 4;
 
     private static final class Unmet {
@@ -260,12 +265,18 @@ public final class Targets {
         return isNews;
     }
 
-    /** News of runs comes in any order, so one that is still heard counts as the newest. */
+    /** News of runs comes in any order, so one that is still heard counts as the newest, and then the latest by date. */
     private void makeRoomFor(String holder) {
+        if (unmet.size() < MOST_KEPT_APART) {
+            return;
+        }
         List<Unmet> held = unmet.stream()
                 .filter(each -> each.target.holder().equals(holder))
-                .sorted(Comparator.comparing(each -> wasLinked.test(each.target)))
-                .toList();
+                .collect(toCollection(ArrayList::new));
+        long latest =
+                held.stream().mapToLong(each -> each.target.sequence()).max().orElse(0);
+        held.sort(Comparator.comparing((Unmet each) -> wasLinked.test(each.target))
+                .thenComparing(each -> each.target.sequence() == latest));
         if (held.size() >= MOST_FOR_A_HOLDER) {
             Unmet next = held.get(1);
             next.target = next.target.with(

@@ -11,11 +11,11 @@ import static tideline.sync.model.ReplicaState.CURRENT;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.RepeatedTest;
 import tideline.clock.ClockMap;
 import tideline.clock.Tag;
 import tideline.simulator.model.WriteSet;
-import tideline.simulator.scripted.ExpectedToFail;
 import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
@@ -278,13 +278,19 @@ class LastingTargetsTest extends StateScript {
 
     @RepeatedTest(SEEDS)
     void evenIfNewsOfThoseRunsComesLate() {
-        passOnDeadRunsAfterTheOneThatLives(3);
+        passOnDeadRunsAfterTheOneThatLives(3, 4, 0);
+        startAfresh();
+        passOnDeadRunsAfterTheOneThatLives(3, 100, 0);
     }
 
-    @ExpectedToFail(bug = "N311", saying = "[backlog:depot-1]")
     @RepeatedTest(SEEDS)
     void evenIfNoPeerHearsTheRunThatLives() {
-        passOnDeadRunsAfterTheOneThatLives(4);
+        passOnDeadRunsAfterTheOneThatLives(4, 4, 0);
+    }
+
+    @RepeatedTest(SEEDS)
+    void evenIfThoseRunsAreTooManyToKeepApart() {
+        passOnDeadRunsAfterTheOneThatLives(4, 100, 1_000);
     }
 
     @RepeatedTest(SEEDS)
@@ -439,7 +445,7 @@ class LastingTargetsTest extends StateScript {
         });
     }
 
-    private void passOnDeadRunsAfterTheOneThatLives(int chainLength) {
+    private void passOnDeadRunsAfterTheOneThatLives(int chainLength, int deadRuns, long datedLaterByMillis) {
         depots = addChain(chainLength);
         holder = depots.getFirst();
         Machine far = depots.getLast();
@@ -454,12 +460,14 @@ class LastingTargetsTest extends StateScript {
         depots.get(1).leaveRoomFor(0);
         save(holder, 20);
 
-        for (long run : new long[] {1, livingRun[0], 2, 3, 4}) {
+        long[] runs = LongStream.concat(LongStream.of(1, livingRun[0]), LongStream.rangeClosed(2, deadRuns))
+                .toArray();
+        for (long run : runs) {
+            long date = holder.loop().wallMillis() + (run == livingRun[0] ? datedLaterByMillis : 0);
             ClockMap writes = run == livingRun[0]
                     ? holder.process().log().extent().newest()
                     : ClockMap.of(List.of(new Tag(run, 1)));
-            relay.say(new StateMessage.Unmet(
-                    new Target("depot-1", holder.loop().wallMillis(), run, "depot-1", writes), 0));
+            relay.say(new StateMessage.Unmet(new Target("depot-1", date, run, "depot-1", writes), 0));
         }
         relay.hangUp();
         fleet.runFor(ofSeconds(1));
