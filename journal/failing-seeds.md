@@ -10,13 +10,11 @@ On d8a37b6d about one seed in 370 failed. From 4250662c on, 3 of 14,400 failed. 
 |---|---|---|
 | d8a37b6d | `--damage --seed 730000001488` | A small log causes one snapshot after another ([N94](bugs/N94-small-log-causes-one-snapshot-after-another.md)). |
 | 7e6941a9 | `--seed 28269119586` | It looks the same, and the depot's log is as small. It was not traced. |
-| dee485f8 | `--seed 296627714291` | A train is `current` only 71 s after healing. The seed's latency and tiny reads let its link carry about ten blocks a second. |
-| b4621c9a | `--damage --seed 869730119078` | Under version 6, a depot says `current` once its hub has taken a backlog as a snapshot ([N312](bugs/N312-snapshot-ends-a-lag-under-version-6.md)). |
-| 13a74e00 | `--revocations --seed 409550386584` | The fleet does not recover within a minute under load, and converges afterwards. Its depots' logs hold 3 kB, and each train installs three to five snapshots, so it looks like what is left of N94. It was not traced further. |
-| 13a74e00 | `--damage --seed 60215066686` | The same, with up to twelve snapshots for one name. |
-| 45474706 | `--damage --seed 477272072896` | A refilled train counts writes as unsent that its depot holds. It was not traced. |
-| 1a226a79 | `--damage --seed 473834639651` | It looks the same. |
 | 84803675 | `--damage --seed 478289290391` | Not all say `current` after healing. It looks like N203, which was not confirmed. |
+| dee485f8 | `--seed 296627714291` | A train is `current` only 71 s after healing. It queues for 32 s, because its depot's 50 kB/s are in use. A socket window of 256 bytes, 100 ms of latency and reads of 100 bytes then allow it one block each 100 ms. We found no fault in the product, and left the seed's limits as they are. |
+| 9fdf3145 | `--damage --seed 548313950462` | Eight `accept-loss` commands at once make about 2,500 copies. Their parcels cross a few at a time, and the depots put off their snapshots for them, so replicas differ after a minute. Ending that wait after 15 s between depots was tried, and was not enough. |
+| 2f05fb32 | one of 400 with `--revocations`, from 955271056104 | The failure was not recorded. All 400 passed when they were run again on that commit. |
+| a5873f37 | `--damage --seed 985861833989` | `accept-loss` gives up writes that a distant train holds, and that its depot refuses for want of signatures. We did not find why it lacks them. |
 
 ## Causes in the product
 
@@ -50,6 +48,15 @@ On d8a37b6d about one seed in 370 failed. From 4250662c on, 3 of 14,400 failed. 
 | `--revocations` 281251 | 9b6d962d, before its rebase | The same. Its trace also showed what that mend had left ([N311](bugs/N311-late-news-of-dead-runs-is-joined-to-the-living-one.md)). |
 | 27000076 | aecb717a, before its rebase | A slow handshake ended a newer target ([N310](bugs/N310-slow-handshake-ends-a-newer-target.md)). |
 | `--revocations` 654261292654 | 1a226a79 | The same. With the mend, the link to the holder comes up in the millisecond at which the seed had failed. |
+| `--damage` 869730119078 | b4621c9a | Under version 6, a snapshot ended a lag ([N312](bugs/N312-snapshot-ends-a-lag-under-version-6.md)). |
+| 544117155174 | 8b4dea73 | The same, by its trace. |
+| `--damage` 491043929450 | bdba4b5a | A start took a parcel whose fsync had failed for durable ([N320](bugs/N320-parcel-whose-fsync-failed-is-confirmed.md)). |
+| `--damage` 473834639651 | 1a226a79, bdba4b5a | Writes that a stream skipped stayed unsent ([N321](bugs/N321-own-writes-that-a-stream-skips-stay-unsent.md)). `--damage` 477272072896 on 45474706 looked the same, and was not traced. |
+| `--revocations` 409550386584 | 13a74e00 | N94's mend did nothing beside other depots ([N322](bugs/N322-lease-cannot-overrun-beside-other-depots.md)). `--damage` 60215066686 looked the same, and was not traced. |
+| 15965529877 and 349481320041 | bdba4b5a | The same pattern of snapshots. `--revocations` 28765713825 on 40a1834e ended in the same way. |
+| `--revocations` 968463665752 | bdba4b5a | `accept-loss` freed a parcel that had just overtaken its needs ([N323](bugs/N323-accept-loss-frees-a-parcel-that-has-just-overtaken-its-needs.md)). |
+| 715489305711 | 9fdf3145 | The same. |
+| 715143100783 | a5873f37 | Version 6 let a depot off a run that lived ([N324](bugs/N324-previous-release-lets-a-depot-off-a-living-run.md)). |
 
 Most other failures were a replica that said `current` too early. The bug files on targets have those causes.
 
