@@ -166,3 +166,16 @@ At feature level 1 [a train must prove](../signatures.md) every write but its ow
 
 [Forks](../forks.md) then replaced the disputes that "Mend" describes, so below level 1 a writer no longer defends itself against a forged snapshot.
 The script of a rollback across a revocation passed, and so did that of a patch that stays as `{}` after a revert. Both were removed.
+
+## Confirmed writes below feature level 1
+
+A writer compares only the writes that no peer has confirmed. So if one depot confirmed them and then took a forged snapshot from another, the writer installed that snapshot too, and every copy was gone. The modes `depot-snapshot` and `tunnel-snapshot-told` of `forged-tags-meet-confirmed-writes` lost all 20 records on all three replicas.
+
+A running writer knows where each of its clocks ended. If a whole snapshot claims more, the writer now reissues what its log and outbox have of that clock before it installs the snapshot (`ForgedClaims`). It does so only under TLS, below level 1, and after a revocation since its start. Both modes pass on real processes, and `StolenKeyTest.belowLevel1AConfirmedWriteOutlivesASnapshotThatClaimsUnusedTicks` fails without the fix.
+
+**Cost.** By reading, a machine that is reverted with its memory and its time, by more than `--reclaim-after`, hears the same claim. Under those three conditions its copies could bring deleted records back. A copy can also undo an honest delete that the forgery has hidden.
+
+**What is left.**
+
+- A writer that has restarted looks to itself like a disk that was rolled back, and a claim that stops at a used tick looks like an honest delete that was reclaimed. [No rule can tell those apart](../disputed-tags.md#what-no-rule-can-tell). The script of [W46](W46-new-write-overtakes-its-writers-earlier-ones.md) restarts its train, so this fix does not reach it.
+- Forged writes, as opposed to a snapshot, erase nothing, but the depot that took them never takes the real ones. `depot-writes` still fails. That needs depots to compare contents, as does `thief-alters-signed-writes-at-a-cut-off-depot`, and was not attempted here.
