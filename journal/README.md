@@ -24,6 +24,7 @@ What older pages call a *removal* is now a tombstone.
 - [Forks in place of disputes](forks.md). It **supersedes** [disputed tags](disputed-tags.md).
 - [A release to upgrade from, and messages that can grow](link-features.md)
 - [Random seeds that still fail](failing-seeds.md)
+- [The wider faults](wider-faults.md)
 - [What custody costs](cost-of-custody.md)
 - [The tests that it changed, and the verdicts on them](changed-tests)
 

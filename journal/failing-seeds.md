@@ -80,7 +80,7 @@ A seed now fails after 30 simulated minutes, or ten minutes of its own thread's 
 
 The stricter audits found [N200](bugs/N200-accept-loss-answers-before-it-has-fetched.md) and [N203](bugs/N203-blind-write-makes-a-refill-skip-its-own-log.md). They also began with two mistakes of their own. They expected an abandoned log to refill its replica (`--damage` 876825285255 at 250001ad), and they counted a parcel whose fsync had failed as a surviving copy (`--revocations` 378103988906 at 45474706).
 
-`simulate --wider` failed 33 of its first 3,600 runs, over several commits, and found N201, N202, N204 and N205. Of its eight kinds of fault, only distant flapping links failed no run. Most failures with lost outboxes, with backups under load and with copies of disks amid revocations have not been traced.
+`simulate --wider` failed 33 of its first 3,600 runs, over several commits, and found N201, N202, N204 and N205. [The wider faults](wider-faults.md) has its later sweeps.
 
 ## Sweeps
 
