@@ -149,6 +149,8 @@ final class AccessGuard {
     }
 
     private Credentials read(Path tls, ReplicaSettings replica) throws IOException, GeneralSecurityException {
+        // A stolen key must be shut out even while a renewal has left the folder's other files unusable.
+        revocations.addListsIn(tls);
         var read = new Credentials(tls, replica.name(), revocations::isRevoked);
         if (read.signatures().self().role() instanceof Role stated && stated != replica.role()) {
             throw new CertificateException(

@@ -64,6 +64,25 @@ class RevocationTest {
     }
 
     @Test
+    void aRevocationCountsWhileARenewalIsHalfCopied() throws Exception {
+        Path folder = issue("depot-1", DAY);
+        try (var depot = start("depot-1", Role.DEPOT, folder);
+                var stolen = start("stolen", Role.TRAIN, issue("stolen", DAY), depot.listenAddress())) {
+            stolen.put(CONFIRMED, "{}").expect(200);
+            Path renewed = authority.issue("depot-1", List.of(), DAY);
+            Files.copy(renewed.resolve("cert.pem"), folder.resolve("cert.pem"), REPLACE_EXISTING);
+
+            authority.revoke(List.of("stolen"));
+            Files.copy(dir.resolve("authority/revoked.pem"), folder.resolve("revoked.pem"), REPLACE_EXISTING);
+
+            awaitDownReason(stolen, "revoked");
+            eventually(
+                    "it warns",
+                    () -> status(depot).get("security_warning").asText().contains("is not the key"));
+        }
+    }
+
+    @Test
     void aRestoredDepotStillRefusesATrainThatOnlyAPeerHadToldItOf() throws Exception {
         Path depotsFolder = issue("depot-1", DAY);
         Path stolenFolder = issue("stolen", DAY);

@@ -3,6 +3,7 @@ package tideline.server.certs;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.security.cert.X509CRL;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
@@ -94,6 +95,16 @@ public final class RevocationStore implements Revocations {
         dormant = held.stream().filter(list -> !trusted.contains(list)).toList();
         replace(RevocationLists.EMPTY.plus(trusted).plus(credentials.revocations()), "the certificate folder");
         countDurable();
+    }
+
+    /** Takes in those of a certificate folder's lists that the authorities already adopted have signed. */
+    public synchronized void addListsIn(Path folder) {
+        try {
+            List<X509CRL> lists = Pem.readRevocations(folder.resolve(Pem.REVOKED));
+            replace(known.plus(lists.stream().filter(this::isSigned).toList()), "the certificate folder");
+        } catch (IOException | GeneralSecurityException _) {
+            // Reading the folder as a whole reports it.
+        }
     }
 
     /** Does nothing if they are saved already. If the disk refuses them they hold all the same, and a later call saves them. */
