@@ -1,7 +1,7 @@
 // A line's open defects. Every read and write goes to the replica on this train, so a tunnel changes nothing here.
 
 import { completed, contentOf, dangerOf, disputesOf, isDisputed, jsonOf, severityOf, tagsToSettle, valuesOf } from "./disputes.js";
-import { call, DOUBT_MILLIS, evenIfPartial, Refusal, send, watch } from "./replica.js";
+import { call, DOUBT_MILLIS, evenIfPartial, parse, Refusal, send, watch } from "./replica.js";
 
 const COLLECTION = "line-defects";
 const MOST_SHOWN = 50;
@@ -153,7 +153,7 @@ function inWords(record, fields) {
 function set(seen, fields) {
   return attempt(async () => {
     const answer = await send("GET", evenIfPartial(`records/${COLLECTION}/${encodeURIComponent(seen.id)}`));
-    if (contentOf(await answer.json()) !== contentOf(seen)) throw new Refusal("", 412);
+    if (contentOf(parse(await answer.text())) !== contentOf(seen)) throw new Refusal("", 412);
     const chosen = completed(seen, fields);
     // With its line, a defect that the office deletes meanwhile still comes back on the list. But that would
     // settle a dispute about the line, which is a question of its own.

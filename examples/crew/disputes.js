@@ -22,7 +22,8 @@ export function jsonOf(value) {
 export const contentOf = ({ id, tag, body, conflicts }) =>
   JSON.stringify([id, tag, ...[body, conflicts].map((fields) => Object.entries(fields).map(jsonOf))]);
 
-const ratingOf = (value) => (typeof value === "object" ? 0 : Number(value) || 0);
+/** A very large number is read as raw JSON, which is an object. */
+const ratingOf = (value) => Number(typeof value === "object" ? jsonOf(value) : value) || 0;
 
 /** Until somebody settles a conflict, the most dangerous rating stands. */
 export const severityOf = (record) => Math.max(...valuesOf(record, "severity").map(ratingOf));

@@ -17,7 +17,24 @@ export class Refusal extends Error {
   }
 }
 
-export const call = async (method, path, body) => (await send(method, path, body)).json();
+export const call = async (method, path, body) => parse(await (await send(method, path, body)).text());
+
+const mayBeRounded = (value) => typeof value === "number" && Math.abs(value) > Number.MAX_SAFE_INTEGER;
+
+/** Large numbers keep their digits if the browser allows, since settling a conflict writes back what was read. */
+export function parse(text) {
+  try {
+    return JSON.parse(text, (_, value, context) => (mayBeRounded(value) ? JSON.rawJSON(context.source) : value));
+  } catch {
+    // An older browser has no raw JSON, and a very deep value overflows the stack of a reviver.
+    return JSON.parse(text);
+  }
+}
+
+function unrounded(_, value) {
+  if (mayBeRounded(value)) throw new Refusal("This page would round so large a number.");
+  return value;
+}
 
 /**
  * A train with a new disk may lack any defect until it has met a depot, and says 503 unless it is asked like this. The
@@ -27,6 +44,7 @@ export const evenIfPartial = (path, parameters) => `${path}?${new URLSearchParam
 
 /** For an answer whose headers matter. */
 export async function send(method, path, body) {
+  const sentMillis = Date.now();
   const answer = await fetch(`${url}/v1/${path}`, {
     method,
     cache: "no-store",
@@ -35,13 +53,16 @@ export async function send(method, path, body) {
       // A browser resends a request, unseen, if its connection is reset. The replica knows the copy by its key.
       ...(path.startsWith("batch") && { "Idempotency-Key": crypto.getRandomValues(new Uint32Array(4)).join("-") }),
     },
-    body: body && JSON.stringify(body),
+    body: body && JSON.stringify(body, unrounded),
     signal: AbortSignal.timeout(PATIENCE_MILLIS),
   });
   // A proxy may have passed the request on, and a replica that has failed may have saved it.
   if (!answer.headers.has("Tideline-State") || answer.status === 500) throw new Error(`HTTP ${answer.status}`);
   if (answer.ok) return answer;
-  throw new Refusal((await answer.json()).detail, answer.status);
+  const { detail } = await answer.json();
+  // This may be the refusal of a copy, by a replica that has forgotten that it saved the original.
+  if (Number(answer.headers.get("Tideline-Keys-Kept-Millis") ?? Infinity) <= Date.now() - sentMillis) throw new Error(detail);
+  throw new Refusal(detail, answer.status);
 }
 
 /**
@@ -113,7 +134,7 @@ function resultReader() {
     const lines = decoder.decode(data, { stream: true }).split("\n");
     lines[0] = partialLine + lines[0];
     partialLine = lines.pop();
-    for (const line of lines) if (line.startsWith("data:")) result = JSON.parse(line.slice("data:".length));
+    for (const line of lines) if (line.startsWith("data:")) result = parse(line.slice("data:".length));
     return lines.some((line) => /^(data)?:/.test(line)) ? result : undefined;
   };
 }

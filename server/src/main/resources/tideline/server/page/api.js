@@ -79,6 +79,7 @@ const call = async (...request) => (await send(...request)).text();
 
 async function send(url, request = {}, headers = {}) {
   const token = sessionStorage.getItem("token");
+  const sentMillis = Date.now();
   const answer = await fetch(url, {
     ...request,
     headers: token ? { ...headers, Authorization: `Bearer ${token}` } : headers,
@@ -88,7 +89,10 @@ async function send(url, request = {}, headers = {}) {
   if (answer.ok) return answer;
   if (answer.status === 401) askForToken(token ? "This replica does not know that token." : "This replica needs a token.");
   if (answer.status === 403) askForToken("That token may not do this. Enter one that may write.");
-  throw new Refusal((await answer.json()).detail, answer.status);
+  const { detail } = await answer.json();
+  // This may be the refusal of a copy, by a replica that has forgotten that it saved the original.
+  if (Number(answer.headers.get("Tideline-Keys-Kept-Millis") ?? Infinity) <= Date.now() - sentMillis) throw new Error(detail);
+  throw new Refusal(detail, answer.status);
 }
 
 function askForToken(reason) {
