@@ -29,6 +29,7 @@ import tideline.server.offline.Restore;
 import tideline.server.offline.Verification;
 import tideline.store.api.Store;
 import tideline.sync.host.Storage;
+import tideline.sync.model.Role;
 
 class OutboxFilesTest {
     @TempDir
@@ -92,7 +93,8 @@ class OutboxFilesTest {
                                 true,
                                 List.of(),
                                 List.of(),
-                                new byte[0]),
+                                new byte[0],
+                                0),
                         source,
                         backup);
             }
@@ -110,6 +112,27 @@ class OutboxFilesTest {
         }
     }
 
+    /** The depot's peer never answers, so only the backup can tell it. */
+    @Test
+    void aRestoreBringsBackTheFeatureLevel() throws Exception {
+        try (var depot = TestServer.depot(dir.resolve("first"), "depot-1")) {
+            TestServer.eventually("the level rises", () -> featureLevelOf(depot) == 1);
+            try (var backup = depot.uri("/v1/backup").toURL().openStream()) {
+                Restore.run(new BackupReader(backup, _ -> {}), dir.resolve("depot-1"), "depot-1");
+            }
+        }
+        for (int start = 1; start <= 2; start++) {
+            try (var depot = new TestServer(
+                    TestServer.config(dir, "depot-1", Role.DEPOT, Config.Security.LOOPBACK_ONLY, "127.0.0.1:1"))) {
+                assertEquals(1, featureLevelOf(depot));
+            }
+        }
+    }
+
+    private static int featureLevelOf(TestServer replica) throws Exception {
+        return replica.get("/v1/status").json().get("feature_level").asInt();
+    }
+
     @Test
     void aBackupFailsRatherThanLeaveOutAParcelThatItCannotRead() throws Exception {
         try (var train = TestServer.train(dir, "train-1", "127.0.0.1:1")) {
@@ -119,7 +142,7 @@ class OutboxFilesTest {
             try (var source =
                     BackupSource.open(train.storage().store(), train.storage().outbox())) {
                 var header = new BackupHeader(
-                        "train-1", 0, new byte[0], source.snapshot().map(), true, List.of(), List.of(), new byte[0]);
+                        "train-1", 0, new byte[0], source.snapshot().map(), true, List.of(), List.of(), new byte[0], 0);
                 assertThrows(
                         OutboxUnreadableException.class,
                         () -> BackupWriter.write(header, source, new ByteArrayOutputStream()));

@@ -19,6 +19,7 @@ import tideline.sync.commit.Receipt;
  * @param revocations the lists of revoked certificates that the replica had accepted
  * @param receipts of the latest keyed requests whose writes it holds
  * @param signedMaps a train's file of them, by which it can prove other writers' writes; or empty
+ * @param featureLevel the highest that the replica knew its fleet to have reached
  */
 public record BackupHeader(
         String replica,
@@ -28,7 +29,8 @@ public record BackupHeader(
         boolean hasParcels,
         List<byte[]> revocations,
         List<Receipt> receipts,
-        byte[] signedMaps) {
+        byte[] signedMaps,
+        int featureLevel) {
     private static final int VERSION = 3;
 
     /** Of the releases that had no outbox. */
@@ -44,7 +46,8 @@ public record BackupHeader(
         new FieldWriter(out)
                 .values(1, revocations, (list, to) -> to.sized(list))
                 .values(2, receipts, (receipt, to) -> to.sized(receipt.toBytes()))
-                .bytes(3, signedMaps);
+                .bytes(3, signedMaps)
+                .number(4, featureLevel);
         return out.toBytes();
     }
 
@@ -66,6 +69,7 @@ public record BackupHeader(
                 version == VERSION,
                 fields.values(1, Integer.MAX_VALUE, ByteReader::sized),
                 fields.values(2, Integer.MAX_VALUE, receipt -> Receipt.parse(receipt.sized())),
-                fields.bytes(3));
+                fields.bytes(3),
+                (int) fields.numberUpTo(4, Integer.MAX_VALUE));
     }
 }

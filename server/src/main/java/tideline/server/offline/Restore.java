@@ -21,6 +21,7 @@ import tideline.store.api.SnapshotInstaller;
 import tideline.sync.commit.ReceiptFile;
 import tideline.sync.metadata.MetadataFormats;
 import tideline.sync.metadata.ReplicaMetadata;
+import tideline.sync.migration.RestoredLevel;
 import tideline.sync.trust.SignedMapFile;
 
 /**
@@ -79,6 +80,7 @@ public final class Restore {
             log.raise(backup.header().map());
             restoreParcels(backup, folder, lineage, log.limits());
             SignedMapFile.restore(new FileDisk(folder.outbox()), backup.header().signedMaps());
+            RestoredLevel.leaveIn(disk, backup.header().featureLevel());
         }
     }
 

@@ -13,8 +13,10 @@ import tideline.log.outbox.Outbox;
 import tideline.simulator.audit.StoreImage;
 import tideline.simulator.model.StoreContents;
 import tideline.simulator.model.WriteSet;
+import tideline.sync.host.FeatureLevel;
 import tideline.sync.metadata.Memo;
 import tideline.sync.metadata.ReplicaMetadata;
+import tideline.sync.migration.RestoredLevel;
 import tideline.sync.trust.SignedMapFile;
 import tideline.testkit.MemoryDisk;
 
@@ -59,6 +61,7 @@ public record DiskImage(
         SignedMapFile.restore(
                 image.outboxFolder(),
                 SignedMapFile.readFrom(new Subfolder(source.disk().copy(), OUTBOX)));
+        RestoredLevel.leaveIn(image.disk, FeatureLevel.reached(process.outbox().root()));
         return image;
     }
 

@@ -2,6 +2,7 @@ package tideline.sync.host;
 
 import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
+import tideline.log.outbox.Root;
 import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.ReplicaEvent;
 
@@ -19,12 +20,17 @@ public final class FeatureLevel {
     /** Blocks and snapshots may have {@linkplain tideline.record.Write#isSparing sparing writes} and spans. */
     public static final int SPARING = 2;
 
-    private static final String KEY = "feature-level";
+    public static final String KEY = "feature-level";
 
     private FeatureLevel() {}
 
     public static int reached(Environment env) {
-        return env.outbox().root().get(KEY) instanceof byte[] saved ? (int) new ByteReader(saved).varLong() : MIXED;
+        return reached(env.outbox().root());
+    }
+
+    /** From any thread. */
+    public static int reached(Root root) {
+        return root.get(KEY) instanceof byte[] saved ? (int) new ByteReader(saved).varLong() : MIXED;
     }
 
     /** False on a new disk, which has yet to hear of any level. */

@@ -24,7 +24,7 @@ public final class Migrations {
     /** Changes nothing but the count, which keeps out the builds that would misread the sparing writes in a store. */
     private static final Migration SPARING_WRITES = (_, _) -> Map.of();
 
-    private static final List<Migration> ALL = List.of(new UnsentWrites(), SPARING_WRITES);
+    private static final List<Migration> ALL = List.of(new UnsentWrites(), SPARING_WRITES, new RestoredLevel());
 
     private Migrations() {}
 

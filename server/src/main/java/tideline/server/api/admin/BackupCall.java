@@ -14,6 +14,7 @@ import tideline.server.backup.BackupHeader;
 import tideline.server.backup.BackupSource;
 import tideline.server.backup.BackupWriter;
 import tideline.server.http.Response;
+import tideline.sync.host.FeatureLevel;
 import tideline.sync.host.Storage;
 import tideline.sync.metadata.ReplicaMetadata;
 import tideline.sync.trust.SignedMapFile;
@@ -50,7 +51,8 @@ public final class BackupCall {
                                 true,
                                 revocations.get(),
                                 receipts,
-                                SignedMapFile.readFrom(storage.outbox().folder())),
+                                SignedMapFile.readFrom(storage.outbox().folder()),
+                                FeatureLevel.reached(storage.outbox().root())),
                         source,
                         out);
             }
