@@ -58,14 +58,14 @@ final class ExactNumbers extends JsonParserDelegate {
     @Override
     public float getFloatValue() throws IOException {
         float value = super.getFloatValue();
-        requireFit(isNear(value), "float");
+        requireFit(isNear(value, getText()), "float");
         return value;
     }
 
     @Override
     public double getDoubleValue() throws IOException {
         double value = super.getDoubleValue();
-        requireFit(isNear(value), "double");
+        requireFit(isNear(value, getText()), "double");
         return value;
     }
 
@@ -87,8 +87,8 @@ final class ExactNumbers extends JsonParserDelegate {
         return super.getValueAsLong();
     }
 
-    private boolean isNear(double rounded) throws IOException {
-        return Double.isFinite(rounded) && (rounded != 0 || getText().matches("-?[0.]+([eE].*)?"));
+    static boolean isNear(double rounded, String text) {
+        return Double.isFinite(rounded) && (rounded != 0 || text.matches("[-+]?[0.]+([eE].*)?"));
     }
 
     private void requireFit(boolean fits, String type) throws IOException {

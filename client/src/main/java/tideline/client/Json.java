@@ -3,6 +3,7 @@ package tideline.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonRawValue;
 import com.fasterxml.jackson.annotation.JsonValue;
 import com.fasterxml.jackson.core.JacksonException;
@@ -32,10 +33,12 @@ import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.type.LogicalType;
+import com.fasterxml.jackson.databind.util.StdDateFormat;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.math.BigInteger;
+import java.util.Date;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -88,6 +91,10 @@ public final class Json {
                     .addDeserializer(BigInteger.class, new ExactNumbers.BigIntegerReader())
                     .addKeyDeserializer(Byte.class, new ExactNumbers.ByteKeyReader())
                     .setDeserializerModifier(new RequiredPrimitives()))
+            .addModule(new SimpleModule().setDeserializerModifier(new ExactTexts()))
+            // Otherwise 30 February is a day in March. The second line is for a field with a pattern of its own.
+            .defaultDateFormat(new StdDateFormat().withLenient(false))
+            .withConfigOverride(Date.class, date -> date.setFormat(JsonFormat.Value.forLeniency(false)))
             .build();
 
     private static final int MAX_INDENTED_DEPTH = 64;

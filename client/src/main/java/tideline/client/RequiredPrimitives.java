@@ -1,8 +1,6 @@
 package tideline.client;
 
 import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.core.util.JsonParserDelegate;
 import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.DeserializationConfig;
 import com.fasterxml.jackson.databind.DeserializationContext;
@@ -20,7 +18,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses to leave a primitive field of an ordinary class at 0 or false because the JSON lacks it. Jackson does so only
@@ -81,7 +78,7 @@ final class RequiredPrimitives extends BeanDeserializerModifier {
             var members = new MemberNames(parser);
             Object bean = super.deserialize(members, context);
             // Jackson finds the property, since a name may be an alias.
-            List<AnnotatedMember> given = members.names.stream()
+            List<AnnotatedMember> given = members.names().stream()
                     .map(((BeanDeserializerBase) getDelegatee())::findProperty)
                     .filter(Objects::nonNull)
                     .map(SettableBeanProperty::getMember)
@@ -94,41 +91,6 @@ final class RequiredPrimitives extends BeanDeserializerModifier {
                 }
             }
             return bean;
-        }
-    }
-
-    /** Notes the names of one object's own members while it is read. */
-    private static final class MemberNames extends JsonParserDelegate {
-        private final List<String> names = new ArrayList<>();
-        private int depth;
-
-        /** Jackson is past the opening brace if it has read a member that names the subclass. */
-        MemberNames(JsonParser parser) throws IOException {
-            super(parser);
-            if (hasToken(JsonToken.FIELD_NAME)) {
-                names.add(currentName());
-            }
-        }
-
-        @Override
-        public @Nullable JsonToken nextToken() throws IOException {
-            JsonToken token = super.nextToken();
-            if (token == JsonToken.FIELD_NAME && depth == 0) {
-                names.add(currentName());
-            }
-            depth += token == JsonToken.START_OBJECT ? 1 : token == JsonToken.END_OBJECT ? -1 : 0;
-            return token;
-        }
-
-        @Override
-        public @Nullable JsonToken nextValue() throws IOException {
-            return nextToken() == JsonToken.FIELD_NAME ? nextToken() : currentToken();
-        }
-
-        @Override
-        public JsonParser skipChildren() throws IOException {
-            depth -= hasToken(JsonToken.START_OBJECT) ? 1 : 0;
-            return super.skipChildren();
         }
     }
 }

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.util.Date;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -42,6 +43,38 @@ class JsonTest {
         assertEquals(
                 "[{\"wear\":1.5},[0.1],\"NaN\"]",
                 Json.of(List.of(new Reading(1.5), new float[] {0.1f}, "NaN")).toString());
+    }
+
+    @Test
+    void twoKeysAreNotReadAsOne() {
+        record Axles(Map<Integer, String> byNumber) {}
+
+        assertEquals(
+                Map.of(1, "a"),
+                Json.parse("{\"byNumber\":{\"1\":\"a\"}}").as(Axles.class).byNumber());
+        assertThrows(
+                IllegalArgumentException.class,
+                () -> Json.parse("{\"byNumber\":{\"1\":\"a\",\"01\":\"b\"}}").as(Axles.class));
+    }
+
+    @Test
+    void aNumberInTextMustFitToo() {
+        Map<String, Class<?>> misfits =
+                Map.of("\"1e60\"", Float.class, "[\"1e-60\"]", float[].class, "{\"wear\":\"1e400\"}", Reading.class);
+        misfits.forEach((text, type) -> assertThrows(
+                IllegalArgumentException.class, () -> Json.parse(text).as(type), text));
+
+        assertEquals(1e60, Json.parse("\"1e60\"").as(Double.class));
+        assertEquals(0, Json.parse("[\"0e5\"]").as(float[].class)[0]);
+        assertEquals(Float.POSITIVE_INFINITY, Json.parse("\"Infinity\"").as(Float.class));
+    }
+
+    @Test
+    void aDayThatDoesNotExistIsNotReadAsAnother() {
+        assertThrows(
+                IllegalArgumentException.class,
+                () -> Json.parse("\"2026-02-30\"").as(Date.class));
+        assertEquals(new Date(86_400_000), Json.parse("\"1970-01-02\"").as(Date.class));
     }
 
     @Test
