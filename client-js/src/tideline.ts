@@ -1,3 +1,4 @@
+import { wholeBackup } from "./backup.js";
 import { Collection } from "./collection.js";
 import { follow } from "./events.js";
 import { answerTo, connect, type Connection, type Http, paged, requireKnown, waiting, waitingToOpen } from "./http.js";
@@ -81,7 +82,7 @@ export class Tideline {
   /** The bytes of a backup as of one instant, for `tideline restore`. Needs admin access. */
   async backup(options: ReadOptions = {}): Promise<Bytes> {
     const call = this.#http.GET("/v1/backup", { ...reading(options), parseAs: "stream" });
-    return download(call, options.signal);
+    return wholeBackup(await download(call, options.signal));
   }
 
   /** The same on replicas that hold the same data. */

@@ -331,3 +331,23 @@ test("resolving replaces no member that a query left out", async () => {
   await assert.rejects(resolveAgainst(disputed({ km: 1 }, { km: 2, hazard: "slip" })), refusal);
   assert.equal((await resolveAgainst(disputed({ km: 1 }, { km: 2 }))).tag, "a:1:2");
 });
+
+test("no part of a backup that a proxy has ended properly passes for the whole", async () => {
+  const empty = "\0\0\0\0sum.";
+  const backup = `tideline backup\n\0\0\0\x02sum.\x03h\0\0\0\x08sum.${empty.repeat(3)}`;
+  const download = async (...pieces: string[]) => {
+    const body = new ReadableStream({
+      start(controller) {
+        pieces.forEach((piece) => controller.enqueue(Buffer.from(piece)));
+        controller.close();
+      },
+    });
+    const fetch = async () => new Response(body, { headers: { "Tideline-State": "current" } });
+    return new Response(await new Tideline({ url: "http://replica", fetch }).backup()).text();
+  };
+
+  for (let length = 1; length < backup.length; length++) {
+    await assert.rejects(download(backup.slice(0, length)), { name: "NoAnswer" });
+    assert.equal(await download(backup.slice(0, length), backup.slice(length)), backup);
+  }
+});

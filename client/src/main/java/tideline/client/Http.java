@@ -112,8 +112,8 @@ final class Http implements AutoCloseable {
         return new NoAnswer(endpoint, new IOException(reason));
     }
 
-    /** Reads the answer to a write, which may have been saved even if this fails. */
-    <T> T receipt(Answer answer, Class<T> type) {
+    /** A proxy may give a proper end to half an answer. A write may have been saved even if this fails. */
+    <T> T parse(Answer answer, Class<T> type) {
         try {
             return Json.read(answer.body(), type);
         } catch (IllegalArgumentException ignored) {

@@ -78,7 +78,7 @@ record Reads(Http http, Wait condition) {
     Optional<Stored<Json>> get(String collection, String id) {
         try {
             Http.Answer answer = http.get(Target.of("records", collection, id), condition);
-            return Optional.of(Json.read(answer.body(), Shown.class).in(collection, answer.etag()));
+            return Optional.of(http.parse(answer, Shown.class).in(collection, answer.etag()));
         } catch (Refused refused) {
             // A proxy that changes the path gets a 404 too, which says nothing of the record.
             if (refused.status() == 404 && !String.valueOf(refused.getMessage()).startsWith("There is no such call")) {
@@ -133,12 +133,11 @@ record Reads(Http http, Wait condition) {
     }
 
     <T> T read(Target target, Class<T> type) {
-        return Json.read(http.get(target, condition).body(), type);
+        return http.parse(http.get(target, condition), type);
     }
 
     private <T> T ask(Json question, Class<T> type) {
-        return Json.read(
-                http.send("POST", Target.of("query"), condition, question, null).body(), type);
+        return http.parse(http.send("POST", Target.of("query"), condition, question, null), type);
     }
 
     private <T> Stream<T> follow(Json question, Class<T> type) {

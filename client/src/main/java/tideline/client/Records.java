@@ -277,7 +277,7 @@ public final class Records<T> {
 
     private Saved saved(Http.Answer answer, Wait wait) {
         record Written(Tag tag) {}
-        return new Saved(List.of(reads.http().receipt(answer, Written.class).tag()), wait.wasMet(answer.status()));
+        return new Saved(List.of(reads.http().parse(answer, Written.class).tag()), wait.wasMet(answer.status()));
     }
 
     private Optional<Tag> attempt(Edit conditional) {

@@ -131,7 +131,7 @@ public final class Tideline implements AutoCloseable {
 
     /** The bytes of a backup as of one instant, for {@code tideline restore}. Close the stream. Needs admin access. */
     public InputStream backup() {
-        return http.stream(Target.of("backup"), reads.condition(), null);
+        return new WholeBackup(http.stream(Target.of("backup"), reads.condition(), null), http);
     }
 
     /** The fleet's indexes, and how far this replica has built each. */
@@ -146,7 +146,7 @@ public final class Tideline implements AutoCloseable {
 
     /** The replica's state, links and progress, as {@code /openapi.json} describes them. */
     public JsonNode status() {
-        return Json.read(http.get(Target.of("status"), Wait.NONE).body(), JsonNode.class);
+        return http.parse(http.get(Target.of("status"), Wait.NONE), JsonNode.class);
     }
 
     /** As {@link #status}, once what this view waits for has happened. */
@@ -167,7 +167,7 @@ public final class Tideline implements AutoCloseable {
     /** Takes a scrapped replica off every depot's {@link #fleet}. False if it was not there. Needs admin access. */
     public boolean retire(String name) {
         record Answer(boolean retired) {}
-        return Json.read(http.delete(Target.of("fleet", name), Wait.NONE, null).body(), Answer.class)
+        return http.parse(http.delete(Target.of("fleet", name), Wait.NONE, null), Answer.class)
                 .retired();
     }
 
@@ -186,10 +186,7 @@ public final class Tideline implements AutoCloseable {
     }
 
     private JsonNode acceptLoss(String option, Object value) {
-        return Json.read(
-                http.post(Target.of("accept-loss").with(option, value), Wait.NONE, "", null)
-                        .body(),
-                JsonNode.class);
+        return http.parse(http.post(Target.of("accept-loss").with(option, value), Wait.NONE, "", null), JsonNode.class);
     }
 
     /**
@@ -199,7 +196,7 @@ public final class Tideline implements AutoCloseable {
     public List<Tag> writeSalvaged(List<String> lines) {
         var answer =
                 http.post(Target.of("batch"), reads.condition().forWrite(), String.join("\n", lines), idempotencyKey);
-        return http.receipt(answer, Tags.class).tags();
+        return http.parse(answer, Tags.class).tags();
     }
 
     @Override
@@ -231,7 +228,7 @@ public final class Tideline implements AutoCloseable {
     private Saved save(List<Edit> batch, Wait wait) {
         String lines = batch.stream().map(edit -> Json.of(edit).toString()).collect(joining("\n", "", "\n"));
         var answer = http.post(Target.of("batch"), wait, lines, idempotencyKey);
-        List<Tag> tags = http.receipt(answer, Tags.class).tags();
+        List<Tag> tags = http.parse(answer, Tags.class).tags();
         return new Saved(tags, wait.wasMet(answer.status()));
     }
 }

@@ -5,10 +5,14 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.io.BufferedReader;
+import java.io.IOException;
 import java.io.InputStreamReader;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.Map;
 import java.util.concurrent.FutureTask;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
@@ -40,6 +44,43 @@ class CutAnswersTest {
 
         requireNoAnswerAtEachCut(answer, get);
         assertEquals(1, call(answer, get));
+    }
+
+    @Test
+    void noPartOfAPageThatAProxyHasEndedProperlyPassesForAnAnswer() {
+        String half = chunked("{\"records\":[");
+
+        assertThrows(
+                NoAnswer.class, () -> call(half, client -> client.conflicts().count()));
+        assertThrows(
+                NoAnswer.class,
+                () -> call(half, client -> (long) client.status().size()));
+        assertThrows(
+                NoAnswer.class,
+                () -> call(half, client -> client.records("c", Json.class).count(Query.where(Map.of()))));
+    }
+
+    @Test
+    void noPartOfABackupThatAProxyHasEndedProperlyPassesForTheWhole() throws Exception {
+        String empty = "\0\0\0\0sum.";
+        String backup = "tideline backup\n\0\0\0\2sum.\3h\0\0\0\10sum." + empty.repeat(3);
+        Function<Tideline, Long> download = client -> {
+            try (var bytes = client.backup()) {
+                return bytes.transferTo(OutputStream.nullOutputStream());
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        };
+
+        for (int length = 1; length < backup.length(); length++) {
+            String part = chunked(backup.substring(0, length));
+            assertThrows(NoAnswer.class, () -> call(part, download), part);
+        }
+        assertEquals(backup.length(), call(chunked(backup), download));
+    }
+
+    private static String chunked(String body) {
+        return HEAD + "Transfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\n\r\n".formatted(body.length(), body);
     }
 
     private static void requireNoAnswerAtEachCut(String answer, Function<Tideline, Long> reading) {
