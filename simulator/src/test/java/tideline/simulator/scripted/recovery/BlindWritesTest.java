@@ -365,7 +365,17 @@ class BlindWritesTest extends Script {
 
     @RepeatedTest(SEEDS)
     void aBlindValueThatLosesAConflictDuringTheRefillOutlivesTheNextBlindWrites() {
+        loseAConflictDuringTheRefill(ProtocolVersions.NEWEST);
+    }
+
+    @RepeatedTest(SEEDS)
+    void itAlsoOutlivesThemBeforeTheFleetIsUpgraded() {
+        loseAConflictDuringTheRefill(ProtocolVersions.OLDEST);
+    }
+
+    private void loseAConflictDuringTheRefill(int version) {
         startAfresh();
+        fleet.speak(version);
         List<Machine> depots = addDepots(3);
         Machine away = depots.getFirst();
         train = fleet.addTrain("train-1", "depot-1", "depot-2");
