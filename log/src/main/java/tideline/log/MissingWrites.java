@@ -41,8 +41,13 @@ public final class MissingWrites {
 
     /** All that is missing so far, given that the log had these writes by now. */
     public ClockMap upTo(ClockMap end) {
+        return ClockMap.of(runEndsUpTo(end));
+    }
+
+    /** The same, as the last write of each missing run. A clock may have several. */
+    List<Tag> runEndsUpTo(ClockMap end) {
         end.heads().forEach(this::need);
-        return ClockMap.of(missing);
+        return missing;
     }
 
     private void need(Tag tag) {

@@ -11,12 +11,12 @@ import tideline.record.block.Block;
 /**
  * The committed blocks that can still be read from a segment that may be damaged, in order.
  *
- * @param unbroken how many of them come before the first gap
+ * @param gapsAt how many of them come before each gap that has a block after it
  * @param gapsEnd the offset at which the last gap that had a committed frame in it ends, or 0
  * @param wasRefused whether the disk refused some of it, so that another reading may find more
  * @param hasReceipt whether it is known to end where these blocks do
  */
-record ReadableBlocks(List<Block> blocks, int unbroken, long gapsEnd, boolean wasRefused, boolean hasReceipt) {
+record ReadableBlocks(List<Block> blocks, List<Integer> gapsAt, long gapsEnd, boolean wasRefused, boolean hasReceipt) {
 
     private record Found(long end, Block block) {}
 
@@ -43,7 +43,7 @@ record ReadableBlocks(List<Block> blocks, int unbroken, long gapsEnd, boolean wa
         LogFrameReader frames = new LogFrameReader(file, name.number(), 0);
         List<Found> found = new ArrayList<>();
         List<Gap> gaps = new ArrayList<>();
-        int unbroken = Integer.MAX_VALUE;
+        List<Integer> gapsAt = new ArrayList<>();
         // The head is never torn.
         long committedEnd = Math.max(1, committedBytes);
 
@@ -52,7 +52,7 @@ record ReadableBlocks(List<Block> blocks, int unbroken, long gapsEnd, boolean wa
             long offset = frames.offset();
             LogFrame frame = frames.next();
             if (frame == null) {
-                unbroken = Math.min(unbroken, found.size());
+                gapsAt.add(found.size());
                 frame = frames.search();
                 long frameStart =
                         frame == null ? offset + 1 : frames.offset() - frame.payload().length - LogFrame.HEADER_BYTES;
@@ -80,6 +80,7 @@ record ReadableBlocks(List<Block> blocks, int unbroken, long gapsEnd, boolean wa
                 .mapToLong(Gap::end)
                 .max()
                 .orElse(0);
-        return new ReadableBlocks(blocks, Math.min(unbroken, blocks.size()), gapsEnd, file.wasRefused(), hasReceipt);
+        gapsAt.removeIf(count -> count >= blocks.size());
+        return new ReadableBlocks(blocks, gapsAt, gapsEnd, file.wasRefused(), hasReceipt);
     }
 }

@@ -2,8 +2,11 @@ package tideline.log;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -45,8 +48,16 @@ public final class SalvagedLog {
             ReadableBlocks remains,
             @Nullable ClockMap end) {
         /** A damaged head is a gap too, since it alone said what came before the segment. */
+        NavigableSet<Integer> gaps() {
+            NavigableSet<Integer> gaps = new TreeSet<>(remains.gapsAt());
+            if (checkpoint == null) {
+                gaps.add(0);
+            }
+            return gaps;
+        }
+
         int beforeGap() {
-            return checkpoint == null ? 0 : remains.unbroken();
+            return gaps().stream().findFirst().orElse(remains.blocks().size());
         }
     }
 
@@ -137,18 +148,20 @@ public final class SalvagedLog {
      * Gives each readable block that has a write which is not held, with what must be held before it. After a gap, that
      * includes whatever the gap may have had.
      */
-    public void forEachUnplaced(CausalContext held, BiConsumer<ClockMap, Block> action) {
+    public void forEachUnplaced(Lineage lineage, CausalContext held, BiConsumer<ClockMap, Block> action) {
         firstUnplaced(held);
         ClockMap before = ClockMap.EMPTY;
         for (int index = placed; index < segments.size(); index++) {
             Piece piece = new Piece(checkpointAt(index), remainsAt(index), endOf(index));
             List<Block> blocks = piece.remains().blocks();
             before = piece.checkpoint() == null ? before : piece.checkpoint();
+            NavigableSet<Integer> gaps = piece.gaps();
+            IntFunction<ClockMap> contents = !gaps.isEmpty() && piece.end() instanceof ClockMap end
+                    ? new GapContents(blocks, gaps, lineage, held, end)::of
+                    : _ -> UNKNOWN;
             for (int i = 0; i < blocks.size(); i++) {
-                if (i == piece.beforeGap()) {
-                    var missing = new MissingWrites(held.copy());
-                    blocks.forEach(block -> missing.pass(block.ranges()));
-                    before = before.union(piece.end() == null ? UNKNOWN : missing.upTo(piece.end()));
+                if (gaps.contains(i)) {
+                    before = before.union(contents.apply(i));
                 }
                 if (!held.covers(blocks.get(i).ranges())) {
                     action.accept(before, blocks.get(i));

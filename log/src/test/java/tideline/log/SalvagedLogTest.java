@@ -9,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import tideline.clock.CausalContext;
+import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.clock.Tag;
 import tideline.record.block.Block;
@@ -116,7 +117,7 @@ class SalvagedLogTest {
         disk.open(SEGMENT).write(offsets.get(10), new byte[40]);
         List<Tag> given = new ArrayList<>();
 
-        new SalvagedLog(disk).forEachUnplaced(history.heldAt(4), (needs, block) -> {
+        new SalvagedLog(disk).forEachUnplaced(history.lineage, history.heldAt(4), (needs, block) -> {
             Tag tag = block.writes().getFirst().tag();
             int position = history.tags(0, 30).indexOf(tag);
             assertTrue(new CausalContext(history.lineage, needs).covers(history.mapAt(position)));
@@ -125,6 +126,21 @@ class SalvagedLogTest {
 
         assertEquals(history.tags(4, 10), given.subList(0, 6));
         assertEquals(history.tags(12, 30), given.subList(given.size() - 18, given.size()));
+    }
+
+    @Test
+    void aBlockBetweenTwoGapsNeedsTheFirstAndNotTheSecond() {
+        disk.open(SEGMENT).write(offsets.get(10), new byte[16]);
+        disk.open(SEGMENT).write(offsets.get(25), new byte[16]);
+        List<Integer> given = new ArrayList<>();
+
+        new SalvagedLog(disk).forEachUnplaced(history.lineage, history.heldAt(4), (needs, block) -> {
+            int position = history.tags(0, 30).indexOf(block.writes().getFirst().tag());
+            assertEquals(history.mapAt(position), ClockMap.EMPTY.join(needs, history.lineage), "at " + position);
+            given.add(position);
+        });
+
+        assertEquals(24, given.size());
     }
 
     @Test

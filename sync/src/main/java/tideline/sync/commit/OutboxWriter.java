@@ -112,7 +112,7 @@ public final class OutboxWriter {
         List<Parcel> parcels = new ArrayList<>();
         storage.salvage().stream()
                 .filter(old -> !old.isAbandoned())
-                .forEach(old -> old.forEachUnplaced(logged, (needs, block) -> {
+                .forEach(old -> old.forEachUnplaced(storage.lineage(), logged, (needs, block) -> {
                     highestStamp[0] = Math.max(highestStamp[0], block.highestStamp());
                     if (!safe.covers(block.ranges()) && !kept.covers(block.ranges())) {
                         kept.add(block.ranges());

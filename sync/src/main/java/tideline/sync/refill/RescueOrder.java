@@ -5,9 +5,11 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import tideline.clock.CausalContext;
+import tideline.clock.ClockMap;
 import tideline.clock.TickSet;
 import tideline.log.outbox.Outbox;
 import tideline.log.outbox.Parcel;
+import tideline.record.Replaced;
 import tideline.sync.host.Environment;
 
 /**
@@ -36,9 +38,13 @@ final class RescueOrder {
         int before;
         do {
             before = unvisited.size();
-            visit(this::isReady, action);
+            visit(parcel -> isReady(parcel, parcel.needs()), action);
+            if (unvisited.size() == before) {
+                // Needs that were worked out from a log can form a circle. Only a blind write relies on them alone.
+                visit(parcel -> !parcel.isBlind() && isReady(parcel, replacedBy(parcel)), action);
+            }
         } while (unvisited.size() < before);
-        // Any that are left wait for each other, or for a parcel that has become unreadable.
+        // Any that are left wait for a parcel that has become unreadable.
         visit(_ -> true, action);
     }
 
@@ -55,8 +61,16 @@ final class RescueOrder {
         });
     }
 
-    private boolean isReady(Parcel parcel) {
-        CausalContext past = env.causalContext(parcel.needs().union(parcel.lastTags()));
+    private static ClockMap replacedBy(Parcel parcel) {
+        return ClockMap.of(parcel.blocks().stream()
+                .flatMap(block -> block.writes().stream())
+                .flatMap(write -> write.replaces().stream())
+                .map(Replaced::tag)
+                .toList());
+    }
+
+    private boolean isReady(Parcel parcel, ClockMap awaited) {
+        CausalContext past = env.causalContext(awaited.union(parcel.lastTags()));
         return stranded.minus(parcel.writes()).within(past).isEmpty();
     }
 }
