@@ -100,3 +100,13 @@ A `keep` write to a row that is itself damaged still gets 503 while the store is
 **A blind write spread a stamp from far ahead to its own record,** and hid a later write there. Release 0.3.0 asked the set-aside tables, and let the write stay hidden if they were destroyed. The unreleased work of f4bca686 added raised copies, which needed new merge rules. Now `FarStampSurvey` lists the records with such stamps before any damage, and `BlindStamps` uses the list if it accounts for every lost write. Otherwise the write takes the high stamp as before, so it is never hidden by what it followed. Three cases of `BlindStampsTest` failed without it, and each checks both records.
 
 The cost is two kinds of file in `outbox/`, which earlier builds ignore. While a stamp is far ahead, each replica reads its log once more, saves a small file every five seconds, and reads its store through after a snapshot. None of that was measured.
+
+## After `accept-loss`, other writers' replaced values stay as conflicts
+
+A model found this on real processes. A damaged train replaced its depot's values, and lacked only one write of its own, to another record. After `accept-loss` each of those values was a conflict under the new one. `Removals` takes no other writer's value for the shown one once some of a parcel's needs have been given up.
+
+In general no rule can do better, because nothing says which record the destroyed write *w* changed. Let the depot's value *v* reach the train after *w* was made, with a lower stamp. If *w* changed another record, *v* was shown, and the blind write must remove it. If *w* set the same field, *v* was a hidden conflict, and must stay. Every byte that survives is the same in both pasts. Removing *v* would lose a write in the second, so it stays where a person can resolve it.
+
+That proof does not cover a value that the train held before it made *w*, as in the finder's case. Either *w* or the blind write replaced such a value, so it could go. The needs of the parcel before *w* would show this, if that parcel is still kept, but a freed parcel does not carry them to the replica that admits it. This narrower rule has not been tried.
+
+`AcceptLossTest.aBlindWriteReplacesAnotherWritersValueThoughAnUnrelatedWriteIsGivenUp` shows the conflict, and is expected to fail.

@@ -181,7 +181,8 @@ public final class Replica {
         committer = new GroupCommitter(env, outboxWriter, applier, confirmations, lost);
         outboxUpkeep = new OutboxUpkeep(env, outboxWriter);
         outboxRelease = new OutboxRelease(env, confirmations.unsettled(), confirmations.parked(), confirmations.room());
-        admission = new Admission(env, committer, confirmations);
+        copies = new CopyFinder(env.lineage());
+        admission = new Admission(env, committer, confirmations, copies);
         visible = new VisibleMap(env, confirmations);
         readable = new TrackedMap(storage.lineage(), visible::map);
         invariants = new InvariantChecker(env, visible);
@@ -195,7 +196,6 @@ public final class Replica {
 
         fleet = new FleetMembership(env, saved);
         setAside = new SetAsideLogs(env, committer, confirmations, lost);
-        copies = new CopyFinder(env.lineage());
         lateRemovals = new LateRemovals(env, committer, applier, confirmations, copies);
         farStamps = new FarStampSurvey(env);
         lossAcceptance =

@@ -1,5 +1,10 @@
 package tideline.record.origin;
 
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
@@ -10,9 +15,17 @@ public final class FormerWrites {
     private final Lineage lineage;
     private final String writer;
     private final CausalContext held;
+    private final Function<Tag, List<Tag>> findCopies;
+    private final Map<Tag, List<Tag>> copies = new HashMap<>();
 
     /** @param writer that replica */
     public FormerWrites(Lineage lineage, String writer, ClockMap map) {
+        this(lineage, writer, map, _ -> List.of());
+    }
+
+    /** @param findCopies gives the tags under which a write has been {@linkplain Reissue reissued} */
+    public FormerWrites(Lineage lineage, String writer, ClockMap map, Function<Tag, List<Tag>> findCopies) {
+        this.findCopies = findCopies;
         this.lineage = lineage;
         this.writer = writer;
         this.held = new CausalContext(lineage, map);
@@ -28,6 +41,12 @@ public final class FormerWrites {
 
     boolean includeSomeOf(long clock) {
         return held.covers(clock, 1);
+    }
+
+    boolean isCopyOfAny(Tag tag, Set<Tag> originals) {
+        return originals.stream()
+                .anyMatch(
+                        original -> copies.computeIfAbsent(original, findCopies).contains(tag));
     }
 
     boolean isOwn(Tag tag) {

@@ -237,6 +237,7 @@ public final class OwedRemovals {
             return isRemoved(name)
                     || (set.get(name) instanceof Setting setting
                             && (setting.resolves.contains(tag)
+                                    || former.isCopyOfAny(tag, setting.resolves)
                                     || (shown.get(name) instanceof Rank rank
                                             && rank.tag().equals(tag))));
         }

@@ -2,6 +2,7 @@ package tideline.sync.commit;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
@@ -24,12 +25,17 @@ public interface Removals {
      */
     void addTo(BlindRemovals removals, CausalContext logged);
 
-    /** For blind parcels in order, whose needs the store shows, apart from each other's writes. */
-    static Removals of(List<Parcel> blind, Environment env) {
+    /**
+     * For blind parcels in order, whose needs the store shows, apart from each other's writes.
+     *
+     * @param findCopies gives the reissued copies of a write among some writes
+     */
+    static Removals of(List<Parcel> blind, Environment env, BiFunction<Tag, CausalContext, List<Tag>> findCopies) {
         var history = new ReclaimHistory(env);
         return (removals, logged) -> blind.forEach(parcel -> {
             String writer = env.lineage().require(parcel.lastTags().clock(0)).writer();
-            var former = new FormerWrites(env.lineage(), writer, parcel.needs().union(before(parcel)));
+            var former = new FormerWrites(
+                    env.lineage(), writer, parcel.needs().union(before(parcel)), tag -> findCopies.apply(tag, logged));
             CausalContext needs = env.causalContext(parcel.needs().union(before(parcel)));
             boolean hasAllTombstones = needs.covers(env.store().reclaimed());
             Function<Key, Optional<CausalContext>> surveyed =

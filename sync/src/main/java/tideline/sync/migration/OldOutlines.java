@@ -138,9 +138,15 @@ public final class OldOutlines {
 
     /** A former write that {@code accept-loss} has reissued is back under a tag that no outline's map has. */
     private FormerWrites withCopies(ClockMap former) {
-        ClockMap reissued =
-                copies.copiesOfMissing(former, env.causalContext(env.store().applied()));
-        return new FormerWrites(env.lineage(), env.name(), former.union(reissued));
+        CausalContext applied = env.causalContext(env.store().applied());
+        ClockMap reissued = copies.copiesOfMissing(former, applied);
+        CausalContext originals = env.causalContext(former);
+        // An outline has whatever tags its client gave, even impossible ones.
+        return new FormerWrites(
+                env.lineage(),
+                env.name(),
+                former.union(reissued),
+                tag -> tag.tick() > 0 && originals.covers(tag) ? copies.copiesOf(tag, applied) : List.of());
     }
 
     private void add(Owed each, FormerWrites former, BlindRemovals removals) {

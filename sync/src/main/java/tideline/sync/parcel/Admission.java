@@ -17,6 +17,7 @@ import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
 import tideline.sync.model.ReplicaEvent;
 import tideline.sync.parcel.AdmissionPass.Admissible;
+import tideline.sync.refill.CopyFinder;
 import tideline.sync.wire.ParcelMessage.Unsettled;
 
 /**
@@ -64,16 +65,18 @@ public final class Admission {
     private final Environment env;
     private final GroupCommitter committer;
     private final Confirmations confirmations;
+    private final CopyFinder copies;
     private final ParkedParcels parked;
     private Phase phase = new Waiting(null, Long.MIN_VALUE);
     private long judgedRevision;
     private ClockMap judgedReadable = ClockMap.EMPTY;
     private TickSet blocked = new TickSet();
 
-    public Admission(Environment env, GroupCommitter committer, Confirmations confirmations) {
+    public Admission(Environment env, GroupCommitter committer, Confirmations confirmations, CopyFinder copies) {
         this.env = env;
         this.committer = committer;
         this.confirmations = confirmations;
+        this.copies = copies;
         parked = confirmations.parked();
     }
 
@@ -146,7 +149,7 @@ public final class Admission {
                             Unsettled.NONE,
                             false,
                             outcome -> conclude(logging, blind.getFirst(), outcome)),
-                    Removals.of(parcels, env));
+                    Removals.of(parcels, env, copies::copiesOf));
         }
     }
 

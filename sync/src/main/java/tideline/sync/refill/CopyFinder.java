@@ -80,6 +80,16 @@ public final class CopyFinder {
                 .toList());
     }
 
+    /** The held copies of one write. Not on the loop. */
+    public List<Tag> copiesOf(Tag original, CausalContext held) {
+        var originals = new TickSet();
+        originals.add(original.clock(), original.tick(), original.tick());
+        return runsOf(originals, held).stream()
+                .filter(run -> run.hasCopyOf(original))
+                .map(run -> run.lastCopyUpTo(original.tick()))
+                .toList();
+    }
+
     /** The held runs that copy any of these writes, and perhaps others. It looks at every writer, so not on the loop. */
     public synchronized List<CopiedRun> runsOf(TickSet originals, CausalContext held) {
         for (; clocksSeen < lineage.size(); clocksSeen++) {

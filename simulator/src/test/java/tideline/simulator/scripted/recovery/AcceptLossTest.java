@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
 import tideline.base.bytes.ByteWriter;
@@ -18,9 +19,12 @@ import tideline.log.LogLimits;
 import tideline.log.SalvagedLog;
 import tideline.log.outbox.Outbox;
 import tideline.log.outbox.Parcel;
+import tideline.record.Edit;
 import tideline.record.Field;
+import tideline.record.Key;
 import tideline.record.Merge;
 import tideline.record.Op;
+import tideline.simulator.scripted.ExpectedToFail;
 import tideline.simulator.scripted.Script;
 import tideline.simulator.world.Machine;
 import tideline.sync.host.Lane;
@@ -145,6 +149,54 @@ class AcceptLossTest extends Script {
         assertEquals(List.of(KEPT), read(train, "changed").body());
     }
 
+    /** A parcel that is made again from a log with several gaps can need writes that came after it. */
+    @RepeatedTest(SEEDS)
+    void parcelsThatWaitForEachOtherAreReissuedAfterWhatTheyReplace() {
+        refillFromTheTrain();
+        ClockMap all = depot.process().outbox().lastTags();
+        reverseTheOutbox(parcel -> Parcel.of(parcel.needs().union(all), parcel.blocks()));
+
+        acceptLossAndConverge();
+
+        assertReissued();
+    }
+
+    @RepeatedTest(SEEDS)
+    void aBlindWriteResolvesTheCopyOfTheValueThatItNames() {
+        Tag before = beforeMade.heads().getFirst();
+        var made = new Tag(before.clock(), before.tick() + 1);
+        fleet.runFor(ofSeconds(5));
+        save(train, Op.PUT, Merge.KEEP, "made", Field.of("limit", "60"));
+        refillFromTheTrain();
+        List<Field> agreed = List.of(Field.of("limit", "50"));
+        var edit = new Edit(
+                Op.PATCH,
+                Merge.KEEP,
+                new Key("notes", "made"),
+                agreed,
+                List.of(made, read(train, "made").tag()));
+        fleet.clients().write(depot, List.of(edit));
+        fleet.runUntil(fleet.clients()::allAnswered);
+
+        acceptLossAndConverge();
+
+        assertEquals(agreed, read(train, "made").body());
+        assertEquals(List.of(), read(train, "made").conflicts());
+    }
+
+    @ExpectedToFail(bug = "W34", saying = "the replaced value stays as a conflict")
+    @RepeatedTest(SEEDS)
+    void aBlindWriteReplacesAnotherWritersValueThoughAnUnrelatedWriteIsGivenUp() {
+        save(train, Op.PUT, Merge.KEEP, "theirs", Field.of("limit", "60"));
+        refillFromTheTrain();
+        save(depot, Op.PATCH, Merge.KEEP, "theirs", KEPT);
+
+        acceptLossAndConverge();
+
+        assertEquals(List.of(KEPT), read(train, "theirs").body());
+        assertEquals(List.of(), read(train, "theirs").conflicts(), "the replaced value stays as a conflict");
+    }
+
     @RepeatedTest(SEEDS)
     void theyAreReissuedThoughAnOperatorHasRunSalvage() {
         depot.salvage().forEach(log -> new SalvagedLog(log).markPrinted());
@@ -227,9 +279,13 @@ class AcceptLossTest extends Script {
     }
 
     private void reverseTheOutbox() {
+        reverseTheOutbox(parcel -> parcel);
+    }
+
+    private void reverseTheOutbox(UnaryOperator<Parcel> change) {
         Outbox outbox = depot.process().outbox();
         List<Parcel> parcels = new ArrayList<>();
-        outbox.forEach(entry -> parcels.add(entry.parcel()));
+        outbox.forEach(entry -> parcels.add(change.apply(entry.parcel())));
         long end = outbox.end();
         outbox.keep(parcels.reversed());
         outbox.discard(entry -> entry.position() < end);
