@@ -42,5 +42,5 @@ These have no scripted test yet.
 | 3420000235, 3420002203 | 4a476015 | Replicas differ after a revert among neighbours. |
 | 3420001085, 3420001725 | 4a476015 | A replica with a disk of 150 or 300 kB never logs its backlog. Messages may have a megabyte in these seeds, so the next one probably does not fit, as in N110. |
 | 3420001381 | 4a476015 | A wiped depot and a wiped train, both on small disks, never finish their snapshots. The train throws its snapshot away for lack of room. |
-| 3420002197 | 4a476015 | Replicas on small disks differ. |
+| 3420002197 | 4a476015 | No depot is level, and a train's snapshot never refills one. It looks like N344. |
 | 3400000644 | bdba4b5a | A cloned train has parked one write behind a lost one. It counts that write as unsent, and its depot never gets it. |
