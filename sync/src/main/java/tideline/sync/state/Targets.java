@@ -202,12 +202,17 @@ public final class Targets {
         }
         remove(each -> each.firstUnreadable == each.target.writes().size()
                 || mayBeAThiefs(each.target)
-                || (hasLapsed(each.target, each.knownMillis) && !isLinked.test(each.target)));
+                || (mayBeLost(each) && !isLinked.test(each.target)));
     }
 
     /** Whether the next review will end some target for its holder's sake. */
     public boolean hasAnyLapsed() {
-        return unmet.stream().anyMatch(each -> hasLapsed(each.target, each.knownMillis));
+        return unmet.stream().anyMatch(this::mayBeLost);
+    }
+
+    /** Writes that are logged here will be readable whatever has become of their holder. */
+    private boolean mayBeLost(Unmet each) {
+        return hasLapsed(each.target, each.knownMillis) && !env.logged().covers(each.target.writes());
     }
 
     public void removeIf(Predicate<Target> isOver) {
