@@ -57,6 +57,7 @@ On d8a37b6d about one seed in 370 failed. From 4250662c on, 3 of 14,400 failed. 
 | `--revocations` 968463665752 | bdba4b5a | `accept-loss` freed a parcel that had just overtaken its needs ([N323](bugs/N323-accept-loss-frees-a-parcel-that-has-just-overtaken-its-needs.md)). |
 | 715489305711 | 9fdf3145 | The same. |
 | 715143100783 | a5873f37 | Version 6 let a depot off a run that lived ([N324](bugs/N324-previous-release-lets-a-depot-off-a-living-run.md)). |
+| 16454657054 | 4a476015 | A target lapsed while its write was being applied ([N325](bugs/N325-target-lapses-while-its-writes-are-being-applied.md)). |
 | `--damage` 578068508091 and 359703632290 | d3559f2c | Nobody answered a train's roll call for a depot beyond version 6 ([N440](bugs/N440-nobody-answers-for-a-distant-depot-that-a-train-asks.md)). |
 
 Most other failures were a replica that said `current` too early. The bug files on targets have those causes.
