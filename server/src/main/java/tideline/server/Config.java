@@ -21,6 +21,10 @@ public record Config(
         long logMaxBytes,
         Security security) {
 
+    Config withListen(@Nullable Address other) {
+        return new Config(replica, data, http, other, logRetention, logMaxBytes, security);
+    }
+
     public record CertificateFiles(Path chain, Path key) {}
 
     /**

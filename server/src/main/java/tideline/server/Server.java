@@ -237,8 +237,10 @@ public final class Server implements AutoCloseable {
         if (!keepsStore) {
             Quarantine.condemn(folder.store());
         }
+        // Peers know only the port that the system chose.
+        Config samePort = config.withListen(listenAddress());
         close(Duration.ofMinutes(1), true);
-        return start(config, clients);
+        return start(samePort, clients);
     }
 
     private void close(Duration patience, boolean startsAgain) {
