@@ -22,7 +22,7 @@ import tideline.sync.wire.TrustMessage.SignatureWanted;
 import tideline.sync.wire.TrustMessage.Signed;
 
 /** One link's part in {@link Trust}: it passes the feature level and signed maps on, and checks what a train sends. */
-public final class SignatureExchange implements LinkFeature {
+public final class SignatureExchange implements LinkFeature, WaitSource {
     private static final long ASK_INTERVAL_MILLIS = 500;
     private static final long REVIEW_INTERVAL_MILLIS = 10_000;
 
@@ -169,7 +169,8 @@ public final class SignatureExchange implements LinkFeature {
         }
     }
 
-    void listWaits(Consumer<Wait> waits) {
+    @Override
+    public void listWaits(Consumer<Wait> waits) {
         if (waitHere.isLasting(env.nowMillis())) {
             waits.accept(Wait.forSignaturesFrom(session.name()));
         }

@@ -32,7 +32,7 @@ public final class Trust {
     /** The links that may bring the fleet's writes: on a depot those to depots, and on a train all. */
     private final List<Session> sources = new ArrayList<>();
 
-    private final List<SignatureExchange> exchanges = new ArrayList<>();
+    private final List<WaitSource> exchanges = new ArrayList<>();
     private volatile List<Wait> waits = List.of();
     private int level;
     private boolean isLevelKnown;
@@ -53,7 +53,7 @@ public final class Trust {
 
     /** Says what this replica supports. A depot that is level knows all the members, and raises the level if they all allow. */
     public void tick(Roster roster, OwnEntry own) {
-        waits = exchanges.stream().mapMulti(SignatureExchange::listWaits).toList();
+        waits = exchanges.stream().mapMulti(WaitSource::listWaits).toList();
         if (level >= FeatureLevel.SIGNED) {
             own.supportFeatureLevel(FeatureLevel.supported(env));
         } else if (env.nowMillis() >= nextReviewMillis) {
@@ -111,14 +111,14 @@ public final class Trust {
         return isLevelKnown;
     }
 
-    void add(Session session, SignatureExchange exchange) {
+    void add(Session session, WaitSource exchange) {
         exchanges.add(exchange);
         if (session.isDepot() || !env.isDepot()) {
             sources.add(session);
         }
     }
 
-    void remove(Session session, SignatureExchange exchange) {
+    void remove(Session session, WaitSource exchange) {
         exchanges.remove(exchange);
         sources.remove(session);
     }
