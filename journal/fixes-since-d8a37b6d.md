@@ -22,25 +22,43 @@ The two commits ran alternately on a 32-core AMD EPYC virtual machine that ran n
 
 A catch-up shows no cost. By the medians, batches are 25% slower and single writes 20%. The host was noisy and the ranges overlap, but batches were also 13% slower in the quietest pair, so some of that may be real. N2's fix copies every edit, which is the first suspect.
 
+Later commits were timed in the same way, on a quieter host. Local writes ran on `6639c59a`, and the catch-up on `1a226a79`.
+
+| figure | `d8a37b6d` | later |
+|---|---|---|
+| thousand writes a second, singly | 18.3, 17.6, 17.2 | 15.9, 18.1, 19.8 |
+| thousand writes a second, in batches | 181, 250, 248 | 231, 217, 286 |
+| ten minutes missed, seconds to current | 8.64, 7.75, 7.59 | 8.69, 8.86, 7.79 |
+| the depot's batch p99 meanwhile, ms | 33, 33, 36 | 59, 70, 67 |
+
+The depot's p99 has doubled, and we have not found which fix did that. It was not [N47](bugs/N47-power-cut-in-a-flush-empties-a-train-in-a-tunnel.md).
+One storm of each at `--scale 0.1` ran on an overloaded machine. The medians of its four classes were 41, 42, 98 and 467 s on `d8a37b6d`, and 59, 60, 111 and 519 s on `de253628`, whose data passed its check. That needs a quiet rerun.
+
 ## What went wrong on the way
 
-- **N2's fix caused two bugs, and is still partial.** It avoids a change to the merge rules by opening clocks, which are never forgotten. We kept it because the old bug lost values in plain use. It should be replaced by the full fix in [its file](bugs/N2-write-erases-its-replicas-own-conflict.md).
+- **N2's first fix caused two bugs.** It avoided a change to the merge rules by opening clocks, which are never forgotten. Feature level 2 has replaced it, except in mixed fleets.
 - **N10's fix and N3's first fix each caused one bug**, and the rule for targets left [N65](bugs/N65-train-waits-for-a-lost-backlog.md).
 - **Tests near a change were not enough.** The first whole run of CI found a cycle between classes, a fixed seed that never ended, a wrong answer that showed only now and then, and a race in an audit.
 - **N42's first commit never installed its check.** The rerun of the finder's script showed that.
+- **Most finds of later testers were gaps in earlier fixes.** N390 was one in N2's, N391 in N273's, and N322 in N94's, which had never worked beside a second depot.
+- **L17's fix raised the failing share of seeds** (N375), and broke three tests in a module that its author had not run (N416).
+- **A machine was lost with its notes.** Sweeps, testers' scripts and judges' verdicts that had not been committed went with it, as did the seeds of three unexplained failures.
 
 ## What has not been checked
 
-- Three changes to targets have no scripted test: telling of an undated lag, a fresh target after a restart, and the handling of a reverted depot.
 - The new tests of N1, N5 and N33, the first ones of N2 and N10, and the Java ones of N120, N121 and N123, were not run against the code without their fixes. The finders' scripts failed before and pass now.
-- No tester has tried to break N1, N5, the fixes to forks, or N140 to N144. The attempt on N12 to N15 had no slow backlogs.
-- What is left of N3 and N5, and N2's growth of clocks, have no test that is expected to fail.
-- The simulator's audits still excuse too much. The check for lost writes skips seeds with a wipe or a restore, and the simulated operator accepts losses without proof.
+- Testers only read the fixes of N49, N73, N90, N145, N146, N220 to N222, N301, N305, N310 to N312, N320 and N321. None has looked at those of N323 to N325, N390 to N392, or N440 and later.
+- C10, the alerts' rules and N392's outlines have no test in CI.
+- What is left of N5, N64 and N281, W14's case of two gaps, and N2's growth of clocks, have no test that is expected to fail.
+- The wider faults are not among CI's fresh seeds.
 
 ## Leads from the testers
 
 These were read or seen once, and not reproduced.
 
-- A depot that is restored from a 0.3.0 backup knows no absent trains, and may raise the feature level early. Roll calls may skip a train whose key was replaced while it was offline.
-- Removing an old authority may revive members that were revoked but not retired. Backups omit `owed/`.
-- An old disk image can reissue writes under the same tags after `accept-loss`.
+- A depot that is restored from a 0.3.0 backup knows no absent trains, and may raise the feature level early.
+- Removing an old authority may revive members that were revoked but not retired. Backups omit `owed/`, and the root's map of unproven writes.
+- `Reissue.copy` may lower a tag in a blind write's `resolves` to another write's.
+- A thief's altered contents at a cut-off depot may spread as copies, now that parted depots compare their writes.
+- A replica forgets at a restart that it still wants its receipts back. Copies of a retired member's receipts are never deleted.
+- One clean stop took 34 s on busy cores, while a snapshot was being prepared.
