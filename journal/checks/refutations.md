@@ -41,3 +41,34 @@ I tried redundancy. Receipts could be stored twice, as the outbox is, so the cla
 
 The claim is that an unlinked new disk cannot recognise a retry, and may not refuse it.
 Both points hold, but it need not decide yet. It could save the write provisionally with its key, as it saves blind writes. Peers holding the original would apply the duplicate as an empty tick, and late discoveries would undo it. Keys must travel with writes and snapshots, and displaced values must be kept meanwhile. The client gets a second tag, but lasting damage is preventable while keys are retained. Today's default is not safest.
+
+# A second review, at dafeb7a4
+
+Another model read the proofs and their tests. No design here was built or tested.
+
+## L17
+
+The claim is that, once the first set is deleted and reclaimed, a depot can tell a revert from a repeat only by keeping something of every deleted write for ever.
+I tried one running hash for each clock, at the depot's last tick. A writer that still has all the ticks up to there, or their hash, can compare. Equal hashes prove the first past, and different ones prove a fork. That costs a few bytes beside a clock that is kept anyway, and a missing hash need not count as evidence.
+So the claim falls when the second set is at least as long as the first. `OldForksTest.aRestartedWriterLosesNothingThoughAllOfTheFirstBranchWasDeleted` has two ticks on each side, so it shows a loss that can be prevented.
+
+The claim stands for a shorter second set, and for finding where the fork began. But with a proven fork the writer could save its unconfirmed writes again, which risks undoing a delete and loses nothing. The test of the impossible case needs a shorter second set.
+The proof also does not cover an overwritten value between the cutting of the log and reclaiming. Hashes that last for `--reclaim-after` would settle that, and are bounded.
+
+## S16
+
+The claim is that a thief's `latest` delete must win, because an honest train with a fast clock sends the same bytes, and any bound on the lead would refuse honest writes.
+The two do look alike, but a bound need not refuse anything. The first receiver could hold a write back until its own clock reaches the stamp, as `RemovalCheck` holds the other form back. The write stays saved on its writer. A thief that is revoked meanwhile never delivers it, and one that is not could have sent an ordinary delete at that time. No write made after the revocation reaches the receivers is then lost, and merging never asks who is revoked.
+
+So the claim falls as an impossibility, and stands only for today's rule that any stamp is taken at once. The cost is real. The receiver's clock must be trusted (W13), and a fast train's writes wait on one disk. To keep promise 4, a train that is far ahead would have to reissue them with lower stamps. Today's default is not the safest against a thief.
+
+## W34
+
+The claim is that nothing shows whether a destroyed write hid the value that a blind write seems to replace.
+I tried having later parcels name the records of earlier ones. That helps while such a parcel survives, but the same fault can destroy it. The claim stands, and keeping the value as a conflict is safest.
+
+It needs the value's stamp to be lower than the destroyed write's, though. A value whose stamp is known to be higher was shown in both pasts, and could go. The expected failure in `AcceptLossTest` makes its value after the damage, so it shows neither the proof's case nor the finder's, in which the value came first. Both of those lack a test there.
+
+## N390 to N392
+
+These make no claim of impossibility. What is left of N391 is a limit of today's log format.
