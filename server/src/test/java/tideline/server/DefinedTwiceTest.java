@@ -165,8 +165,6 @@ class DefinedTwiceTest {
                 assertTrue(thief.upload(Forger.opening(new Clock(99, "z", List.of()), "z")));
             }
             try (var thief = new Forger(one, ClockMap.EMPTY, Role.DEPOT)) {
-                // A depot first gives its absent fellow two seconds to bring a delta, and this thief offers only once.
-                Thread.sleep(3_000);
                 thief.raiseCutoffTo(thief.victimsMap().union(ClockMap.of(List.of(new Tag(99, 2)))));
             }
         }

@@ -114,11 +114,7 @@ final class Forger implements AutoCloseable {
     void plant(Clock... clocks) throws IOException {
         ClockMap map = ClockMap.of(
                 Stream.of(clocks).map(clock -> new Tag(clock.id(), 1)).toList());
-        // A depot turns a snapshot down at first, while its fellow may yet answer.
-        do {
-            beat();
-            answer(Verdict.Kind.BELOW_CUTOFF);
-        } while (!(next(Message.ToSource.class) instanceof Message.Ack));
+        insistOnASnapshot();
         send(new Message.Offer(stream, 1, ClockMap.EMPTY, map, 0));
         var start = new ByteWriter().fixedLong(1);
         map.writeTo(start);
@@ -205,16 +201,21 @@ final class Forger implements AutoCloseable {
     }
 
     private void sendSnapshotOf(ClockMap map, byte[] contents, Clock... madeUp) throws IOException {
-        do {
-            beat();
-            answer(Verdict.Kind.BELOW_CUTOFF);
-        } while (!(next(Message.ToSource.class) instanceof Message.Ack));
+        insistOnASnapshot();
         try {
             sendChunksOf(map, contents, madeUp);
             next(Message.Request.class);
         } catch (EOFException | SocketException _) {
             // It has refused a chunk.
         }
+    }
+
+    /** A depot turns a snapshot down at first, while its fellow may yet answer. */
+    private void insistOnASnapshot() throws IOException {
+        do {
+            beat();
+            answer(Verdict.Kind.BELOW_CUTOFF);
+        } while (!(next(Message.ToSource.class) instanceof Message.Ack));
     }
 
     private static byte[] reclaimedChunk(ClockMap removed) {
@@ -236,7 +237,7 @@ final class Forger implements AutoCloseable {
 
     /** By a snapshot that removes nothing. */
     void raiseCutoffTo(ClockMap map) throws IOException {
-        answer(Verdict.Kind.BELOW_CUTOFF);
+        insistOnASnapshot();
         send(new Message.Offer(stream, 2, ClockMap.EMPTY, map, 0));
         var start = new ByteWriter().fixedLong(1);
         map.writeTo(start);
