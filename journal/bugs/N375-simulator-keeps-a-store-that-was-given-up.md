@@ -26,3 +26,5 @@ There is no scripted test. With this change alone, these seeds pass on the commi
 ## Cost
 
 None.
+
+The first version counted the replacement as a fault, which would have excused any loss that it caused. A judge noticed that, and it now excuses nothing.

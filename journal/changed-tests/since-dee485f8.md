@@ -29,3 +29,11 @@ A model that wrote none of the changes judged them, up to 3e23cc8d. It judged by
 | The other 20 scripts deleted from `audit/known` | several | Sound, as far as was checked | The journal names a test for each. They were not compared line by line, and most replace real processes with simulated or in-process ones. |
 | The two salvage scripts that delete `list-copy`, `retry-after-a-restore…`, `live-copy-put-back…` | several | As strict | They follow what is left of each bug, with the same final demand. |
 | Other fixtures, generators and specimens | several | As strict | They follow new signatures, or damage both copies of the signed maps. |
+
+## What was done about them
+
+These changes have not been judged again.
+
+- A store that a replica gives up by itself no longer counts as a fault, so it excuses no lost write.
+- `DefinedTwiceTest`'s thief repeats its offer, and the sleep is gone.
+- The other weaknesses remain.
