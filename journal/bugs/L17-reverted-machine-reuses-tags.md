@@ -92,8 +92,11 @@ In the other the depot received different writes, which were deleted. The writer
 A running writer that never sent the writes saves them again. Any other takes them for delivered, since the first past is then far more common, and a copy would bring deleted records back.
 `OldForksTest.aRestartedWriterLosesNothingThoughAllOfTheFirstBranchWasDeleted` is expected to fail. The same doubt begins as soon as the log is cut, for a value whose field a later tick of the first set has overwritten.
 
+Another model [refuted part of this](../checks/refutations.md): one running hash for each clock would show the fork if the second set is at least as long as the first. That is still to be tried.
+
 ### What is left, and could be prevented
 
+- Parted depots stream before they have compared. A tester showed on real processes that the longer set's tail then erases the shorter set's value in the same record, which loses a confirmed write or leaves the depots different.
 - Parted depots do not compare if each side has settled its set. `PartedForksTest.branchesThatEachSideHasSettled…` is expected to fail. By reading, they also miss a set that has left either log, or if a depot restarts before it has compared, or first meets a depot that has neither set.
 - A neighbour does not compare the writes that it carries, so a set whose writer never reaches a depot is lost. `OldForksTest.aNeighbourSavesTheSecondBranch…` is expected to fail.
 - By reading, a copy undoes a delete of its original that the copier had not heard of. Copies from the records widen that, so they are made only where a new store would not be enough.

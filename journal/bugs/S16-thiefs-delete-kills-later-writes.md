@@ -61,3 +61,7 @@ The same mistake was in two more places. A blind parcel removes whatever its nee
 **What is left.** The `latest` form remains, by the proof above, so a thief who knows of it can still remove the same writes. The other form remains at a replica that is behind or runs an earlier build, and for a thief with two keys, since a carried write is not checked again. Checking it would let one forged write hold up an honest carrier for good.
 
 **Cost.** Each block that is decoded or encoded notes the highest tick that it replaces of each clock. That was not measured. If an honest write replaces a neighbour's value that no depot has, and the train has lost that value or its signature, the write now stays on the train until the neighbour delivers or an operator runs `accept-loss --trust`. Before, it was parked or logged.
+
+## Attempt to refute
+
+Another model [refuted the argument](../checks/refutations.md) for `latest`. A depot could hold back a write that is stamped in the future, which is still to be tried.

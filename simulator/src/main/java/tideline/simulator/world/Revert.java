@@ -53,14 +53,18 @@ public final class Revert {
 
     /** Writes that are made under different labels differ. */
     public void write(String label, int count) {
-        editsOf(label, count).forEach(edit -> request(List.of(edit)));
+        editsOf(label, count).forEach(edit -> request(machine, List.of(edit)));
     }
 
     /** Deletes the first record that was written under a label. It must then stay deleted. */
     public void deleteFirst(String label) {
+        deleteFirst(label, machine);
+    }
+
+    public void deleteFirst(String label, Machine writer) {
         Key key = editsOf(label, 1).getFirst().key();
         deleted.add(key);
-        request(List.of(new Edit(Op.DELETE, Merge.KEEP, key, List.of(), List.of())));
+        request(writer, List.of(new Edit(Op.DELETE, Merge.KEEP, key, List.of(), List.of())));
     }
 
     /** A process that another fault has ended will never answer. */
@@ -109,7 +113,7 @@ public final class Revert {
         Violation.unless(machine.isUp(), "%s did not start", machine);
         if (writesBefore > 0) {
             // The stamps of a second commit would depend on how long the disk took over the first.
-            request(editsOf("before", writesBefore));
+            request(machine, editsOf("before", writesBefore));
         }
     }
 
@@ -124,11 +128,11 @@ public final class Revert {
                 .toList();
     }
 
-    private void request(List<Edit> edits) {
-        SimulatedProcess process = machine.process();
+    private void request(Machine writer, List<Edit> edits) {
+        SimulatedProcess process = writer.process();
         awaited.add(process);
-        machine.loop()
-                .run(() -> machine.replica().write(edits, outcome -> {
+        writer.loop()
+                .run(() -> writer.replica().write(edits, outcome -> {
                     awaited.remove(process);
                     if (outcome instanceof WriteOutcome.Saved(var tags)) {
                         acknowledged =

@@ -152,6 +152,27 @@ class OldForksTest extends Script {
         }
     }
 
+    @RepeatedTest(SEEDS)
+    void aRestartedWriterThatOnlyListsANeighbourUndoesNoAbsentTrainsDelete() {
+        addDepots(2);
+        Machine absent = fleet.addTrain("train-2", "depot-1");
+        fleet.neighbours(List.of(ReplicaSettings.AUTO));
+        Machine train = fleet.addTrain("train-1", "depot-1");
+        fleet.converge();
+        Runnable exit = fork(train, 12);
+        fleet.network().isolate(absent);
+        revert.deleteFirst("first", absent);
+        fleet.runUntil(revert::areAllAnswered);
+        train.cutPower();
+        train.start();
+        exit.run();
+        fleet.runFor(ofSeconds(30));
+
+        finish();
+
+        assertTrue(revert.isAllShownBy(train));
+    }
+
     /** The depot then holds just what it would if it had received the second branch, and somebody had deleted that. */
     @ExpectedToFail(bug = "L17", saying = "replicas differ")
     @RepeatedTest(1)
