@@ -362,7 +362,8 @@ final class ForkCheck {
                     ? !confirmations.unsettled().isOnlyDepot()
                     : !env.settings().peers().isEmpty();
         }
-        // After a restart every tick counts as sent. A neighbour that differs is less harm than a delete undone everywhere.
+        // After a restart every tick counts as sent. A neighbour that differs is less harm than a delete undone
+        // everywhere.
         boolean mayHaveSpread = (env.isDepot() || env.settings().hasNeighbours())
                 && env.runningClock().isOfThisRun(forked.clock())
                 && confirmations.lastSentTick(forked.clock()) > forked.afterTick();
