@@ -2,7 +2,7 @@
 
 Status: partly mended
 
-Scripts: none
+Scripts: `parted-depots-stream-before-they-compare`
 
 ## How it showed
 
