@@ -23,3 +23,7 @@ Jackson parses such texts itself, so `ExactNumbers` never saw them, and its date
 ## Cost
 
 Such a record now counts as mistyped. Keys that are not numbers, such as two spellings of one UUID, are not compared.
+
+## A tester's attempt
+
+A `Calendar` or `Timestamp` with a pattern of its own still read 30 February, which is mended (`JsonTest.norInAFieldWithAPatternOfItsOwn`). A `Date` now also refuses `24:00:00` and a leap second. A map's `Float` key of `1e60` was once seen to read as infinity, which has not been mended.

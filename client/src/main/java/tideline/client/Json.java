@@ -29,6 +29,7 @@ import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.databind.cfg.CoercionAction;
 import com.fasterxml.jackson.databind.cfg.CoercionInputShape;
 import com.fasterxml.jackson.databind.cfg.MutableCoercionConfig;
+import com.fasterxml.jackson.databind.cfg.MutableConfigOverride;
 import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
@@ -38,6 +39,8 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.math.BigInteger;
+import java.sql.Timestamp;
+import java.util.Calendar;
 import java.util.Date;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -92,9 +95,11 @@ public final class Json {
                     .addKeyDeserializer(Byte.class, new ExactNumbers.ByteKeyReader())
                     .setDeserializerModifier(new RequiredPrimitives()))
             .addModule(new SimpleModule().setDeserializerModifier(new ExactTexts()))
-            // Otherwise 30 February is a day in March. The second line is for a field with a pattern of its own.
+            // Otherwise 30 February is a day in March. The overrides are for a field with a pattern of its own.
             .defaultDateFormat(new StdDateFormat().withLenient(false))
-            .withConfigOverride(Date.class, date -> date.setFormat(JsonFormat.Value.forLeniency(false)))
+            .withConfigOverride(Date.class, Json::refuseImpossibleDays)
+            .withConfigOverride(Calendar.class, Json::refuseImpossibleDays)
+            .withConfigOverride(Timestamp.class, Json::refuseImpossibleDays)
             .build();
 
     private static final int MAX_INDENTED_DEPTH = 64;
@@ -282,5 +287,9 @@ public final class Json {
         public @Nullable Json getAbsentValue(DeserializationContext context) {
             return null;
         }
+    }
+
+    private static void refuseImpossibleDays(MutableConfigOverride type) {
+        type.setFormat(JsonFormat.Value.forLeniency(false));
     }
 }

@@ -7,6 +7,8 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.sql.Timestamp;
+import java.util.Calendar;
 import java.util.Date;
 import java.util.List;
 import java.util.Map;
@@ -75,6 +77,20 @@ class JsonTest {
                 IllegalArgumentException.class,
                 () -> Json.parse("\"2026-02-30\"").as(Date.class));
         assertEquals(new Date(86_400_000), Json.parse("\"1970-01-02\"").as(Date.class));
+    }
+
+    @Test
+    void norInAFieldWithAPatternOfItsOwn() {
+        record Dates(
+                @JsonFormat(pattern = "yyyy-MM-dd") Calendar due,
+                @JsonFormat(pattern = "yyyy-MM-dd") Timestamp seen) {}
+        for (String field : List.of("due", "seen")) {
+            Json impossible = Json.parse("{\"%s\":\"2026-02-30\"}".formatted(field));
+            assertThrows(IllegalArgumentException.class, () -> impossible.as(Dates.class));
+        }
+        assertEquals(
+                new Timestamp(86_400_000),
+                Json.parse("{\"seen\":\"1970-01-02\"}").as(Dates.class).seen());
     }
 
     @Test
