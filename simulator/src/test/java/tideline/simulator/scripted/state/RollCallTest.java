@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.RepeatedTest;
 import tideline.simulator.model.Milestone;
 import tideline.simulator.model.WriteSet;
+import tideline.simulator.scripted.ExpectedToFail;
 import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
@@ -313,6 +314,31 @@ class RollCallTest extends StateScript {
         waitsFor(depots.getLast(), "train-2");
         fleet.retire("train-2", depots.getFirst());
         become(CURRENT, depots.getLast());
+    }
+
+    @ExpectedToFail(bug = "N418", saying = "train-2")
+    @RepeatedTest(1)
+    void aRollCallThatAPassingTrainStartedEndsWithTheNewsOfTheRetirement() {
+        List<Machine> depots = addDepots(2);
+        Machine replaced = depots.getFirst();
+        Machine passing = fleet.addTrain("train-1", "depot-1");
+        Machine absent = fleet.addTrain("train-2", "depot-1", "depot-2");
+        settle();
+        save(replaced, 5);
+        settle();
+        fleet.network().isolate(absent);
+        Runnable rejoin = fleet.network().separate(replaced, depots.getLast());
+        replaced.kill();
+        fleet.runFor(ofSeconds(15));
+        fleet.retire("depot-1", depots.getLast());
+        wipe(replaced);
+        fleet.runFor(ofSeconds(15));
+        fleet.network().isolate(passing);
+
+        rejoin.run();
+        fleet.runFor(ofSeconds(30));
+
+        assertEquals(List.of(), replaced.status().waitingFor());
     }
 
     @RepeatedTest(SEEDS)
