@@ -79,7 +79,7 @@ Each of these tests failed without its fix. The script's mode `restarted` now pa
 
 Lasting hashes were not built. An earlier attempt took the lack of a hash for evidence, and so invented forks. A value under the same tag in another record cannot occur without one.
 
-**Cost.** If a peer returns with unconfirmed writes that have left the log, and their records do not show them, its depot reads the whole store before that link streams. One pass serves 64 peers. It has not been timed on a large store.
+**Cost.** If a peer returns with unconfirmed writes that have left the log, and their records do not show them, its depot reads the whole store before that link streams. One pass serves 64 peers. With 2 million small records, a tester's train waited 2.8 and 3.0 s, against 0.13 s before. That needs no revert, only an absence beyond `--reclaim-after`, and it would be minutes at the railway's size. We kept the fix, since the old bug lost writes.
 After a partition, depots read their logs in the background for the writes that trains carried to both sides. That has not been timed either. No message changed, and the outbox's root has one more field.
 
 **Wrong guess.** The new wait made about one random run in 1,500 fail ([N375](N375-simulator-keeps-a-store-that-was-given-up.md)).
@@ -96,7 +96,7 @@ Another model [refuted part of this](../checks/refutations.md): one running hash
 
 ### What is left, and could be prevented
 
-- Parted depots stream before they have compared. A tester showed on real processes that the longer set's tail then erases the shorter set's value in the same record, which loses a confirmed write or leaves the depots different.
+- Parted depots stream before they have compared. A tester showed on real processes that the longer set's tail then erases the shorter set's value in the same record, which loses a confirmed write or leaves the depots different. Before the comparison existed the write was lost too, but the digests then differed, and now they can be equal.
 - Parted depots do not compare if each side has settled its set. `PartedForksTest.branchesThatEachSideHasSettled…` is expected to fail. By reading, they also miss a set that has left either log, or if a depot restarts before it has compared, or first meets a depot that has neither set.
 - A neighbour does not compare the writes that it carries, so a set whose writer never reaches a depot is lost. `OldForksTest.aNeighbourSavesTheSecondBranch…` is expected to fail.
 - By reading, a copy undoes a delete of its original that the copier had not heard of. Copies from the records widen that, so they are made only where a new store would not be enough.
