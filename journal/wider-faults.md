@@ -32,6 +32,8 @@ Three runs of an earlier sweep had shown a write without its causes. Their seeds
 | none | | A reverted train forgot that it must replace its store ([N205](bugs/N205-lost-outbox-makes-a-reverted-train-keep-its-store.md)). | fixed |
 | 3400000469 | bdba4b5a | Two empty depots had no room for a snapshot's parcels ([N344](bugs/N344-empty-depot-has-no-room-for-a-snapshots-parcels.md)). | open, but fixed for an only depot |
 | 3420000186, 3420001690, 3420001762, 3420002026, 3420002426 | 4a476015 | Writes were unsigned after lost outboxes. Each fleet converged once its trains were trusted, so these look like [N341](bugs/N341-signatures-are-lost-with-the-outbox.md). | open |
+| 3420000235 | 4a476015 | A reverted train linked during a commit, missed its fork, and lost a write ([N470](bugs/N470-fork-during-a-handshake-is-missed.md)). | open |
+| 3420002203 | 4a476015, before its rebase | A neighbour linked during a fork's repair, and never got the first set ([N471](bugs/N471-late-neighbour-lacks-the-first-branch.md)). | open |
 
 ## Not traced to a cause
 
@@ -39,7 +41,6 @@ These have no scripted test yet.
 
 | seed | commit | what happens |
 |---|---|---|
-| 3420000235, 3420002203 | 4a476015 | Replicas differ after a revert among neighbours. |
 | 3420001085, 3420001725 | 4a476015 | A replica with a disk of 150 or 300 kB never logs its backlog. Messages may have a megabyte in these seeds, so the next one probably does not fit, as in N110. |
 | 3420001381 | 4a476015 | A wiped depot and a wiped train, both on small disks, never finish their snapshots. The train throws its snapshot away for lack of room. |
 | 3420002197 | 4a476015 | No depot is level, and a train's snapshot never refills one. It looks like N344. |

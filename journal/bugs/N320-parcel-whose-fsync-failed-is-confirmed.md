@@ -1,6 +1,6 @@
 # N320. A parcel whose fsync failed is confirmed after a restart
 
-Status: mended
+Status: partly mended
 
 Found by: a model that traced `--damage` seed 491043929450 on bdba4b5a. It was not shown on real processes.
 
@@ -25,6 +25,7 @@ A full file system that cannot even overwrite starts without either, as it did b
 ## Test
 
 `UnsyncedParcelTest` lost an acknowledged write without the mend. `OutboxTest.aParcelWhoseFsyncFailed…` covers the full disk.
+`UnsyncedParcelTest.evenOnAFullDiskThatCannotOverwrite` is expected to fail.
 
 ## Cost
 

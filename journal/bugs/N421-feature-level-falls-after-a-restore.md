@@ -1,6 +1,6 @@
 # N421. The feature level falls after a restore
 
-Status: mended
+Status: partly mended
 
 Found by: a model that tested bdba4b5a, on real processes.
 
@@ -21,6 +21,7 @@ The first plan was to write the root during the restore. But an outbox that has 
 ## Test
 
 `OutboxFilesTest.aRestoreBringsBackTheFeatureLevel`.
+`EarlierBackupTest` is expected to fail: a depot that is restored from a backup without a level stays at level 0 while the train that knows the level is away.
 
 ## Cost
 

@@ -5,6 +5,7 @@ import tideline.record.Field;
 import tideline.record.Merge;
 import tideline.record.Op;
 import tideline.simulator.model.Milestone;
+import tideline.simulator.scripted.ExpectedToFail;
 import tideline.simulator.scripted.Script;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
@@ -15,6 +16,16 @@ class UnsyncedParcelTest extends Script {
     /** The next process can read such a parcel, although it is only in the kernel's cache. */
     @RepeatedTest(SEEDS)
     void aParcelWhoseFsyncFailedIsOnDiskBeforeTheNextProcessConfirmsIt() {
+        cutPowerOnceConfirmed(false);
+    }
+
+    @ExpectedToFail(bug = "N320", saying = "acknowledged writes are lost")
+    @RepeatedTest(1)
+    void evenOnAFullDiskThatCannotOverwrite() {
+        cutPowerOnceConfirmed(true);
+    }
+
+    private void cutPowerOnceConfirmed(boolean refusesWrites) {
         Machine depot = addDepotWithWitness();
         Machine train = fleet.addTrain("train-1", "depot-1");
         keepWriting(depot);
@@ -36,7 +47,9 @@ class UnsyncedParcelTest extends Script {
         depot.failNextSync();
         fleet.runUntil(() -> fleet.milestones().of(Milestone.FAILED_SYNC) > 0);
         depot.slowDown(Lane.COMMIT, 20_000, 20_001);
+        depot.disk().lackRoomFor(_ -> refusesWrites);
         depot.start();
+        depot.disk().lackRoomFor(_ -> false);
         fleet.runUntil(() -> train.status().unsentWrites() == 0);
 
         depot.cutPower();
