@@ -13,7 +13,7 @@ On d8a37b6d about one seed in 370 failed. From 4250662c on, 3 of 14,400 failed. 
 | 84803675 | `--damage --seed 478289290391` | Not all say `current` after healing. It looks like N203, which was not confirmed. |
 | dee485f8 | `--seed 296627714291` | A train is `current` only 71 s after healing. It queues for 32 s, because its depot's 50 kB/s are in use. A socket window of 256 bytes, 100 ms of latency and reads of 100 bytes then allow it one block each 100 ms. We found no fault in the product, and left the seed's limits as they are. |
 | 9fdf3145 | `--damage --seed 548313950462` | Eight `accept-loss` commands at once make about 2,500 copies. Their parcels cross a few at a time, and the depots put off their snapshots for them, so replicas differ after a minute. Ending that wait after 15 s between depots was tried, and was not enough. |
-| 47f3085c | `--revocations --seed 865142281339` | A depot says `current` without three old writes of a distant depot, while the depots between them exchange snapshots. It has not been traced. |
+| 47f3085c | `--revocations --seed 865142281339` | A depot says `current` without three old writes of a distant depot. Under version 6, a relayed lag ends before its writes arrive ([N480](bugs/N480-relayed-lag-ends-before-its-writes-arrive.md)). That file has a fix that was tried, and is not yet applied. |
 | 2f05fb32 | one of 400 with `--revocations`, from 955271056104 | The failure was not recorded. All 400 passed when they were run again on that commit. |
 | a5873f37 | `--damage --seed 985861833989` | `accept-loss` is run for a real loss, and also gives up writes that a train at another depot is about to deliver, because the command waits only for linked peers. No signature is lost. The train's snapshot waits 5 s for a delta from elsewhere, and then 3 s more, because the train shows its signed maps only once it has been refused. The train changes depots just before that ends, and both waits begin again. No fix was tried. |
 
