@@ -131,3 +131,7 @@ Leads from the last tester of [W46](bugs/W46-new-write-overtakes-its-writers-ear
 - If `sent` cannot be written at all, on a disk that refuses it or has no inodes, nothing is sent from `salvage/`, and new writes overtake.
 - `StrandedWrites` reads only the last log that was set aside.
 - Seen once: after four rounds of damage at its depot under load, a crowded train deleted its tables and was not refilled in two minutes. Its snapshot had probably outgrown its disk (W2).
+
+A lead from a tester of `d3559f2c`, which was only read:
+
+- A delta does not reset the wait that `LaggingSource` has counted, so a later snapshot may be dropped sooner than [N283](bugs/N283-lagging-depot-makes-a-train-drop-its-snapshot.md) says. A reset at every delta could let a neighbour prolong that wait for ever.

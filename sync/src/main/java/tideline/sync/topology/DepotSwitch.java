@@ -37,6 +37,7 @@ final class DepotSwitch {
     private long nextSearchMillis = Long.MIN_VALUE;
     private long deltaSearchMillis = Long.MIN_VALUE;
     private boolean hasFoundDelta;
+    private boolean mayRepeatSearch;
 
     DepotSwitch(Environment env, Dialler dialler, Function<String, Link> dial) {
         this.env = env;
@@ -59,11 +60,14 @@ final class DepotSwitch {
     }
 
     /**
-     * Whether to put off this depot's snapshot, because another depot's log may still cover the gap. A train searches at most
-     * once a minute, so that a link which comes and goes gets its snapshot.
+     * Whether to put off this depot's snapshot, because another depot's log may still cover the gap. A train searches once a
+     * minute, and once more if it loses that link, but no more, so that a link which comes and goes gets its snapshot.
      */
     boolean seeksDeltaBeyond(Session depot) {
-        if (deltaSearchMillis <= env.nowMillis() - STAY_MILLIS && enquiries.isEmpty()) {
+        boolean isDue = deltaSearchMillis <= env.nowMillis() - STAY_MILLIS && enquiries.isEmpty();
+        if (isDue || (mayRepeatSearch && waitingAt == null && !hasFoundDelta)) {
+            List.copyOf(enquiries).forEach(link -> link.drop("the search begins again"));
+            mayRepeatSearch = isDue;
             deltaSearchMillis = env.nowMillis();
             hasFoundDelta = false;
             enquire(depot);
