@@ -20,7 +20,7 @@ Once a peer has been sent a whole snapshot, its lease holds against `--log-max-s
 
 ## What is left
 
-The first snapshot is still followed by a second. More can follow if the source restarts, if the peer changes its source or cancels a request, or if the disk has too little room.
+The first snapshot is still followed by a second. More can follow if the source restarts, if the peer changes its source, or if the disk has too little room.
 
 The first form of the mend protected the lease from the start of the first snapshot. It was dropped after reading the audit `log_over_its_size`, which requires a depot to keep to its limit while a slow train catches up, if need be by snapshot. So the limit gives way only after it has cost a snapshot.
 

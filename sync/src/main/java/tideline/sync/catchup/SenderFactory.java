@@ -62,8 +62,8 @@ public final class SenderFactory {
         };
     }
 
-    /** The peer wants no stream, so the log need not be kept for it. */
+    /** The peer wants no stream, at least for now. */
     void cancel(Peer peer) {
-        leases.release(peer.process());
+        leases.releaseUnlessAfterSnapshot(peer.process());
     }
 }

@@ -37,6 +37,9 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
     /** With no more than so many messages left, a stream is sent whatever the queue. */
     private static final long UNSCHEDULED_READS = 2;
 
+    /** A peer that lacks more of the log's size limit than this needs a lease, since the log is cut in whole segments. */
+    private static final double UNLEASED_SHARE_OF_LOG = 0.5;
+
     /**
      * @param through the position up to which the peer has the log, once it confirms this message
      * @param ownSkipped this replica's writes that the stream has left out, because the peer had shown that it holds them
@@ -97,7 +100,7 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
     /** Whether the last read found only what the peer has. That takes none of the link, so the next waits for no turn. */
     private boolean isSkipping;
 
-    /** Whether the last confirmation left the peer more than a live stream's worth behind. */
+    /** Whether the last confirmation left the peer far behind. */
     private boolean lagging;
 
     /** A tail's next message, while the peer has yet to keep the parcels of its unsettled writes. */
@@ -221,7 +224,7 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
             }
         });
         // Only a confirmation shows a live stream to be slow rather than cut, and a cut one must pin nothing.
-        lagging = env.log().extent().end() - confirmedThrough > env.tuning().liveWrites();
+        lagging = isFarBehind();
         eta.note(env.nowMillis(), missingWrites());
         renewLease();
         pump();
@@ -283,6 +286,14 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
         if (followsBroadcast) {
             broadcast.unfollow(this);
         }
+    }
+
+    /** A few writes can be many bytes, and the log's size limit cuts it by bytes. */
+    private boolean isFarBehind() {
+        long writes = env.log().extent().end() - confirmedThrough;
+        return writes > env.tuning().liveWrites()
+                || writes * env.log().bytesPerWriteFrom(confirmedThrough)
+                        > UNLEASED_SHARE_OF_LOG * env.log().limits().maxBytes();
     }
 
     /** The usual step of a train that keeps up: no read, no other thread, and no work for each writer. */

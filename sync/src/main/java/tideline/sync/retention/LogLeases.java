@@ -56,6 +56,11 @@ public final class LogLeases {
         pins.remove(holder);
     }
 
+    /** A holder that puts off a second snapshot asks again in a moment, and its lease must still say that it has had one. */
+    public void releaseUnlessAfterSnapshot(String holder) {
+        pins.computeIfPresent(holder, (_, pin) -> pin.followsSnapshot() ? pin : null);
+    }
+
     /** The first position that any lease needs. Forgets those that have expired. */
     long leasedFrom() {
         pins.values().removeIf(pin -> pin.expiresMillis() <= env.nowMillis());

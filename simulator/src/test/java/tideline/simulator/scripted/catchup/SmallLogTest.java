@@ -14,6 +14,7 @@ import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
 import tideline.sync.model.ReplicaEvent;
 import tideline.sync.model.ReplicaState;
+import tideline.sync.model.SyncTuning;
 
 class SmallLogTest extends Script {
     private static final int LOG_BYTES = 3_000;
@@ -60,6 +61,35 @@ class SmallLogTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
+    void theSecondSnapshotIsTheLastThoughTheTrainLooksForADeltaBeforeIt() {
+        Machine outOfReach = addSettlingDepot("depot-1");
+        beginSlowSnapshot("depot-1", "settling-depot");
+        fleet.network().separate(train, outOfReach);
+        fleet.network().setRoute(depot, train, NetworkRoute.slow(1));
+        writeEvery(ofMillis(200));
+
+        fleet.runFor(ofSeconds(400));
+
+        assertEquals(2, snapshotsInstalled(), "snapshots");
+        assertEquals(ReplicaState.CURRENT, train.state());
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void theSecondSnapshotIsTheLastThoughALiveStreamsWorthOfWritesOverflowsTheLog() {
+        fleet.tune(new SyncTuning(100_000, 500, 500, 0, 8, 2, 45_000, 0));
+        beginSlowSnapshot();
+        writeEvery(ofMillis(40));
+
+        fleet.runFor(ofSeconds(200));
+
+        assertEquals(2, snapshotsInstalled(), "snapshots");
+        assertEquals(ReplicaState.CURRENT, train.state());
+        assertTrue(logBytes() < 2 * LOG_BYTES);
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
     void theLogShrinksAgainIfTheTrainGoesAway() {
         runUntilLogOverruns();
 
@@ -94,13 +124,17 @@ class SmallLogTest extends Script {
     }
 
     private void beginSlowSnapshot() {
+        beginSlowSnapshot("depot-1");
+    }
+
+    private void beginSlowSnapshot(String... depots) {
         fleet.limitLogs(new LogLimits(RETENTION.toMillis(), LOG_BYTES, 500));
         fleet.clients().use(400, 100);
         depot = addDepotWithWitness();
         writeEvery(ofMillis(200));
         keepWriting(depot);
         fleet.runFor(BEYOND_RETENTION);
-        train = fleet.addTrain("train-1", "depot-1");
+        train = fleet.addTrain("train-1", depots);
         fleet.network().setRoute(depot, train, NetworkRoute.slow(3));
     }
 }
