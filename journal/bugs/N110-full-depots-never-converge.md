@@ -1,6 +1,6 @@
 # N110. Two depots whose disks are both full never converge
 
-Status: mended
+Status: partly mended
 
 Found by: the model that mended N16 to N19.
 
@@ -20,7 +20,7 @@ The outbox lends the room. When a full depot cannot park or log what arrives whi
 
 A reserve file was considered and not built, because it would refuse clients' writes while the disk still had room.
 
-The depots still wait if the sealed segments of each outbox are together smaller than the next message, or if a disk cannot hold the records of both depots.
+The depots still wait if the sealed segments of each outbox are together smaller than the next message, or if a disk cannot hold the records of both depots. They can also stall half way, which is [N463](N463-full-depots-stall-half-way.md).
 
 ## Test
 
