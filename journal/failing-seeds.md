@@ -2,7 +2,7 @@
 
 CI draws 100 fresh seeds. A failure is a real bug each time, in the system or in the simulator, so do not rerun it away. Replay it with `bin/tideline simulate --seeds 1` and its options, on the commit named, because any change to the protocol changes how a seed unfolds. For the same reason a seed that passes after a fix proves little, and each cause has a scripted test.
 
-On d8a37b6d about one seed in 370 failed. From 4250662c on, 3 of 14,400 failed. Those sweeps ran with an operator that avoided N90 and N91, and with a looser deadline after repeated commands. Both have been undone, so the share is now higher. Models ran the sweeps and read the traces.
+On d8a37b6d about one seed in 370 failed. From 65d50440 on, under the stricter audits, 2 of 38,000 failed. Models ran the sweeps and read the traces.
 
 ## Open
 
@@ -14,6 +14,8 @@ On d8a37b6d about one seed in 370 failed. From 4250662c on, 3 of 14,400 failed. 
 | dee485f8 | `--seed 296627714291` | A train is `current` only 71 s after healing. It queues for 32 s, because its depot's 50 kB/s are in use. A socket window of 256 bytes, 100 ms of latency and reads of 100 bytes then allow it one block each 100 ms. We found no fault in the product, and left the seed's limits as they are. |
 | 9fdf3145 | `--damage --seed 548313950462` | Eight `accept-loss` commands at once make about 2,500 copies. Their parcels cross a few at a time, and the depots put off their snapshots for them, so replicas differ after a minute. Ending that wait after 15 s between depots was tried, and was not enough. |
 | 47f3085c | `--revocations --seed 865142281339` | A depot says `current` without three old writes of a distant depot. Under version 6, a relayed lag ends before its writes arrive ([N480](bugs/N480-relayed-lag-ends-before-its-writes-arrive.md)). That file has a fix that was tried, and is not yet applied. |
+| 0821ee23 | `--seed 288145366291` | A train is not `restoring`, but lacks 15 of its own writes that a depot has. It has not been traced, and has no scripted test. |
+| before 8c4efa05, on a commit that was not kept | `--revocations --seed 208716785368` | A reverted train's roll call stays open in a mixed fleet. It looks like N440, which was not confirmed. |
 | 2f05fb32 | one of 400 with `--revocations`, from 955271056104 | The failure was not recorded. All 400 passed when they were run again on that commit. |
 | a5873f37 | `--damage --seed 985861833989` | `accept-loss` is run for a real loss, and also gives up writes that a train at another depot is about to deliver, because the command waits only for linked peers. No signature is lost. The train's snapshot waits 5 s for a delta from elsewhere, and then 3 s more, because the train shows its signed maps only once it has been refused. The train changes depots just before that ends, and both waits begin again. No fix was tried. |
 
@@ -127,5 +129,33 @@ These took consecutive seeds.
 | 6d07f4e6, before its rebase | 2200000000 | 500 with `--damage` | 0 |
 | 176d65db, before its rebase | 2210000000 | 600 of each kind | 2 |
 | b6cdb2ec | 2220000000 | 1,000 plain, and 1,000 with `--damage` | 0 |
+
+The record of the sweeps from dee485f8 to bdba4b5a was lost with its machine. In the last of them, about 5 of 5,600 seeds failed. These took fresh seeds in batches of 500, of each kind in turn.
+
+| commit | runs | failed |
+|---|---|---|
+| bdba4b5a | 6,000 | 3 |
+| 40a1834e | 4,500 | 1 |
+| a84b2fc4 | 1,500 | 0 |
+| 8b4dea73 | 4,500 | 2 |
+| a5873f37 | 3,000 | 2 |
+| 9fdf3145 | 6,000 | 4 |
+| d3559f2c | 4,500 | 3 |
+| c8bc15a6 | 1,500 | 0 |
+| 4a476015 | 1,500 | 1 |
+| 65d50440 | 1,500 | 0 |
+| 8c4efa05 | 1,500 | 0 |
+| f2f59456 | 1,500 | 0 |
+| 792bd9b2 | 1,500 | 0 |
+| c64ecf2c | 1,500 | 0 |
+| dafeb7a4 | 4,500 | 0 |
+| 8471bd8f | 1,500 | 0 |
+| 47f3085c | 6,000 | 1 |
+| a75d8b9b | 4,500 | 0 |
+| 2a1db3ed | 1,500 | 0 |
+| 54d86966 | 1,500 | 0 |
+| 340ac687 | 1,500 | 0 |
+| 8958953e | 1,500 | 0 |
+| 0821ee23 | 8,000 | 1 |
 
 No commit has yet run 10,000 seeds of each kind.

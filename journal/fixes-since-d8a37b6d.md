@@ -30,8 +30,11 @@ Later commits were timed in the same way, on a quieter host. Local writes ran on
 | thousand writes a second, in batches | 181, 250, 248 | 231, 217, 286 |
 | ten minutes missed, seconds to current | 8.64, 7.75, 7.59 | 8.69, 8.86, 7.79 |
 | the depot's batch p99 meanwhile, ms | 33, 33, 36 | 59, 70, 67 |
+| seconds to current, on `0821ee23` | 10.9, 7.53, 7.36 | 10.2, 7.06, 6.78 |
+| the depot's batch p99, on `0821ee23`, ms | 36, 29, 32 | 49, 39, 40 |
+| the train's write p99, on `0821ee23`, ms | 60, 46, 49 | 55, 62, 62 |
 
-The depot's p99 has doubled, and we have not found which fix did that. It was not [N47](bugs/N47-power-cut-in-a-flush-empties-a-train-in-a-tunnel.md).
+The depot's p99 was twice as high in one set of runs and a quarter higher in the other, and we have not found which fix did that. It was not [N47](bugs/N47-power-cut-in-a-flush-empties-a-train-in-a-tunnel.md).
 One storm of each at `--scale 0.1` ran on an overloaded machine. The medians of its four classes were 41, 42, 98 and 467 s on `d8a37b6d`, and 59, 60, 111 and 519 s on `de253628`, whose data passed its check. That needs a quiet rerun.
 
 ## What went wrong on the way
