@@ -16,7 +16,7 @@ The new depot's cutoff covered writes that were still on their way to the bystan
 
 ## Mend
 
-A depot declines such a snapshot for 3 s while another depot streams to it. After the first failure we took the race for rare, and put the fix off. The next run failed too.
+A depot that is not empty declines such a snapshot for 5 s, if another depot can give it a delta. Waiting for 3 s, and only beside a running stream, was not enough. After the first failure we took the race for rare, and put the fix off. The next run failed too.
 
 ## Test
 
@@ -24,4 +24,4 @@ A depot declines such a snapshot for 3 s while another depot streams to it. Afte
 
 ## Cost
 
-A depot that does need the snapshot may start it 3 s later.
+A depot that does need the snapshot may start it 5 s later.

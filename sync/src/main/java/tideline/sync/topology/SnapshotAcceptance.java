@@ -19,8 +19,8 @@ final class SnapshotAcceptance {
     /** A train can bring news from one depot a moment sooner than the links between depots do. */
     private static final long TRAIN_LEAD_MILLIS = 5_000;
 
-    /** A depot that has just installed a snapshot has a cutoff above writes that a stream is still bringing here. */
-    private static final long DEPOT_LEAD_MILLIS = 3_000;
+    /** A depot that has just installed a snapshot has a cutoff above writes that are still on their way here. */
+    private static final long DEPOT_LEAD_MILLIS = 5_000;
 
     // In a mixed fleet a train may have only copies that are in no parcel. It waits so long for a depot that is out of
     // reach, or for its chance to reach a depot of its own.
@@ -77,11 +77,10 @@ final class SnapshotAcceptance {
             return false;
         }
         if (offering.isDepot()) {
-            boolean isFresh = env.nowMillis() - offeredMillis < DEPOT_LEAD_MILLIS;
+            boolean mayBeOnTheirWay = !env.newest().isEmpty() && env.nowMillis() - offeredMillis < DEPOT_LEAD_MILLIS;
             return others.stream()
                     .filter(other -> !other.heard().announcement().needsSnapshot())
-                    .noneMatch(other ->
-                            hasBacklog(other) || (isFresh && other.inbound().isTakingDelta()));
+                    .noneMatch(other -> mayBeOnTheirWay || hasBacklog(other));
         }
         long waitedMillis =
                 env.nowMillis() - firstOfferedMillis.merge(offering.link().name(), offeredMillis, Math::min);
