@@ -1,6 +1,6 @@
 # N320. A parcel whose fsync failed is confirmed after a restart
 
-Status: partly mended
+Status: fixed
 
 Found by: a model that traced `--damage` seed 491043929450 on bdba4b5a. It was not shown on real processes.
 
@@ -18,15 +18,13 @@ We first took it for a mistake in the simulator, whose two audits disagreed abou
 
 If the copies of the last segment differ, the start mends that segment before the replica links with anybody. On a full disk it writes the last frame again in place.
 
-## What is left
-
-A full file system that cannot even overwrite starts without either, as it did before.
+A full file system that cannot even overwrite allows neither. The outbox then remembers that its last change may be lost (`Outbox.mayLoseLastChange`), until it has been mended. Meanwhile the replica confirms no parked write to a peer, so the peer keeps the write and sends it again. The retry of a client's blind write had the same gap, and now gets 503 for that time.
 
 ## Test
 
 `UnsyncedParcelTest` lost an acknowledged write without the mend. `OutboxTest.aParcelWhoseFsyncFailed…` covers the full disk.
-`UnsyncedParcelTest.evenOnAFullDiskThatCannotOverwrite` is expected to fail.
+`UnsyncedParcelTest.evenOnAFullDiskThatCannotOverwrite` lost an acknowledged write until the second part of the fix. The answer to a retry has no test.
 
 ## Cost
 
-Such a start writes and syncs one segment of the outbox, which is usually at most 1 MB. It fails if the disk refuses that for any reason but lack of room, as the first commit would have.
+Such a start writes and syncs one segment of the outbox, which is usually at most 1 MB. It fails if the disk refuses that for any reason but lack of room, as the first commit would have. On a disk that cannot overwrite, parked writes that were durable also go unconfirmed until there is room.

@@ -44,6 +44,8 @@ final class Journal implements AutoCloseable {
 
     private volatile long highestStamp;
 
+    private volatile boolean mayLoseLastFrame;
+
     Journal(Disk disk, Root root, JournalScan scan, int segmentBytes) {
         this.disk = disk;
         this.root = root;
@@ -52,17 +54,22 @@ final class Journal implements AutoCloseable {
         leftovers = scan.leftovers;
         isCatalogStale = !Catalog.in(root).equals(segments.catalog());
         unmended.addAll(scan.unmended);
+        mayLoseLastFrame = unmended.contains(Position.segment(segments.end()));
         shown = scan.shown;
         highestStamp = scan.highestStamp;
     }
 
-    /** From any thread, as are the next three. */
+    /** From any thread, as are the next four. */
     ClockMap shown() {
         return shown;
     }
 
     long highestStamp() {
         return highestStamp;
+    }
+
+    boolean mayLoseLastFrame() {
+        return mayLoseLastFrame;
     }
 
     void suspect(long number) {
@@ -173,6 +180,7 @@ final class Journal implements AutoCloseable {
             MirroredFile.Contents contents = MirroredFile.readAll(disk, last).upTo(segments.endOf(last));
             if (!contents.frames().isEmpty() && contents.damagedBeforeTheEnd().isEmpty()) {
                 MirroredFile.resume(disk, last, contents.frames().getLast()).close();
+                mayLoseLastFrame = false;
             }
         }
     }
@@ -196,7 +204,8 @@ final class Journal implements AutoCloseable {
     }
 
     private MirroredFile.Contents mend(long number) {
-        if (number == Position.segment(segments.end())) {
+        boolean isLast = number == Position.segment(segments.end());
+        if (isLast) {
             close();
         }
         MirroredFile.Contents contents = MirroredFile.readAll(disk, number).upTo(segments.endOf(number));
@@ -205,6 +214,9 @@ final class Journal implements AutoCloseable {
             MirroredFile.mend(disk, number, contents);
         }
         unmended.remove(number);
+        if (isLast) {
+            mayLoseLastFrame = false;
+        }
         return contents;
     }
 

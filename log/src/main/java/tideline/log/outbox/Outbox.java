@@ -350,6 +350,11 @@ public final class Outbox implements AutoCloseable {
         journal.secureLastFrame();
     }
 
+    /** Whether the disk has so far had no room {@linkplain #secureLastChange for that}. Does no IO. */
+    public boolean mayLoseLastChange() {
+        return journal.mayLoseLastFrame();
+    }
+
     /** Mends those from their other copies, and deletes what a crash left behind. */
     public void mend() {
         root.save();

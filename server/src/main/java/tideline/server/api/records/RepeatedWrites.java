@@ -134,14 +134,20 @@ public final class RepeatedWrites {
         boolean isRestoring = replica.state() == ReplicaState.RESTORING;
         var held = new CausalContext(
                 replica.storage().lineage(), replica.storage().store().applied());
-        // A blind write is saved once it is parked.
-        held.add(replica.storage().outbox().lastTags());
+        // A blind write is saved once it is parked, unless a power cut could still take its parcel.
+        boolean mayLoseParcels = replica.storage().outbox().mayLoseLastChange();
+        if (!mayLoseParcels) {
+            held.add(replica.storage().outbox().lastTags());
+        }
         List<Tag> saved = attempts.stream()
                 .flatMap(receipt -> heldTagsOf(receipt, held).stream())
                 .findFirst()
                 .orElse(null);
         if (saved == null && isRestoring) {
             throw Problem.unavailable("This replica is restoring, and cannot tell yet whether it had saved this.");
+        }
+        if (saved == null && mayLoseParcels) {
+            throw Problem.unavailable("This replica cannot tell whether it had saved this until its disk has room.");
         }
         return saved;
     }

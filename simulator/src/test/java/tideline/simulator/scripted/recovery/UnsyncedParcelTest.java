@@ -5,7 +5,6 @@ import tideline.record.Field;
 import tideline.record.Merge;
 import tideline.record.Op;
 import tideline.simulator.model.Milestone;
-import tideline.simulator.scripted.ExpectedToFail;
 import tideline.simulator.scripted.Script;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
@@ -19,8 +18,7 @@ class UnsyncedParcelTest extends Script {
         cutPowerOnceConfirmed(false);
     }
 
-    @ExpectedToFail(bug = "N320", saying = "acknowledged writes are lost")
-    @RepeatedTest(1)
+    @RepeatedTest(SEEDS)
     void evenOnAFullDiskThatCannotOverwrite() {
         cutPowerOnceConfirmed(true);
     }
