@@ -17,16 +17,18 @@ A model testing d8a37b6d found it. One sector of `log/receipts` gave EIO during 
 A file that cannot be wholly read is renamed, and is read with the others until a full file of later receipts exists. A damaged log's receipts are moved, and no longer copied.
 While any sector is unread, each keyed request tries it again first. For the first five seconds of a run, the request waits for it.
 
-The replica also asks its peers for their copies (N6). If none has answered, a retry that comes while the sector is still unreadable after that is taken for a new request. The replica cannot tell the two apart, and refusing both would refuse every keyed write for as long as a sector is bad.
+The replica also asks its peers for their copies (N6).
+
+We first left it there, and argued that a sector which stays bad forces a choice between repeating a retry and refusing every keyed write. Another model [refuted that](../checks/refutations.md#n5): a receipt can be stored twice. We had also missed that a flipped bit cost its receipts silently, and made nobody ask a peer.
+
+So each frame is now added to `receipts-mirror` once its writes are logged. Such a frame is never taken back, so the mirror needs no tail files and no fsync of its own. Each run's first keyed commit rewrites both files from what either has. A second `ReceiptFile` would have been less code, but would have doubled a keyed commit's fsyncs.
+
+A key is gone only if both of its copies are, as after a power cut that is followed by a bad sector among the last half minute's receipts. That is N6's case of a replica without its keys.
 
 ## Test
 
-`ReceiptFileTest.aReadErrorThatPassesCostsNoReceipt`, `norDoesOneBesideAFailedWrite…` and `KeptReceiptsTest`. The finder's script passes.
+`ReceiptFileTest.aReadErrorThatPassesCostsNoReceipt`, `norDoesOneBesideAFailedWrite…`, `aSectorThatStaysBad…`, `norDoesAFlippedBit` and `KeptReceiptsTest`. The finder's script passes.
 
 ## Cost
 
-A new kind of file, `log/receipts-aside-*`. While a sector is bad, keyed writes pay for one failed read each.
-
-## Attempt to refute
-
-Another model [reviewed the argument](../checks/refutations.md#n5) that the rest cannot be prevented. It found a design that is still to be tried.
+New files, `log/receipts-aside-*` and `log/receipts-mirror*`, of which the mirrors take up to 1.5 MB. Each keyed commit makes one more unsynced write. While a sector is bad, keyed writes pay for one failed read each.

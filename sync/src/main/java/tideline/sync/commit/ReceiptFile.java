@@ -13,12 +13,14 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import tideline.base.disk.Disk;
+import tideline.base.disk.DiskFullException;
 import tideline.base.disk.FramedFile;
 import tideline.clock.CausalContext;
 import tideline.clock.Tag;
 import tideline.log.outbox.Outbox;
 import tideline.sync.commit.ReceiptFrames.Frame;
 import tideline.sync.commit.ReceiptFrames.Refusal;
+import tideline.sync.host.DiskRoom;
 import tideline.sync.host.Storage;
 
 /**
@@ -32,6 +34,9 @@ import tideline.sync.host.Storage;
  * are also in one of two <em>tail</em> files. Commits take those in turns, and can thus sync theirs together with the
  * receipts: the other has all that the two of them endanger.
  *
+ * <p>Once its writes are logged, a frame is also added to a <em>mirror</em>, so that one bad sector costs no receipt. No
+ * commit waits for the mirror to be synced.
+ *
  * <p>A file that the disk will not wholly read is never rewritten, since the error may pass. It is <em>set aside</em>
  * under a name that gives its turn and how many of its bytes count, and is read with the others until a whole file of
  * later receipts has filled. The receipts that were made beside another log are set aside too.
@@ -44,6 +49,8 @@ public final class ReceiptFile {
 
     private static final String NEWER = "receipts";
     private static final String OLDER = "receipts-older";
+    private static final String MIRROR = "receipts-mirror";
+    private static final String OLDER_MIRROR = "receipts-mirror-older";
     private static final List<String> TAILS = List.of("receipts-tail-0", "receipts-tail-1");
 
     private static final List<String> CURRENT =
@@ -78,6 +85,7 @@ public final class ReceiptFile {
     private End kept = UNREAD;
 
     private End written = UNREAD;
+    private List<Frame> added = List.of();
     private boolean hasUnkept;
     private boolean isRenewed;
 
@@ -100,7 +108,7 @@ public final class ReceiptFile {
     public static void read(Disk disk, Consumer<Receipt> each) {
         ReceiptFrames found = readEarlier(disk);
         CURRENT.forEach(found::read);
-        found.receipts().forEach(each);
+        found.read(MIRROR).receipts().forEach(each);
     }
 
     public static boolean holdsReceipts(String fileName) {
@@ -110,6 +118,7 @@ public final class ReceiptFile {
     /** For a folder whose log may lack writes that were saved, and that may well come back. Before any write is taken. */
     public static void setAside(Disk disk) {
         CURRENT.forEach(name -> setAside(disk, name, Integer.MAX_VALUE));
+        setAside(disk, MIRROR, Integer.MAX_VALUE);
     }
 
     /** For a new folder. */
@@ -118,6 +127,7 @@ public final class ReceiptFile {
             List<Frame> frames =
                     receipts.stream().map(receipt -> Frame.of(List.of(receipt))).toList();
             disk.replace(new Aside(0, Integer.MAX_VALUE).name(), framed(frames));
+            disk.replace(OLDER_MIRROR, framed(frames));
         }
     }
 
@@ -165,8 +175,19 @@ public final class ReceiptFile {
 
     /** The writes of the receipts that were last written have been logged. */
     synchronized void keep() {
-        kept = hasUnkept ? written : kept;
-        hasUnkept = false;
+        if (hasUnkept) {
+            kept = written;
+            hasUnkept = false;
+            mirrorAdded();
+        }
+    }
+
+    private void mirrorAdded() {
+        try (Disk.File mirror = disk.open(MIRROR)) {
+            mirror.write(mirror.size(), framed(added));
+        } catch (UncheckedIOException | DiskFullException _) {
+            // The writes are saved, so the commit must not fail. The next run makes the mirror whole.
+        }
     }
 
     private void append(List<Receipt> receipts) {
@@ -174,6 +195,9 @@ public final class ReceiptFile {
             renew();
         }
         if (kept.offset() >= FULL_BYTES && !hasUnkept) {
+            if (disk.list().contains(MIRROR)) {
+                disk.rename(MIRROR, OLDER_MIRROR);
+            }
             disk.rename(NEWER, OLDER);
             kept = new End(0, List.of(), kept.tailFile());
             asides(disk).forEach(aside -> disk.delete(aside.name()));
@@ -181,7 +205,7 @@ public final class ReceiptFile {
             disk.syncFolder();
         }
         hasUnkept = true;
-        List<Frame> added = receipts.isEmpty() ? List.of() : List.of(Frame.of(receipts));
+        added = receipts.isEmpty() ? List.of() : List.of(Frame.of(receipts));
         byte[] bytes = framed(added);
         written = endAt(
                 kept.offset() + bytes.length,
@@ -208,6 +232,7 @@ public final class ReceiptFile {
             setAside(disk);
         } else if (!current.isWhole()) {
             setAside(disk, NEWER, kept.offset());
+            setAside(disk, MIRROR, Integer.MAX_VALUE);
         }
         List<Frame> frames = current.isWhole() ? List.copyOf(current.frames()) : kept.tail();
         byte[] contents = framed(frames);
@@ -216,6 +241,7 @@ public final class ReceiptFile {
         for (String name : TAILS) {
             disk.replace(name, framed(kept.tail()));
         }
+        DiskRoom.suffices(() -> disk.replace(MIRROR, contents));
         isRenewed = true;
     }
 
@@ -223,7 +249,7 @@ public final class ReceiptFile {
         var found = new ReceiptFrames(disk);
         if (!kept.equals(UNREAD)) {
             found.read(NEWER, kept.offset()).frames().addAll(kept.tail());
-            return found;
+            return found.read(MIRROR);
         }
         CURRENT.forEach(found::read);
         SequencedSet<Frame> frames = found.frames();
@@ -233,7 +259,7 @@ public final class ReceiptFile {
                 && frames.getLast().receipts().stream().map(Receipt::lastTag).noneMatch(wasSaved)) {
             frames.removeLast();
         }
-        return found;
+        return found.read(MIRROR);
     }
 
     /** @param frames some that end there, and at least those of the last sector */
@@ -253,7 +279,7 @@ public final class ReceiptFile {
     }
 
     private static ReceiptFrames readEarlier(Disk disk) {
-        ReceiptFrames found = new ReceiptFrames(disk).read(OLDER);
+        ReceiptFrames found = new ReceiptFrames(disk).read(OLDER).read(OLDER_MIRROR);
         asides(disk).forEach(aside -> found.read(aside.name(), aside.end()));
         return found;
     }

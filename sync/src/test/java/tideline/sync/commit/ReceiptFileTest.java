@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import tideline.base.disk.DiskFullException;
 import tideline.clock.Tag;
@@ -75,14 +76,13 @@ class ReceiptFileTest {
     }
 
     @Test
-    void aSectorThatIsRefusedCostsOnlyTheReceiptsInIt() {
+    void aSectorThatIsRefusedWhileItFillsCostsNoReceipt() {
         begin();
         commit(1, true);
         disk.refuseReadsAt("receipts", 0);
         while (disk.sizeOf("receipts") < SECTOR_BYTES) {
             commit(1, true);
         }
-        logged.clear();
         for (int i = 0; i < 40; i++) {
             commit(1, true);
         }
@@ -90,6 +90,25 @@ class ReceiptFileTest {
         requireTrue("at the start");
         commit(1, true);
         requireTrue("in the new file");
+    }
+
+    @Test
+    void aSectorThatStaysBadCostsNoReceiptWhicheverFileHasIt() {
+        forEachFileInUse(name -> disk.refuseReadsAt(name, 0));
+    }
+
+    @Test
+    void norDoesAFlippedBit() {
+        forEachFileInUse(name -> disk.flipBit(name, 0));
+    }
+
+    @Test
+    void norDoesABadSectorAmongRestoredReceipts() {
+        begin();
+        logged.put("restored", receipt("restored", 1));
+        ReceiptFile.restore(disk, List.copyOf(logged.values()));
+        disk.refuseReadsAt(disk.list().getFirst(), 0);
+        requireTrue("");
     }
 
     @Test
@@ -147,6 +166,29 @@ class ReceiptFileTest {
         restart();
         commit(1, true);
         requireTrue("after a restart");
+    }
+
+    private void forEachFileInUse(Consumer<String> damage) {
+        fillOneFileAndBeginTheNext();
+        for (String name : disk.list()) {
+            fillOneFileAndBeginTheNext();
+            damage.accept(name);
+            restart();
+            requireTrue("at the start, with damage in " + name);
+            commit(1, true);
+            restart();
+            requireTrue("after a commit, with damage in " + name);
+        }
+    }
+
+    private void fillOneFileAndBeginTheNext() {
+        begin();
+        commit(1, true);
+        file.write(List.of(receipt("long".repeat(200_000), 1)));
+        file.keep();
+        for (int i = 0; i < 40; i++) {
+            commit(1, true);
+        }
     }
 
     private void commitManyAndRefuseTheFirst() {

@@ -18,7 +18,7 @@ class KeptReceiptsTest {
         var disk = new MemoryDisk();
         disk.sectorBytes(256);
         ReceiptFile.restore(disk, receipts);
-        disk.refuseReadsAt(disk.list().getFirst(), 0);
+        disk.list().forEach(name -> disk.refuseReadsAt(name, 0));
         var kept = new KeptReceipts(new ReceiptFile(disk, _ -> true));
         assertFalse(kept.has(keyHash));
 

@@ -49,7 +49,7 @@ class ReceiptsTest extends Script {
     }
 
     @RepeatedTest(1)
-    void damageToOneReceiptCostsNoOther() {
+    void damageToOneReceiptCostsNone() {
         begin();
         for (String key : List.of("first", "second")) {
             outcomes.clear();
@@ -60,7 +60,7 @@ class ReceiptsTest extends Script {
 
         List<String> keys = new ArrayList<>();
         ReceiptFile.read(depot.disk(), receipt -> keys.add(receipt.key()));
-        assertEquals(List.of("second"), keys);
+        assertEquals(List.of("first", "second"), keys.stream().sorted().toList());
     }
 
     private void cutPowerAtEachOperation(String id) {
