@@ -14,7 +14,6 @@ On d8a37b6d about one seed in 370 failed. From 65d50440 on, under the stricter a
 | dee485f8 | `--seed 296627714291` | A train is `current` only 71 s after healing. It queues for 32 s, because its depot's 50 kB/s are in use. A socket window of 256 bytes, 100 ms of latency and reads of 100 bytes then allow it one block each 100 ms. We found no fault in the product, and left the seed's limits as they are. |
 | 9fdf3145 | `--damage --seed 548313950462` | Eight `accept-loss` commands at once make about 2,500 copies. Their parcels cross a few at a time, and the depots put off their snapshots for them, so replicas differ after a minute. Ending that wait after 15 s between depots was tried, and was not enough. |
 | 47f3085c | `--revocations --seed 865142281339` | A depot says `current` without three old writes of a distant depot. Under version 6, a relayed lag ends before its writes arrive ([N480](bugs/N480-relayed-lag-ends-before-its-writes-arrive.md)). That file has a fix that was tried, and is not yet applied. |
-| 0821ee23 | `--seed 288145366291` | A train is not `restoring`, but lacks 15 of its own writes that a depot has. It has not been traced, and has no scripted test. |
 | before 8c4efa05, on a commit that was not kept | `--revocations --seed 208716785368` | A reverted train's roll call stays open in a mixed fleet. It looks like N440, which was not confirmed. |
 | 2f05fb32 | one of 400 with `--revocations`, from 955271056104 | The failure was not recorded. All 400 passed when they were run again on that commit. |
 | a5873f37 | `--damage --seed 985861833989` | `accept-loss` is run for a real loss, and also gives up writes that a train at another depot is about to deliver, because the command waits only for linked peers. No signature is lost. The train's snapshot waits 5 s for a delta from elsewhere, and then 3 s more, because the train shows its signed maps only once it has been refused. The train changes depots just before that ends, and both waits begin again. No fix was tried. |
@@ -62,6 +61,7 @@ On d8a37b6d about one seed in 370 failed. From 65d50440 on, under the stricter a
 | 715143100783 | a5873f37 | Version 6 let a depot off a run that lived ([N324](bugs/N324-previous-release-lets-a-depot-off-a-living-run.md)). |
 | 16454657054 | 4a476015 | A target lapsed while its write was being applied ([N325](bugs/N325-target-lapses-while-its-writes-are-being-applied.md)). |
 | `--damage` 578068508091 and 359703632290 | d3559f2c | Nobody answered a train's roll call for a depot beyond version 6 ([N440](bugs/N440-nobody-answers-for-a-distant-depot-that-a-train-asks.md)). |
+| 288145366291 | 0821ee23 | A wait for own writes ended when their depot restarted ([N520](bugs/N520-wait-for-own-writes-ends-when-their-depot-restarts.md)). |
 
 Most other failures were a replica that said `current` too early. The bug files on targets have those causes.
 

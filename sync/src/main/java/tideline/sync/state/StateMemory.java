@@ -280,7 +280,7 @@ public final class StateMemory {
         joining.review(around, ownWrites.all());
         // A train's target lapses with that train's next edition, so a roll call must be able to take over by then.
         if (!own.isJoining()) {
-            ownWrites.review(isLinked);
+            ownWrites.review(isLinked.or(this::mayBeInABacklog));
         }
 
         if (needsRestoring() == (restoreId == 0)) {
@@ -313,6 +313,17 @@ public final class StateMemory {
             backlogs.goByDates(goesByDates);
             ownWrites.goByDates(goesByDates);
         }
+    }
+
+    /**
+     * A depot that has restarted usually still has the writes. The backlogs that take the place of its old target cannot say
+     * which are this replica's own, since it may never have heard of their clock.
+     */
+    private boolean mayBeInABacklog(Target ofOwnWrites) {
+        return ofOwnWrites.run() != 0
+                && !backlogs.isEmpty()
+                && !roster.isRetired(ofOwnWrites.holder())
+                && roster.listingOf(ofOwnWrites.holder()).givenUpAt() <= ofOwnWrites.sequence();
     }
 
     private boolean hasEnded(AwaitedRun awaited) {

@@ -7,6 +7,7 @@ import static tideline.sync.model.ReplicaState.CURRENT;
 import static tideline.sync.model.ReplicaState.RESTORING;
 
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.RepeatedTest;
 import tideline.simulator.scripted.ExpectedToFail;
@@ -86,6 +87,59 @@ class LateWritesTest extends StateScript {
         become(RESTORING, train);
         fleet.runUntil(() -> train.state() != RESTORING);
         assertTrue(train.shown().containsAll(fleet.clients().saved()));
+    }
+
+    @RepeatedTest(SEEDS)
+    void aWaitForOwnWritesOutlastsARestartOfTheDepotThatHoldsThem() {
+        Machine train = moveARestoringTrainFromADepotThat((depot, _) -> depot.restartWith(depot.settings()));
+
+        become(CURRENT, train);
+        assertTrue(train.shown().containsAll(fleet.clients().saved()));
+    }
+
+    @RepeatedTest(SEEDS)
+    void butEndsIfThatDepotComesBackWithoutThem() {
+        Machine train = moveARestoringTrainFromADepotThat((depot, image) -> {
+            depot.restore(image);
+            depot.start();
+        });
+
+        fleet.runUntil(() -> train.state() != RESTORING);
+    }
+
+    /** The train holds no roll call. The audit fails if it stops restoring while the first depot has more of its writes. */
+    private Machine moveARestoringTrainFromADepotThat(BiConsumer<Machine, DiskImage> restarts) {
+        List<Machine> depots = addDepots(2);
+        Machine holder = depots.getFirst();
+        Machine other = depots.getLast();
+        Machine train = fleet.addTrain("train-1", "depot-1", "depot-2");
+        fleet.converge();
+        train.kill();
+        fleet.runFor(ofSeconds(12));
+        fleet.retire("train-1", holder);
+        fleet.runFor(ofSeconds(2));
+        wipe(train);
+        become(CURRENT, train);
+        fleet.runFor(ofSeconds(6));
+        DiskImage ofTrain = train.backUp();
+        DiskImage ofHolder = holder.backUp();
+        Runnable depotsMeet = fleet.network().separate(holder, other);
+        Runnable trainMoves = fleet.network().separate(train, other);
+        fleet.runFor(ofSeconds(12));
+        saveBacklog(train);
+        runUntilCaughtUp(holder);
+        train.restore(ofTrain);
+        fleet.network().setRoute(holder, train, NetworkRoute.slow(1));
+        train.start();
+        become(RESTORING, train);
+        fleet.network().separate(holder, train);
+
+        restarts.accept(holder, ofHolder);
+        trainMoves.run();
+        stay(RESTORING, ofSeconds(15), train);
+        fleet.network().setRoute(holder, other, NetworkRoute.slow(1));
+        depotsMeet.run();
+        return train;
     }
 
     private static boolean bringsWrites(Message message) {
