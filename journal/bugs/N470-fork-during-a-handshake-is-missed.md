@@ -1,6 +1,6 @@
 # N470. A reverted train never compares a reused tag
 
-Status: open
+Status: fixed
 
 Found by: a model that traced `--wider` seed 3420000235 on 4a476015. It was not shown on real processes.
 
@@ -11,13 +11,20 @@ The depot's log still had the first write and no neighbour was linked, so this i
 
 ## Cause
 
-The depot's map arrived 2 ms before the write was acknowledged, and the train never asked to compare it. By reading, `RunningClock` had already counted the tick as used, while `Confirmations.checkFirst` did not yet count it as written.
-Why `Confirmations.confirm` did not catch it at the depot's next map was not traced.
+The log has a write a few milliseconds before the loop hears that its commit is over. The depot's map arrived in between. `RunningClock` had already counted the tick as used, so the map did not seem to be ahead.
+`Confirmations` did not yet count it as written, so there seemed to be nothing to compare. The depot's next receipt called the tag settled, and a train never compares its settled writes.
 
-## What is left
+## Fix
 
-No fix has been tried, because it was found as the code froze. `checkFirst` should probably count the ticks of a commit in progress.
+A map that arrives during a commit, and claims ticks of the running clock beyond those written, is kept until the commit is over. It is then checked as usual. Meanwhile that link does not stream and nothing is settled.
+This replaces a rule that looked at all maps again after a commit whose clock was spent.
+
+Merely looking again after the commit also cleared the seed. But a receipt or a stream could then still come first, if the commit took longer than a round trip.
 
 ## Test
 
-There is no scripted test yet. Two scripts that ended a slow commit around the expected arrival of the map lost nothing, so the cause above is incomplete or wrong. Run `bin/tideline simulate --wider --seeds 1 --seed 3420000235` on 4a476015.
+`ForkDuringACommitTest` pauses the train so that the map falls into the gap. Without the fix, 3 of its 12 seeds lose the write. Two earlier scripts had slowed the commit lane, which delays the work and does not widen the gap.
+
+## Cost
+
+Such a link waits for one commit. No format or message changed.

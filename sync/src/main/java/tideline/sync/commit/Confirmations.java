@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
@@ -59,6 +60,11 @@ public final class Confirmations {
 
     /** Writes whose tags a peer holds, and which it has yet to show to be the same. */
     private final Map<Peer, ClockMap> unchecked = new LinkedHashMap<>();
+
+    /** The maps of peers that may hold tags of the commit in progress. Its writes can be compared only once it is over. */
+    private final Map<Peer, CausalContext> heardInCommit = new LinkedHashMap<>();
+
+    private BooleanSupplier isCommitting = () -> false;
 
     /**
      * Own writes that each neighbour's process has shown to be the same. One neighbour's answer says nothing of another, which
@@ -306,6 +312,9 @@ public final class Confirmations {
     /** The peer's map has all this. */
     public void confirm(Peer peer, CausalContext held) {
         env.runningClock().notePeerHolds(held);
+        if (mayClaimCommit(held) && claimsBeyond(sent, held)) {
+            heardInCommit.put(peer, held.copy());
+        }
         ClockMap own = written.meet(held);
         if (!covers(sent, own)) {
             unchecked.merge(peer, own, this::join);
@@ -315,13 +324,42 @@ public final class Confirmations {
 
     /** For a new link. The machine may have been reverted since the last, and the peer hold other writes under its tags. */
     public void checkFirst(Peer peer, CausalContext held) {
+        if (mayClaimCommit(held)) {
+            heardInCommit.put(peer, held.copy());
+        }
         ClockMap own = written.meet(held);
         if (!needsNoCheck(peer).covers(own)) {
             unchecked.put(peer, own);
         }
     }
 
-    /** Likewise, for a depot that says which heads of this replica's name it holds. They may hide more such tags. */
+    private boolean mayClaimCommit(CausalContext held) {
+        return isCommitting.getAsBoolean() && claimsBeyond(written, held);
+    }
+
+    private boolean claimsBeyond(ClockMap own, CausalContext held) {
+        long clock = env.runningClock().id();
+        return held.covers(clock, own.headTick(clock) + 1) && !covers(own, new Tag(clock, held.tickOf(clock)));
+    }
+
+    void watchCommits(BooleanSupplier isAnyInProgress) {
+        isCommitting = isAnyInProgress;
+    }
+
+    /** Between commits, when every logged write counts as written. */
+    void reviewMapsHeardInCommit() {
+        heardInCommit.forEach((peer, held) -> {
+            checkFirst(peer, held);
+            confirm(peer, held);
+        });
+        if (!heardInCommit.isEmpty()) {
+            heardInCommit.clear();
+            reviewWithheld();
+            env.changed();
+        }
+    }
+
+    /** As {@link #checkFirst}, for a depot that says which heads of this replica's name it holds. They may hide more such tags. */
     public void checkOnceExplained(Peer peer, ClockMap ownHeads) {
         if (peer.role() == Role.DEPOT && !needsNoCheck(peer).covers(written)) {
             unknownClocks.note(peer, ownHeads);
@@ -349,6 +387,11 @@ public final class Confirmations {
 
     /** Whether the peer holds tags whose writes have yet to be compared. Streams could then remove what must be copied. */
     public boolean isChecking(Peer peer) {
+        return hasUnchecked(peer) || heardInCommit.containsKey(peer);
+    }
+
+    /** Whether some of those can be compared now. */
+    public boolean hasUnchecked(Peer peer) {
         return unchecked.containsKey(peer);
     }
 
@@ -384,6 +427,7 @@ public final class Confirmations {
             withheld.remove(peer);
         }
         unchecked.remove(peer);
+        heardInCommit.remove(peer);
         unknownClocks.forget(peer);
     }
 
@@ -393,7 +437,7 @@ public final class Confirmations {
     }
 
     private boolean isComparing() {
-        return !unchecked.isEmpty() || forks.open() != null;
+        return !unchecked.isEmpty() || !heardInCommit.isEmpty() || forks.open() != null;
     }
 
     /** A snapshot takes the place of the writes whose tags it has, so any of those must be compared first. */
@@ -561,8 +605,6 @@ public final class Confirmations {
         ClockMap latest = ClockMap.of(List.of(last));
         boolean isOnlyHead = written.size() == 1 && written.clock(0) == last.clock();
         written = isOnlyHead ? latest : written.join(latest, env.lineage());
-        // A map that came during this commit may have claimed its tags.
-        reopenings += env.runningClock().isSpent() ? 1 : 0;
     }
 
     private void count(Peer peer, ClockMap own) {

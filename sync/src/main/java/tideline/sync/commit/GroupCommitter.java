@@ -97,6 +97,7 @@ public final class GroupCommitter {
         this.shareWait = new ShareWait(env, confirmations.room(), deliveries, this::commitNext);
         this.gatherUntilMillis = env.nowMillis();
         this.confirmations = confirmations;
+        confirmations.watchCommits(() -> committing);
     }
 
     public void write(List<Edit> edits, @Nullable String key, Consumer<WriteOutcome> done) {
@@ -178,6 +179,7 @@ public final class GroupCommitter {
         if (committing) {
             return;
         }
+        confirmations.reviewMapsHeardInCommit();
         if (confirmations.forks().open() instanceof Forks.Fork fork) {
             reissue(fork);
             return;

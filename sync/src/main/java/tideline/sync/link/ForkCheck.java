@@ -125,7 +125,7 @@ final class ForkCheck {
         if ((phase instanceof Asked || phase instanceof Verifying || phase instanceof AskedPages)
                 && env.nowMillis() - askedMillis >= PATIENCE_MILLIS) {
             peer.drop("it does not say which writes it holds");
-        } else if (phase instanceof Ready && confirmations.isChecking(peer) && forks.open() == null) {
+        } else if (phase instanceof Ready && confirmations.hasUnchecked(peer) && forks.open() == null) {
             confirmations.uncheckedAt(peer).stream()
                     .map(this::uncomparedPartOf)
                     .filter(span -> !span.isEmpty())
