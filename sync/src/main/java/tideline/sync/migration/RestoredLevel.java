@@ -1,13 +1,17 @@
 package tideline.sync.migration;
 
 import java.util.Map;
+import java.util.Optional;
 import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
 import tideline.base.disk.ChecksummedFile;
 import tideline.base.disk.Disk;
 import tideline.sync.host.FeatureLevel;
 import tideline.sync.host.Storage;
+import tideline.sync.metadata.Memo;
+import tideline.sync.metadata.ReplicaMetadata;
 import tideline.sync.model.ReplicaSettings;
+import tideline.sync.roster.Roster;
 
 /**
  * Brings a backup's feature level into the root. The restore leaves it beside the log, because an outbox that has a root no
@@ -26,6 +30,9 @@ public final class RestoredLevel implements Migration {
     @Override
     public Map<String, byte[]> convert(Storage storage, ReplicaSettings settings) {
         return ChecksummedFile.parse(storage.disk().readIfAble(FILE), ByteReader::varLong)
+                .or(() -> rosterShowsSigned(storage, settings)
+                        ? Optional.of((long) FeatureLevel.SIGNED)
+                        : Optional.empty())
                 .map(level ->
                         Map.of(FeatureLevel.KEY, new ByteWriter().varLong(level).toBytes()))
                 .orElse(Map.of());
@@ -34,5 +41,22 @@ public final class RestoredLevel implements Migration {
     @Override
     public boolean replaces(String file) {
         return file.equals(FILE);
+    }
+
+    /**
+     * For a depot whose backup an earlier build made, or that has lost its outbox. It had raised the level if it was level
+     * itself, and its roster had every writer and showed that every member supports signatures.
+     */
+    private static boolean rosterShowsSigned(Storage storage, ReplicaSettings settings) {
+        if (storage.outbox().root().get(FeatureLevel.KEY) != null
+                || !(Memo.load(storage.disk()) instanceof ReplicaMetadata saved)) {
+            return false;
+        }
+        var roster = new Roster(saved.state().roster());
+        return roster.disksOf(settings.name()).stream().anyMatch(own -> own.isDepot() && own.isLevel())
+                && storage.lineage().writers().stream().allMatch(roster::knows)
+                && roster.all().stream()
+                        .flatMap(listing -> listing.current().stream())
+                        .allMatch(disk -> disk.featureLevel() >= FeatureLevel.SIGNED);
     }
 }

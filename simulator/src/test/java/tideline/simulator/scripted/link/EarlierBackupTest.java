@@ -4,14 +4,12 @@ import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import org.junit.jupiter.api.RepeatedTest;
-import tideline.simulator.scripted.ExpectedToFail;
 import tideline.simulator.scripted.Script;
 import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Machine;
 
 /** A backup that an earlier build made has no feature level. */
 class EarlierBackupTest extends Script {
-    @ExpectedToFail(bug = "N421", saying = "the feature level has fallen")
     @RepeatedTest(1)
     void anOnlyDepotKeepsItsFeatureLevelWhileTheTrainThatKnowsItIsAway() {
         fleet.issueCertificates();
