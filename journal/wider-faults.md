@@ -33,7 +33,7 @@ Three runs of an earlier sweep had shown a write without its causes. Their seeds
 | 3400000469 | bdba4b5a | Two empty depots had no room for a snapshot's parcels ([N344](bugs/N344-empty-depot-has-no-room-for-a-snapshots-parcels.md)). | open, but fixed for an only depot |
 | 3420000186, 3420001690, 3420001762, 3420002026, 3420002426 | 4a476015 | Writes were unsigned after lost outboxes. Each fleet converged once its trains were trusted, so these look like [N341](bugs/N341-signatures-are-lost-with-the-outbox.md). | open |
 | 3420000235 | 4a476015 | A reverted train linked during a commit, missed its fork, and lost a write ([N470](bugs/N470-fork-during-a-handshake-is-missed.md)). | fixed |
-| 3420002203 | 4a476015, before its rebase | A neighbour linked during a fork's repair, and never got the first set ([N471](bugs/N471-late-neighbour-lacks-the-first-branch.md)). | open |
+| 3420002203 | 4a476015, before its rebase | A neighbour linked during a fork's repair, and never got the first set ([N471](bugs/N471-late-neighbour-lacks-the-first-branch.md)). | fixed |
 
 ## Not traced to a cause
 

@@ -274,6 +274,10 @@ public final class Outbound {
         if (confirmations.canExplainMapOf(peer)) {
             confirmations.noteExplained(peer, heldBy(lastMap));
         }
+        if (!(phase instanceof Idle) && withholdsFork()) {
+            // The peer asks again, and its next map may have the first set.
+            end();
+        }
         if (phase instanceof Judging judging
                 && !suspended
                 && !confirmations.isChecking(peer)
@@ -287,6 +291,11 @@ public final class Outbound {
                 sender.pump();
             }
         }
+    }
+
+    /** Whether this replica must replace its store before it sends the peer any writes. A depot never waits, since that may need it. */
+    public boolean withholdsFork() {
+        return peer.role() == Role.TRAIN && confirmations.forks().wouldSpreadTo(() -> heldBy(lastMap));
     }
 
     public void renewLease() {

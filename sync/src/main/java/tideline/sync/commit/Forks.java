@@ -3,12 +3,14 @@ package tideline.sync.commit;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tideline.base.Invariant;
 import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
 import tideline.base.bytes.FieldReader;
 import tideline.base.bytes.FieldWriter;
+import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.clock.Tag;
 import tideline.clock.TickSet;
@@ -175,6 +177,16 @@ public final class Forks {
     /** Whether the store is to be replaced as soon as the outbox has released the fork. */
     public boolean wantsNewStore() {
         return !lacked.isEmpty();
+    }
+
+    /** Whether a peer would take the second set under tags whose first set only a new store will bring. It would never get the first. */
+    public boolean wouldSpreadTo(Supplier<CausalContext> heldByPeer) {
+        if (open != null && open.mayCostStore() && open.lacksTheirs()) {
+            return !heldByPeer
+                    .get()
+                    .covers(open.differing().clock(), open.differing().lastTick());
+        }
+        return wantsNewStore() && !heldByPeer.get().covers(lacked);
     }
 
     /** For when a damaged replica shows all that it had shown. */

@@ -193,6 +193,9 @@ final class ParcelSender {
     }
 
     private TickSet wantedAmong(TickSet writes) {
+        if (session.outbound().withholdsFork()) {
+            return new TickSet();
+        }
         TickSet wanted = sendableAmong(sendsAll() ? writes : writes.minus(env.logged()));
         if (sendsAll()) {
             wanted.add(resends.dueAmong(writes));
@@ -249,7 +252,7 @@ final class ParcelSender {
         }
         phase = new Ready();
         position = packed.next();
-        if (!packed.parcels().isEmpty()) {
+        if (!packed.parcels().isEmpty() && !session.outbound().withholdsFork()) {
             // A parked parcel of an earlier run may follow writes of which the peer holds only the tags.
             ClockMap own = confirmations.ownPartOf(packed.writes().lastTags());
             confirmations.noteSent(

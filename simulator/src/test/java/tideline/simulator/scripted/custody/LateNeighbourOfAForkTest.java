@@ -4,15 +4,13 @@ import static java.time.Duration.ofSeconds;
 
 import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
-import tideline.simulator.scripted.ExpectedToFail;
 import tideline.simulator.scripted.Script;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.Revert;
 import tideline.sync.model.ReplicaEvent;
 
 class LateNeighbourOfAForkTest extends Script {
-    @ExpectedToFail(bug = "N471", saying = "replicas differ")
-    @RepeatedTest(1)
+    @RepeatedTest(SEEDS)
     void aNeighbourThatTakesTheSecondBranchAfterTheForkIsFoundGetsTheFirst() {
         Machine depot = addDepots(2).getFirst();
         fleet.neighbours(List.of("train-1", "train-2"));
