@@ -236,7 +236,8 @@ public final class RocksDatabase implements AutoCloseable {
     private void check(String table, Supplier<List<String>> liveTables) {
         Path file = folder.resolve(table);
         RuntimeException failure = SuspectTables.damageIn(file);
-        if (failure instanceof StoreDamagedException damage && !damage.mayPass() && restoreEndOf(table)) {
+        // A refusal may pass, but writing the same bytes again does no harm, and makes a disk replace a bad sector.
+        if (failure instanceof StoreDamagedException && restoreEndOf(table)) {
             LOG.warn("the end of {} was damaged, and is restored from its copy; check the disk", table);
             failure = SuspectTables.damageIn(file);
         }
