@@ -67,7 +67,7 @@ public final class OutboxRoom {
                 .mapToLong(parcel -> Blocks.sizeBytes(parcel.blocks()))
                 .sum();
         return fits(env.outbox().sizeBytes() + bytes, FOR_PARKING)
-                || (isFromPeerDepot ? fits(parked.sizeBytes(), FOR_PEER_DEPOTS) : parked.isEmpty() && isWaitOver());
+                || (isFromPeerDepot ? fits(stillParkedBytes(), FOR_PEER_DEPOTS) : parked.isEmpty() && isWaitOver());
     }
 
     /**
@@ -100,6 +100,11 @@ public final class OutboxRoom {
     /** Whether the outbox is large enough to keep parcels out. */
     boolean isShort() {
         return !fits(env.outbox().sizeBytes(), FOR_PARKING);
+    }
+
+    private long stillParkedBytes() {
+        parked.review();
+        return parked.sizeBytes();
     }
 
     private boolean isStalled() {

@@ -18,7 +18,12 @@ import tideline.sync.host.Lane;
  * that a client's commit never waits long for the lane. It waits for nothing else, not even a snapshot's install. On the loop.
  */
 final class Parking {
-    private record Arrival(List<Parcel> parcels, boolean isFromPeerDepot, Consumer<Boolean> then) {}
+    private static final long RETRY_MILLIS = 20;
+
+    /** How long a peer depot's parcels wait for those before them to be admitted. */
+    private static final long PATIENCE_MILLIS = 400;
+
+    private record Arrival(List<Parcel> parcels, boolean isFromPeerDepot, long atMillis, Consumer<Boolean> then) {}
 
     private final Environment env;
     private final ParkedParcels parked;
@@ -38,7 +43,7 @@ final class Parking {
             then.accept(true);
             return;
         }
-        waiting.add(new Arrival(parcels, isFromPeerDepot, then));
+        waiting.add(new Arrival(parcels, isFromPeerDepot, env.nowMillis(), then));
         saveNext();
     }
 
@@ -67,10 +72,25 @@ final class Parking {
                         () -> room.mayPark(parcels, isFromPeerDepot) && tryToSave(parcels, isFromPeerDepot),
                         isSaved -> {
                             isSaving = false;
-                            group.forEach(arrival -> arrival.then().accept(isSaved));
+                            group.forEach(arrival -> conclude(arrival, isSaved));
                             saveNext();
                             env.changed();
                         });
+    }
+
+    /** A depot that is short of room parks one offer at a time, and a sender whose next offer is declined rests for a second. */
+    private void conclude(Arrival arrival, boolean isSaved) {
+        if (isSaved
+                || !arrival.isFromPeerDepot()
+                || parked.isEmpty()
+                || env.nowMillis() - arrival.atMillis() >= PATIENCE_MILLIS) {
+            arrival.then().accept(isSaved);
+        } else {
+            env.loop().schedule(RETRY_MILLIS, () -> {
+                waiting.add(arrival);
+                saveNext();
+            });
+        }
     }
 
     private boolean tryToSave(List<Parcel> parcels, boolean isFromPeerDepot) {

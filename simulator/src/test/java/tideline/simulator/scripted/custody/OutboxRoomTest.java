@@ -80,6 +80,22 @@ class OutboxRoomTest extends Script {
         finish();
     }
 
+    /** Their logs have been cut, so the writes go as parcels, and there is room to park only one offer at a time. */
+    @RepeatedTest(SEEDS)
+    void depotsThatAreShortOfRoomDoNotRestBetweenParcels() {
+        build();
+        fleet.addTrain("train-2", "depot-2");
+        fleet.converge();
+        fleet.network().separate(first, second);
+        Stream.of(first, second).forEach(depot -> saveLarge(depot, 150));
+        fleet.runFor(BEYOND_RETENTION.multipliedBy(3));
+        first.leaveRoomFor(150_000);
+        second.leaveRoomFor(150_000);
+
+        healAndRequireCatchUp();
+        finish();
+    }
+
     @RepeatedTest(SEEDS)
     void aReplacedDepotRestoresWithoutRoomForTheOtherDepotsOutbox() {
         build();
