@@ -1,10 +1,10 @@
 # C57. An unreadable footer at a depot stops a train's refill
 
-Status: open
+Status: fixed
 
 Found by: the last attacker of the mend of [L32](L32-store-is-deleted-on-a-damaged-peers-word.md).
 
-Scripts: `unreadable-footer-at-a-depot-stops-a-refill`
+Scripts: none
 
 ## How it showed
 
@@ -12,8 +12,18 @@ A train had set its store aside, and had no room for two. At its running depot, 
 
 ## Cause
 
-L32's mend makes the depot open each table afresh before the train may delete its copy. It puts a footer back from `ends/` if the bytes are wrong, but not if the read is refused, since that may pass, nor if `store/` takes no new file.
+L32's mend makes the depot open each table afresh before the train may delete its copy. It put a footer back from `ends/` if the bytes were wrong, but not if the read was refused, since that may pass.
 
-## Mend
+## Fix
 
-None was tried: it was found after the last mend that could be tested. L32's mend is kept, since the old bug lost data. Restart that depot, which restores the footer, or make room on the train.
+The check now writes the end back after a refused read too. It writes only the bytes that the table was made with, so that does no harm if the refusal would have passed. The table is then read through, as before.
+
+An end is still not put back if it has no copy, if the disk refuses the write, or if `store/` cannot take the table's mark. Those cases belong to W2.
+
+## Test
+
+`RefusedSectorIT.aCheckOfTheFilesWritesARefusedEndAgain` fails without the fix. It replaces the script `unreadable-footer-at-a-depot-stops-a-refill`, which passed with the fix. Both imitate the bad sector with a preloaded library, so a real one was not tried.
+
+## Cost
+
+One more write and fsync of a table's end after a refused read.
