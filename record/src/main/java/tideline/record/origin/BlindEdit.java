@@ -26,7 +26,7 @@ public record BlindEdit(Op op, Key key, List<Touch> fields, List<Tag> resolves) 
      * Makes writes without reading any record. A write notes each tag that its edit resolves as an entry that names no
      * field, and so removes nothing by itself.
      *
-     * @param needs all that the writer has ever shown
+     * @param needs all that the writer has ever shown, apart from the earlier writes of this clock
      * @param highestStamp of those writes
      */
     public static List<Write> writesOf(
@@ -38,12 +38,13 @@ public record BlindEdit(Op op, Key key, List<Touch> fields, List<Tag> resolves) 
     public static List<Write> writesOf(List<Edit> edits, Tag first, CausalContext needs, long[] stamps) {
         List<Write> writes = new ArrayList<>();
         for (Edit edit : edits) {
+            var own = new Tag(first.clock(), first.tick() + writes.size());
             List<Replaced> resolved = edit.resolves().stream()
-                    .filter(tag -> edit.merge() == Merge.KEEP && tag.tick() > 0 && needs.covers(tag))
+                    .filter(tag -> edit.merge() == Merge.KEEP && tag.tick() > 0)
+                    .filter(tag -> tag.clock() == own.clock() ? tag.tick() < own.tick() : needs.covers(tag))
                     .map(tag -> new Replaced(tag, List.of(), false))
                     .toList();
-            var tag = new Tag(first.clock(), first.tick() + writes.size());
-            writes.add(RecordEdits.writeOf(edit, tag, stamps[writes.size()], resolved, false));
+            writes.add(RecordEdits.writeOf(edit, own, stamps[writes.size()], resolved, false));
         }
         return writes;
     }

@@ -373,7 +373,28 @@ class BlindWritesTest extends Script {
         loseAConflictDuringTheRefill(ProtocolVersions.OLDEST);
     }
 
+    @RepeatedTest(SEEDS)
+    void aLaterBlindWriteCanResolveIt() {
+        Tag hidden = hideABlindValue(ProtocolVersions.NEWEST);
+
+        var resolving = new Edit(Op.PATCH, Merge.KEEP, new Key("notes", "contested"), List.of(NEW), List.of(hidden));
+        fleet.clients().write(train, List.of(resolving));
+        fleet.runUntil(fleet.clients()::allAnswered);
+
+        finishWithConflicts(List.of());
+    }
+
     private void loseAConflictDuringTheRefill(int version) {
+        hideABlindValue(version);
+
+        save(train, Op.PATCH, Merge.KEEP, "contested", Field.of("limit", "60"));
+        save(train, Op.PATCH, Merge.KEEP, "contested", NEW);
+
+        finishWithConflicts(List.of(Field.of("limit", "30")));
+    }
+
+    /** Returns its tag. */
+    private Tag hideABlindValue(int version) {
         startAfresh();
         fleet.speak(version);
         List<Machine> depots = addDepots(3);
@@ -390,21 +411,25 @@ class BlindWritesTest extends Script {
         fleet.network().separate(train, away);
         train.loseStore();
         train.start();
-        var hidden = Field.of("limit", "30");
-        save(train, Op.PATCH, Merge.KEEP, "contested", hidden);
+        save(train, Op.PATCH, Merge.KEEP, "contested", Field.of("limit", "30"));
+        Tag hidden = train.process().outbox().lastTags().heads().stream()
+                .filter(tag -> train.process().outbox().mayBeWrittenBy("train-1", tag.clock()))
+                .findFirst()
+                .orElseThrow();
         fleet.runFor(ofSeconds(5));
         save(depots.get(1), Op.PATCH, Merge.KEEP, "contested", Field.of("limit", "40"));
         rejoin.run();
         fleet.runUntil(() -> read(train, "contested") != null);
+        return hidden;
+    }
 
-        save(train, Op.PATCH, Merge.KEEP, "contested", Field.of("limit", "60"));
-        save(train, Op.PATCH, Merge.KEEP, "contested", NEW);
+    private void finishWithConflicts(List<Field> expected) {
         assertEquals(ReplicaState.RESTORING, train.state());
-
         fleet.endFaults();
         finish();
+        Machine away = fleet.machines().getFirst();
         assertEquals(List.of(NEW), read(away, "contested").body());
-        assertEquals(List.of(hidden), conflictsOf(away, "contested"));
+        assertEquals(expected, conflictsOf(away, "contested"));
     }
 
     @RepeatedTest(SEEDS)
