@@ -28,14 +28,17 @@ public final class VirtualLoop implements Loop {
 
     public static final int LONGEST_USUAL_DELAY_MILLIS = 100;
 
+    private static final int READINGS_PER_MILLISECOND = 20;
+
     private final Timeline timeline;
     private final Hardware hardware;
     private final RandomGenerator random;
-    private final long originMillis;
     private final Map<Lane, Long> lastRunAt = new EnumMap<>(Lane.class);
     private final Map<Lane, Long> lastReportAt = new EnumMap<>(Lane.class);
     private final Queue<Runnable> heldUp = new ArrayDeque<>();
     private long heldUpUntilMillis = -1;
+    private long originMillis;
+    private boolean stepsTakeTime;
     private boolean paused;
     private boolean dead;
 
@@ -52,7 +55,15 @@ public final class VirtualLoop implements Loop {
 
     @Override
     public long nowMillis() {
+        if (stepsTakeTime && random.nextInt(READINGS_PER_MILLISECOND) == 0) {
+            originMillis++;
+        }
         return originMillis + timeline.nowMillis();
+    }
+
+    /** From now on the clock may move between two readings in one step, as a real one does. It therefore runs a little fast. */
+    public void letStepsTakeTime() {
+        stepsTakeTime = true;
     }
 
     @Override

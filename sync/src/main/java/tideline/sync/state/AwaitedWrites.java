@@ -47,12 +47,12 @@ public final class AwaitedWrites {
     }
 
     public void note(AwaitedWrite awaited) {
-        long run = awaited.run();
+        note(awaited.run(), new Named(awaited.write(), env.nowMillis() - awaited.ageMillis()));
+    }
+
+    private void note(long run, Named named) {
         if (byRun.size() < Membership.MOST_DEPOTS || byRun.containsKey(run)) {
-            byRun.merge(
-                    run,
-                    new Named(awaited.write(), env.nowMillis() - awaited.ageMillis()),
-                    (known, next) -> next.atMillis() > known.atMillis() ? next : known);
+            byRun.merge(run, named, (known, next) -> next.atMillis() > known.atMillis() ? next : known);
         }
     }
 
@@ -66,7 +66,7 @@ public final class AwaitedWrites {
             if (target.run() != 0
                     && !memory.depots().heardRuns().contains(target.run())
                     && memory.backlogs().ageMillis(target) >= LASTING_MILLIS) {
-                note(new AwaitedWrite(target.run(), memory.backlogs().witnessOf(target), 0));
+                note(target.run(), new Named(memory.backlogs().witnessOf(target), nowMillis));
             }
         }
         if (byRun.remove(memory.run()) instanceof Named own) {
