@@ -68,6 +68,7 @@ import tideline.sync.previous.PreviousVersion;
 import tideline.sync.receipts.ReturnedReceipts;
 import tideline.sync.receipts.SharedReceipts;
 import tideline.sync.refill.CopyFinder;
+import tideline.sync.refill.Gatherings;
 import tideline.sync.refill.LateRemovals;
 import tideline.sync.refill.LossAcceptance;
 import tideline.sync.refill.NotesWithReissues;
@@ -128,6 +129,7 @@ public final class Replica {
     private final LostWrites lost;
     private final SetAsideLogs setAside;
     private final CopyFinder copies;
+    private final Gatherings gatherings;
     private final LossAcceptance lossAcceptance;
     private final LateRemovals lateRemovals;
     private final FarStampSurvey farStamps;
@@ -198,8 +200,9 @@ public final class Replica {
         setAside = new SetAsideLogs(env, committer, confirmations, lost);
         lateRemovals = new LateRemovals(env, committer, applier, confirmations, copies);
         farStamps = new FarStampSurvey(env);
-        lossAcceptance =
-                new LossAcceptance(env, outboxWriter, lost, setAside, confirmations, copies, lateRemovals, readable);
+        gatherings = new Gatherings(env, installation::isUnderWay);
+        lossAcceptance = new LossAcceptance(
+                env, outboxWriter, lost, setAside, confirmations, copies, lateRemovals, readable, gatherings);
         reissuedParcels = new ReissuedParcels(env, confirmations, copies);
         oldOutlines = new OldOutlines(env, committer, applier, confirmations, copies);
         memory = new StateMemory(
@@ -565,7 +568,8 @@ public final class Replica {
 
     private List<LinkFeatureFactory> linkFeatures(UnloggedBytes unlogged) {
         return List.of(
-                // First, since it looks at a message that the next one takes.
+                // These two come first, since they look at a message that the third takes.
+                PreviousVersion.unlessPrevious(gatherings::exchangeOn),
                 PreviousVersion.unlessPrevious(sharedReceipts::exchangeOn),
                 PreviousVersion.states(env, stateTracker, previousMembers),
                 PreviousVersion.unlessPrevious(session -> new HealthExchange(env, health, session.link())),
@@ -607,7 +611,6 @@ public final class Replica {
                 farStamps.tick();
             }
             reissuedParcels.tick(links::sessions);
-            lossAcceptance.tick(links::sessions);
             logMaintenance.tick(needsRoom, !snapshots.isEmpty());
             snapshots.tick(needsRoom);
             installation.tick(permit.isTaken());
@@ -646,6 +649,7 @@ public final class Replica {
         if (running) {
             settledMillis = env.nowMillis();
 
+            lossAcceptance.advance(links::sessions);
             admission.advance();
             oldOutlines.advance(lost.areAllBack());
             lateRemovals.advance(lost.areAllBack() && !installation.isUnderWay());

@@ -22,6 +22,7 @@ import tideline.sync.wire.Answer;
 import tideline.sync.wire.Codec;
 import tideline.sync.wire.CreditMessage;
 import tideline.sync.wire.DeltaCost;
+import tideline.sync.wire.GatherMessage;
 import tideline.sync.wire.HealthMessage;
 import tideline.sync.wire.Listing;
 import tideline.sync.wire.Member;
@@ -128,6 +129,8 @@ final class MessageSpecimens {
             new HealthMessage.HealthChanges(
                     List.of(new HealthMessage.Entry("a", 1, new ReplicaHealth(null, 2, 3, false, true, null)))),
             new CreditMessage.Credit(1),
+            new GatherMessage.Gather(-1, true),
+            new GatherMessage.Gathered(-1, ticks().lastTags()),
             new ParcelMessage.Unsettled(false, ticks()),
             new ParcelMessage.Offer(ticks(), ticks(), List.of(new byte[] {1})),
             new ParcelMessage.Receipt(ticks(), ticks().lastTags(), ticks().lastTags(), true, true, 1, false),

@@ -23,7 +23,7 @@ import tideline.sync.model.ReplicaEvent;
  * Carries out an operator's word that the writes which the replica lacks are gone for good. On the loop.
  *
  * <ol>
- *   <li>Whatever the linked peers hold is {@linkplain LastFetch fetched}.
+ *   <li>Whatever the linked peers hold is {@linkplain LastFetch fetched}, and what lies beyond them is {@linkplain Gatherings gathered}.
  *   <li>Once that is readable, the roll call and the targets are given up.
  *   <li>The logs in {@code salvage/} are abandoned, so that no original comes back beside its copy.
  *   <li>The parked parcels are {@linkplain ParcelRescue freed} from what is gone.
@@ -45,8 +45,12 @@ public final class LossAcceptance {
     private final CopyFinder copies;
     private final LateRemovals late;
     private final TrackedMap readable;
+    private final Gatherings gatherings;
     private @Nullable Command waiting;
     private int underWay;
+
+    /** This replica's own writes as the last command left them, with its copies. */
+    private ClockMap rescued = ClockMap.EMPTY;
 
     /** The log's map when the peers had delivered, which readers have yet to see. */
     private @Nullable ClockMap fetched;
@@ -59,7 +63,9 @@ public final class LossAcceptance {
             Confirmations confirmations,
             CopyFinder copies,
             LateRemovals late,
-            TrackedMap readable) {
+            TrackedMap readable,
+            Gatherings gatherings) {
+        this.gatherings = gatherings;
         this.readable = readable;
         this.env = env;
         this.outbox = outbox;
@@ -95,17 +101,20 @@ public final class LossAcceptance {
         givenUp.forEach(what -> env.report(new ReplicaEvent.LossAccepted(what)));
         if (givenUp.isEmpty()) {
             waits.end().run();
+        } else {
+            gatherings.begin();
         }
         waiting = givenUp.isEmpty() ? null : new Command(fetch, parked, isForced, !ofDamage.isEmpty(), waits.end());
         fetched = null;
-        tick(() -> linked);
+        advance(() -> linked);
         return givenUp;
     }
 
-    public void tick(Supplier<List<Session>> linked) {
+    public void advance(Supplier<List<Session>> linked) {
+        gatherings.advance(linked, isUnderWay() || !env.logged().covers(rescued));
         if (waiting instanceof Command command) {
             command.fetch.review(linked.get());
-            if (!command.fetch.holders().isEmpty()) {
+            if (!command.fetch.holders().isEmpty() || gatherings.isOwnOpen()) {
                 fetched = null;
                 return;
             }
@@ -157,6 +166,7 @@ public final class LossAcceptance {
         env.offloadRetryable(Lane.COMMIT, "accepting the loss", work, done -> {
             if (done.orElse(null) instanceof ParcelRescue.Result result) {
                 underWay--;
+                rescued = result.own();
                 late.watchNewDebts();
                 env.report(new ReplicaEvent.ParcelsRescued(
                         result.freed(), result.reissued().writeCount(), result.left()));

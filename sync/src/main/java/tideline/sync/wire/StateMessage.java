@@ -29,6 +29,7 @@ public sealed interface StateMessage extends Message.Tagged {
      * @param awaitedRuns from a train: those that gave its targets, other than the receiver's
      * @param endedRuns to a train: those of them that have ended; null from a release that does not say
      * @param keepsReceipts whether the sender takes a {@link ReceiptMessage}
+     * @param gathers whether the sender takes a {@link GatherMessage}
      * @param awaitedWrites to a depot, which passes each on towards the run that announced it
      */
     record Standing(
@@ -41,6 +42,7 @@ public sealed interface StateMessage extends Message.Tagged {
             List<AwaitedRun> awaitedRuns,
             @Nullable List<Long> endedRuns,
             boolean keepsReceipts,
+            boolean gathers,
             List<AwaitedWrite> awaitedWrites)
             implements StateMessage {
         /** As this release sends it. */
@@ -64,6 +66,7 @@ public sealed interface StateMessage extends Message.Tagged {
                     awaitedRuns,
                     endedRuns,
                     true,
+                    true,
                     awaitedWrites);
         }
 
@@ -85,6 +88,7 @@ public sealed interface StateMessage extends Message.Tagged {
                     List.of(),
                     null,
                     false,
+                    false,
                     List.of());
         }
 
@@ -102,6 +106,7 @@ public sealed interface StateMessage extends Message.Tagged {
                     relative,
                     endedRuns,
                     keepsReceipts,
+                    gathers,
                     awaitedWrites);
         }
 
@@ -123,7 +128,7 @@ public sealed interface StateMessage extends Message.Tagged {
             if (endedRuns != null) {
                 out.flag(9, true).values(10, endedRuns, (run, to) -> to.fixedLong(run));
             }
-            out.groups(11, awaitedWrites, AwaitedWrite::writeTo);
+            out.groups(11, awaitedWrites, AwaitedWrite::writeTo).flag(12, gathers);
         }
     }
 
@@ -208,6 +213,7 @@ public sealed interface StateMessage extends Message.Tagged {
                         in.groups(8, Membership.MOST_DEPOTS, AwaitedRun::readFrom),
                         in.flag(9) ? in.values(10, Membership.MOST_DEPOTS, ByteReader::fixedLong) : null,
                         in.flag(7),
+                        in.flag(12),
                         in.groups(11, Membership.MOST_DEPOTS, AwaitedWrite::readFrom));
             case 2 -> new RosterDigest(in.values(1, RosterDigest.BUCKETS, StateMessage::readBucket));
             case 3 -> new Listings(in.groups(1, MOST_NAMES, Listing::readFrom));

@@ -70,6 +70,17 @@ class ReissuedOnceTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
+    void commandsOnAllDepotsAtOnceMakeOneCopyOfEachWrite() {
+        strandEverywhere();
+
+        depots.forEach(Machine::acceptLoss);
+        fleet.runFor(ofSeconds(15));
+
+        assertEquals(5, depot.held().size(), "three marks and two copies");
+        assertEquals(List.of(), read(depot, "first").conflicts());
+    }
+
+    @RepeatedTest(SEEDS)
     void aDeleteReachesTheCopyThatAnotherDepotMadeMeanwhile() {
         strandEverywhere();
         Runnable rejoin = fleet.network().isolate(depot);

@@ -1,0 +1,143 @@
+package tideline.sync.refill;
+
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import tideline.clock.ClockMap;
+import tideline.sync.host.Environment;
+import tideline.sync.link.LinkFeature;
+import tideline.sync.link.Session;
+import tideline.sync.wire.GatherMessage.Gather;
+import tideline.sync.wire.GatherMessage.Gathered;
+
+/**
+ * Draws the writes of every replica in reach towards one that is about to accept a loss. The request spreads over all links.
+ * Each replica has a {@link Gathering} for the peer that asked it first, and answers the others at once, so the waits form a
+ * tree. On the loop.
+ *
+ * <p>Commands that run at once take turns, or each would copy the same parked writes. A replica whose own request has the lower id
+ * answers only once it has logged its copies.
+ */
+public final class Gatherings {
+    private static final int MOST_REMEMBERED = 10_000;
+    private static final int MOST_FOR_A_DEPOT = 64;
+    private static final int MOST_FOR_A_TRAIN = 16;
+
+    private static final long ID_SPREAD = 1L << 40;
+
+    private final Environment env;
+    private final BooleanSupplier isInstalling;
+
+    /** The linked peers that understand the request. */
+    private final Set<Session> able = new LinkedHashSet<>();
+
+    private final SequencedSet<Long> finished = new LinkedHashSet<>();
+    private final Map<Long, Gathering> open = new LinkedHashMap<>();
+
+    /** Who awaits each of those, apart from this replica's own. */
+    private final Map<Long, Session> askers = new LinkedHashMap<>();
+
+    private long ownId;
+    private long highestId;
+
+    public Gatherings(Environment env, BooleanSupplier isInstalling) {
+        this.isInstalling = isInstalling;
+        this.env = env;
+    }
+
+    /** It must come before the feature that takes the peer's standing. */
+    public LinkFeature exchangeOn(Session peer) {
+        return new GatherExchange(this, peer);
+    }
+
+    /** In place of any that this replica began earlier. */
+    void begin() {
+        open.remove(ownId);
+        long chance = Math.floorMod(env.host().random().nextLong() ^ env.loop().wallMillis(), ID_SPREAD);
+        // After every command that it has heard of. Of those that begin together, the depots' go first.
+        ownId = highestId + 1 + chance + (env.isDepot() ? 0 : ID_SPREAD);
+        open(new Gather(ownId, env.isDepot()));
+    }
+
+    boolean isOwnOpen() {
+        return open.containsKey(ownId);
+    }
+
+    /** @param isTakingTurn whether this replica's own command has yet to log all that it will */
+    void advance(Supplier<List<Session>> linked, boolean isTakingTurn) {
+        open.entrySet().removeIf(each -> {
+            Session asker = askers.get(each.getKey());
+            List<Session> sources =
+                    linked.get().stream().filter(peer -> !peer.equals(asker)).toList();
+            boolean isOver = each.getValue().advance(sources, able::contains, isInstalling.getAsBoolean())
+                    && !(isTakingTurn
+                            && ownId < each.getKey()
+                            && each.getValue().isRecent());
+            if (isOver) {
+                noteFinished(each.getKey());
+            }
+            if (isOver && asker != null) {
+                askers.remove(each.getKey());
+                asker.link().send(new Gathered(each.getKey(), env.newest()));
+            }
+            return isOver;
+        });
+    }
+
+    void join(Session peer) {
+        able.add(peer);
+    }
+
+    void leave(Session peer) {
+        able.remove(peer);
+        for (long id : askedBy(peer)) {
+            askers.remove(id);
+            open.remove(id);
+        }
+    }
+
+    void on(Session peer, Gather request) {
+        if (open.containsKey(request.id())
+                || askedBy(peer).size() >= (peer.isDepot() ? MOST_FOR_A_DEPOT : MOST_FOR_A_TRAIN)) {
+            // A train's writes leave it by its depot, whoever asked first.
+            boolean isToOwnDepot = !env.isDepot() && peer.isDepot();
+            peer.link().send(new Gathered(request.id(), isToOwnDepot ? env.newest() : ClockMap.EMPTY));
+        } else if (finished.contains(request.id())) {
+            peer.link().send(new Gathered(request.id(), env.newest()));
+        } else {
+            askers.put(request.id(), peer);
+            open(new Gather(request.id(), request.isFromDepot() && peer.isDepot() && env.isDepot()));
+        }
+    }
+
+    void on(Session peer, Gathered answer) {
+        if (open.get(answer.id()) instanceof Gathering gathering) {
+            gathering.onAnswer(peer, answer.writes());
+            env.changed();
+        }
+    }
+
+    private List<Long> askedBy(Session peer) {
+        return askers.keySet().stream()
+                .filter(id -> peer.equals(askers.get(id)))
+                .toList();
+    }
+
+    private void open(Gather request) {
+        highestId = Math.max(highestId, request.id());
+        open.put(request.id(), new Gathering(env, request));
+        env.changed();
+    }
+
+    private void noteFinished(long id) {
+        finished.add(id);
+        if (finished.size() > MOST_REMEMBERED) {
+            finished.removeFirst();
+        }
+    }
+}
