@@ -2,7 +2,7 @@
 
 Status: partly mended
 
-Scripts: `forged-tags-meet-confirmed-writes train-writes`, `forged-tags-meet-confirmed-writes depot-writes-short`, `thief-alters-signed-writes-at-a-cut-off-depot`
+Scripts: `forged-tags-meet-confirmed-writes depot-writes-short`, `thief-alters-signed-writes-at-a-cut-off-depot`
 
 Found by: the owner's list of bugs, and then the helpers who attacked its mends.
 
@@ -88,7 +88,7 @@ So both sides end up alike if the writer itself links with a replica that holds 
 At first the comparison was made only once, so a reset of that link ended it (`forged-tags-are-not-fetched-after-a-reset-in-the-comparison`, by the last tester).
 The writer now keeps the span in mind. Once its own copies are made it asks that peer again on each link, from where it had got to, and asks every other depot that it links with, once (`SoughtForgeries`). A restart ends that.
 That was also the attempt on the last case, and it mends only half of it. A train that hears of the forgery through its own depot is shown its own writes there. It now fetches the forged ones if it later links with a depot on their side.
-If it never does, they stay on that side (`train-writes`, which still fails). The honest writes are everywhere, unless the forgery stopped short of them or the thief was revoked only after the partition had healed. Then each side keeps its own, and the runbook says how to find and mend them.
+If it never does, they stay on that side (`train-writes`). The honest writes are everywhere, unless the forgery stopped short of them or the thief was revoked only after the partition had healed. Then each side keeps its own, and the runbook says how to find and mend them.
 Writing again without a revocation was tried too, and copied writes in honest random fleets.
 No replica but the writer can mend that: only it knows that nobody has deleted its writes meanwhile, and 60 depots would each make a copy.
 Writes in `salvage/` are still lost under forged tags if only the set-aside store has them, and by reading under a forged snapshot if the set-aside `memo` is unreadable. A forged snapshot erases those of a train that restarts while it is restoring for any reason but damage.
@@ -179,3 +179,7 @@ A running writer knows where each of its clocks ended. If a whole snapshot claim
 
 - A writer that has restarted looks to itself like a disk that was rolled back, and a claim that stops at a used tick looks like an honest delete that was reclaimed. [No rule can tell those apart](../disputed-tags.md#what-no-rule-can-tell). The script of [W46](W46-new-write-overtakes-its-writers-earlier-ones.md) restarts its train, so this fix does not reach it.
 - Forged writes, as opposed to a snapshot, erase nothing, but the depot that took them never takes the real ones. `depot-writes` still fails. That needs depots to compare contents, as does `thief-alters-signed-writes-at-a-cut-off-depot`, and was not attempted here.
+
+## Since parted depots compare their writes
+
+`forged-tags-meet-confirmed-writes train-writes` is fixed, and does not miss its case. It failed on dee485f8, where the misled depot had none of the 20 records. On 7becd0a9 that depot still took the forged writes, and all three replicas ended alike, with all 20. Each build was run once. By reading, the cause is the comparison that 9fdf3145 added.

@@ -102,4 +102,6 @@ It shows that **the loss remains below feature level 1**: neither replica kept a
 
 Its old control, which restarted the train after the revocation, loses them too. That is now the mode `restart`, which is expected to fail, and the control leaves out the forgery instead.
 **That loss is no regression since d8a37b6d.** A model ran `restart` once each on d8a37b6d, dee485f8 and 13a74e00, and each time both replicas ended with none of the 2,000 records.
-A restart did keep them when the script was written, so an earlier change ended that. Which one has not been traced.
+**It is a regression since release 0.3.0.** The same script passed once on 2329f324, and failed once on 7becd0a9. So the old control was right, and `restart` still makes its demand.
+By reading, release 0.3.0 kept a restarted train's set-aside log, and disputed a claim beyond its saved account of what it had handed out. b8bd4ccd and 5b9be567 removed that code, and `ForgedClaims`, which took its place, knows only the clocks of the present run. The commits were not bisected.
+Extending `ForgedClaims` to earlier runs has not been tried. A restored backup hears the same claim from honest peers, so its copies could undo deletes.
