@@ -2,7 +2,7 @@
 
 CI draws 100 fresh seeds. A failure is a real bug each time, in the system or in the simulator, so do not rerun it away. Replay it with `bin/tideline simulate --seeds 1` and its options, on the commit named, because any change to the protocol changes how a seed unfolds. For the same reason a seed that passes after a fix proves little, and each cause has a scripted test.
 
-On d8a37b6d about one seed in 370 failed. From 65d50440 on, under the stricter audits, 2 of 38,000 failed. Models ran the sweeps and read the traces.
+On d8a37b6d about one seed in 370 failed. From 7becd0a9 on, under the stricter audits, 11 of 70,000 failed. Models ran the sweeps and read the traces.
 
 ## Open
 
@@ -12,11 +12,20 @@ On d8a37b6d about one seed in 370 failed. From 65d50440 on, under the stricter a
 | 7e6941a9 | `--seed 28269119586` | It looks the same, and the depot's log is as small. It was not traced. |
 | 84803675 | `--damage --seed 478289290391` | Not all say `current` after healing. It looks like N203, which was not confirmed. |
 | dee485f8 | `--seed 296627714291` | A train is `current` only 71 s after healing. It queues for 32 s, because its depot's 50 kB/s are in use. A socket window of 256 bytes, 100 ms of latency and reads of 100 bytes then allow it one block each 100 ms. We found no fault in the product, and left the seed's limits as they are. |
-| 9fdf3145 | `--damage --seed 548313950462` | Eight `accept-loss` commands at once make about 2,500 copies. Their parcels cross a few at a time, and the depots put off their snapshots for them, so replicas differ after a minute. Ending that wait after 15 s between depots was tried, and was not enough. |
 | 47f3085c | `--revocations --seed 865142281339` | A depot says `current` without three old writes of a distant depot. Under version 6, a relayed lag ends before its writes arrive ([N480](bugs/N480-relayed-lag-ends-before-its-writes-arrive.md)). That file has a fix that was tried, and is not yet applied. |
 | before 8c4efa05, on a commit that was not kept | `--revocations --seed 208716785368` | A reverted train's roll call stays open in a mixed fleet. It looks like N440, which was not confirmed. |
 | 2f05fb32 | one of 400 with `--revocations`, from 955271056104 | The failure was not recorded. All 400 passed when they were run again on that commit. |
-| a5873f37 | `--damage --seed 985861833989` | `accept-loss` is run for a real loss, and also gives up writes that a train at another depot is about to deliver, because the command waits only for linked peers. No signature is lost. The train's snapshot waits 5 s for a delta from elsewhere, and then 3 s more, because the train shows its signed maps only once it has been refused. The train changes depots just before that ends, and both waits begin again. No fix was tried. |
+| 7becd0a9 | `--damage --seed 712792770260` | After `accept-loss`, a depot's shown map lacks six writes that could still be had. N540's fix does not clear it. They may have been parked at a depot that was still refilling. |
+| 4be347c4 | `--damage --seed 965850052918` | The same audit fails, for 360 writes. It was not traced. |
+| 7becd0a9 | `--damage --seed 917236562790` | A train denies writes that it once held. They reached the depots after those had answered its roll call, apparently from one of two live clones of another train. |
+| 7becd0a9 | `--damage --seed 123570102203` | A train's snapshot, with reads of 100 bytes on a shared 50 kB/s, ends 61 s after healing. It was begun again once, and we did not find why. |
+| 7becd0a9 | `--seed 737134026480` | The fleet misses the minute under load, and converges afterwards. It was not traced. |
+| 7becd0a9 | `--seed 361562434389` | All stay `restoring` with equal data, after a founder at link version 6 was cloned. |
+| 7becd0a9 | `--damage --seed 120326816771` | Two trains, one of them cloned, never get a snapshot, and roll calls stay open. It was not traced. |
+| 4be347c4 | `--damage --seed 740603534137` | A depot claims a write that was never in a log. It was not traced. |
+| 501eec97 | `--seed 954645070126` | The roll calls of a cloned train and two of its neighbours stay open, with equal data. It was not traced. |
+| 501eec97 | `--seed 954645070184` | In a mixed fleet, a train that was cloned and twice wiped stops `restoring` without own writes that a neighbour has. It was not traced. |
+| 85136255 | `--damage --seed 780935548226` | A depot drops a parked parcel of 137 writes. It was not traced. |
 
 ## Causes in the product
 
@@ -24,6 +33,8 @@ On d8a37b6d about one seed in 370 failed. From 65d50440 on, under the stricter a
 |---|---|---|
 | 810040364924, `--revocations` 261 | d8a37b6d | Replicas differed because each `accept-loss` copied the same parked writes again ([N4](bugs/N4-reissued-writes-are-copied-again.md)). The cloned depot in the first was a wrong lead. |
 | 839532930109, `--damage` 440040241302 | d8a37b6d | A roll call beside two copies of a depot never ended ([N81](bugs/N81-roll-call-beside-two-copies-of-a-depot-never-ends.md)). |
+| `--damage` 985861833989 | a5873f37 | `accept-loss` gave up writes that were on their way to another depot ([N540](bugs/N540-accept-loss-gives-up-writes-beyond-its-links.md)). We had called that a lost write, but they do arrive later. |
+| `--damage` 548313950462 | 9fdf3145 | Eight commands at once each copied the same writes ([N541](bugs/N541-simultaneous-accept-loss-commands-copy-the-same-writes.md)). |
 | 710000002664 | d8a37b6d | A write waited for a second after a restart ([N89](bugs/N89-write-waits-a-second-after-a-refill.md)). |
 | `--damage` 388497623113 | a32b9f68 | A blind write was not counted as unsent ([N83](bugs/N83-blind-write-is-not-counted-as-unsent.md)). |
 | `--revocations` 1100000499 | dad90c6d | A reverted train lost a write ([N82](bugs/N82-later-clock-hides-reused-tags.md)). |
@@ -157,5 +168,12 @@ The record of the sweeps from dee485f8 to bdba4b5a was lost with its machine. In
 | 340ac687 | 1,500 | 0 |
 | 8958953e | 1,500 | 0 |
 | 0821ee23 | 8,000 | 1 |
+| 7becd0a9 | 31,500 | 6 |
+| c959872e | 1,500 | 0 |
+| 4be347c4 | 15,000 | 2 |
+| 501eec97 | 9,000 | 2 |
+| dbb3431c | 1,500 | 0 |
+| 85136255 | 10,500 | 1 |
+| b65fab1e | 1,000 | 0 |
 
-No commit has yet run 10,000 seeds of each kind.
+Only 7becd0a9 has run 10,000 seeds of each kind.

@@ -65,3 +65,8 @@ These were read or seen once, and not reproduced.
 - A thief's altered contents at a cut-off depot may spread as copies, now that parted depots compare their writes.
 - A replica forgets at a restart that it still wants its receipts back. Copies of a retired member's receipts are never deleted.
 - One clean stop took 34 s on busy cores, while a snapshot was being prepared.
+- Seen once: a follower took 139 s behind a fetcher at 200 kB/s, and never tried its own fast link. `ParentCandidate.mayBeBottleneckOf` counts a backlog in units of 100,000 writes, and this one had 40,000 of 1 kB.
+- N419's five seconds begin again on each link, so a depot whose link never lasts so long may never begin a snapshot.
+- Seen once: after the authority had changed, a train that was parted from its neighbour had its writes held back.
+- `RecordWrites.batch` gives every tag the first one's clock, which is wrong for a retry if `accept-loss` can split a batch across clocks.
+- A run of `bin/plant-bugs` on 4be347c4 was stopped after 33 of its 46 bugs. Its 1,000 seeds missed `reclaim-join-in-second-pass`, and the other 32 were caught.

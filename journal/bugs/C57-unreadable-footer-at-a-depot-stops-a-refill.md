@@ -1,6 +1,6 @@
 # C57. An unreadable footer at a depot stops a train's refill
 
-Status: fixed
+Status: mended
 
 Found by: the last attacker of the mend of [L32](L32-store-is-deleted-on-a-damaged-peers-word.md).
 

@@ -101,3 +101,7 @@ Another model [refuted part of this](../checks/refutations.md): one running hash
 - A neighbour does not compare the writes that it carries, so a set whose writer never reaches a depot is lost. `OldForksTest.aNeighbourSavesTheSecondBranch…` is expected to fail.
 - By reading, a copy undoes a delete of its original that the copier had not heard of. Copies from the records widen that, so they are made only where a new store would not be enough.
 - By reading, a reclaimed delete of the first set cannot be copied. A neighbour or an only depot keeps that record until it gets a whole snapshot.
+
+## An attempt for parted depots
+
+In [this patch](../attempts/L17-parted-depots.patch), two depots compare the last common write of each clock before they stream. Six scripted cases and `parted-depots-stream-before-they-compare` pass with it, and fail without it. It was not merged, because 17 runs of `IdentityTest`, 10 of `ReplacementTest`, 2 of `AwaitedDepotsTest` and `LayeringTest` failed with it, and those failures were not traced. It would cost each new link between depots up to two round trips.

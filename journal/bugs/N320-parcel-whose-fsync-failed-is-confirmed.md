@@ -1,6 +1,6 @@
 # N320. A parcel whose fsync failed is confirmed after a restart
 
-Status: fixed
+Status: mended
 
 Found by: a model that traced `--damage` seed 491043929450 on bdba4b5a. It was not shown on real processes.
 

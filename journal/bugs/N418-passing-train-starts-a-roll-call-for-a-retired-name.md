@@ -21,3 +21,7 @@ No fix has been tried. The call could ignore this disk's own earlier ids.
 ## Test
 
 `RollCallTest.aRollCallThatAPassingTrainStarted…` is expected to fail.
+
+## Unfinished work
+
+[This patch](../attempts/N480-N415-N418.patch) has a fix that was still being tested when the code froze. It has not been merged, and is no failed attempt.

@@ -1,6 +1,6 @@
 # N421. The feature level falls after a restore
 
-Status: fixed
+Status: mended
 
 Found by: a model that tested bdba4b5a, on real processes.
 

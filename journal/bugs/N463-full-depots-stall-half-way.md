@@ -1,6 +1,6 @@
 # N463. Two full depots stall half way to converging
 
-Status: partly fixed
+Status: partly mended
 
 Scripts: `full-depots-stall-half-way`
 

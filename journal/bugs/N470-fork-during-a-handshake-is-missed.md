@@ -1,6 +1,6 @@
 # N470. A reverted train never compares a reused tag
 
-Status: fixed
+Status: mended
 
 Found by: a model that traced `--wider` seed 3420000235 on 4a476015. It was not shown on real processes.
 

@@ -1,6 +1,6 @@
 # N471. A neighbour that links during a fork's repair never gets the first set
 
-Status: fixed
+Status: mended
 
 Found by: a model that traced `--wider` seed 3420002203. That seed passes on 4a476015, and fails on 9fdf3145 with the commits `c8bc15a6..4a476015` applied. It was not shown on real processes.
 

@@ -36,3 +36,7 @@ By reading, it has one cost and two limits. The urgent map names live writes too
 ## Test
 
 `RelayedLagTest` is expected to fail. The same script passes at the newest link version.
+
+## Unfinished work
+
+[This patch](../attempts/N480-N415-N418.patch) has a fix that was still being tested when the code froze. It has not been merged, and is no failed attempt.

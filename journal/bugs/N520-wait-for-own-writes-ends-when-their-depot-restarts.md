@@ -1,6 +1,6 @@
 # N520. A wait for a replica's own writes ends when their depot restarts
 
-Status: fixed
+Status: mended
 
 Found by: a model that traced seed 288145366291 on 0821ee23. It was not shown on real processes.
 

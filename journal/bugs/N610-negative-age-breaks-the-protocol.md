@@ -1,6 +1,6 @@
 # N610. A depot drops an honest train for a negative age
 
-Status: fixed
+Status: mended
 
 Found by: a model that tested 7becd0a9, on real processes.
 

@@ -1,6 +1,6 @@
 # N611. A blind write cannot resolve its own clock's value
 
-Status: fixed
+Status: mended
 
 Found by: a model that read N390's fix at 7becd0a9. It was shown in the simulator, and not on real processes.
 

@@ -65,3 +65,7 @@ The same mistake was in two more places. A blind parcel removes whatever its nee
 ## Attempt to refute
 
 Another model [refuted the argument](../checks/refutations.md) for `latest`. A depot could hold back a write that is stamped in the future, which is still to be tried.
+
+## Unfinished work
+
+[This patch](../attempts/S16-future-stamps.patch) has a fix that was still being tested when the code froze. It has not been merged, and is no failed attempt.
