@@ -176,4 +176,4 @@ The record of the sweeps from dee485f8 to bdba4b5a was lost with its machine. In
 | 85136255 | 10,500 | 1 |
 | b65fab1e | 1,000 | 0 |
 
-Only 7becd0a9 has run 10,000 seeds of each kind.
+A longer sweep of b65fab1e then passed all of its 15,500 seeds. Only 7becd0a9 has run 10,000 seeds of each kind.

@@ -24,4 +24,4 @@ The script is expected to fail.
 
 ## Unfinished work
 
-[This patch](../attempts/N480-N415-N418.patch) has a fix that was still being tested when the code froze. It has not been merged, and is no failed attempt.
+[This patch](../attempts/N415-open-roll-call.patch), against c959872e, makes a train say `catching-up` at such a depot. It was not merged, because two cases of `RollCallTest` fail with it, and those were not read.

@@ -6,7 +6,11 @@ Found by: a model that tested 7becd0a9, on real processes with TLS.
 
 ## How it showed
 
-The new train's own writes stayed parked at the depot while the original train was away. It was seen twice. The control was not run, and the cause was not traced.
+The new train's own writes stayed parked at the depot while the original train was away. It was seen three times, and the control passes. Both ends say `current` meanwhile.
+
+## Cause
+
+By reading, the original's unsent writes lie below the restored log's start, and the seeded train cannot sign for them, so `WriteCheck.unsignedInSnapshot` refuses its snapshot. The original could sign its unsettled parcels as it makes the backup.
 
 ## Test
 

@@ -12,8 +12,11 @@ import tideline.clock.ClockMap;
 import tideline.sync.host.Environment;
 import tideline.sync.link.LinkFeature;
 import tideline.sync.link.Session;
+import tideline.sync.wire.GatherMessage;
 import tideline.sync.wire.GatherMessage.Gather;
 import tideline.sync.wire.GatherMessage.Gathered;
+import tideline.sync.wire.Message;
+import tideline.sync.wire.StateMessage.Standing;
 
 /**
  * Draws the writes of every replica in reach towards one that is about to accept a loss. The request spreads over all links.
@@ -138,6 +141,26 @@ public final class Gatherings {
         finished.add(id);
         if (finished.size() > MOST_REMEMBERED) {
             finished.removeFirst();
+        }
+    }
+
+    /** Tells the {@link Gatherings} what one peer says. */
+    private record GatherExchange(Gatherings gatherings, Session peer) implements LinkFeature {
+        @Override
+        public boolean on(Message.Tagged message) {
+            if (message instanceof Standing standing && standing.gathers()) {
+                gatherings.join(peer);
+            } else if (message instanceof Gather request) {
+                gatherings.on(peer, request);
+            } else if (message instanceof Gathered answer) {
+                gatherings.on(peer, answer);
+            }
+            return message instanceof GatherMessage;
+        }
+
+        @Override
+        public void close() {
+            gatherings.leave(peer);
         }
     }
 }
