@@ -12,7 +12,6 @@ On d8a37b6d about one seed in 370 failed. From 7becd0a9 on, under the stricter a
 | 7e6941a9 | `--seed 28269119586` | It looks the same, and the depot's log is as small. It was not traced. |
 | 84803675 | `--damage --seed 478289290391` | Not all say `current` after healing. It looks like N203, which was not confirmed. |
 | dee485f8 | `--seed 296627714291` | A train is `current` only 71 s after healing. It queues for 32 s, because its depot's 50 kB/s are in use. A socket window of 256 bytes, 100 ms of latency and reads of 100 bytes then allow it one block each 100 ms. We found no fault in the product, and left the seed's limits as they are. |
-| 47f3085c | `--revocations --seed 865142281339` | A depot says `current` without three old writes of a distant depot. Under version 6, a relayed lag ends before its writes arrive ([N480](bugs/N480-relayed-lag-ends-before-its-writes-arrive.md)). That file has a fix that was tried, and is not yet applied. |
 | before 8c4efa05, on a commit that was not kept | `--revocations --seed 208716785368` | A reverted train's roll call stays open in a mixed fleet. It looks like N440, which was not confirmed. |
 | 2f05fb32 | one of 400 with `--revocations`, from 955271056104 | The failure was not recorded. All 400 passed when they were run again on that commit. |
 | 7becd0a9 | `--damage --seed 712792770260` | After `accept-loss`, a depot's shown map lacks six writes that could still be had. N540's fix does not clear it. They may have been parked at a depot that was still refilling. |
@@ -57,6 +56,7 @@ On d8a37b6d about one seed in 370 failed. From 7becd0a9 on, under the stricter a
 | `--damage` 297219925436 | 6251f03d | A train had heard that a neighbour's writes were settled, and had no signed map of their clocks ([N145](bugs/N145-short-stay-leaves-a-train-unable-to-serve-neighbours.md)). |
 | 2210000515 | 176d65db, before its rebase | A signed map was never saved ([N223](bugs/N223-signed-map-that-meets-a-full-disk-is-never-saved.md)). |
 | `--damage` 927101499915 | f98f34d0 | `accept-loss` did not wait for a stream ([N224](bugs/N224-accept-loss-does-not-wait-for-a-lagging-stream.md)). |
+| `--revocations` 865142281339 | 47f3085c | Under version 6, a relayed lag ended before its writes arrived ([N480](bugs/N480-relayed-lag-ends-before-its-writes-arrive.md)). |
 | `--revocations` 821611878534 | 84803675 | A dead run's backlog was awaited from the run that lived ([N301](bugs/N301-lost-backlog-is-awaited-from-a-later-run.md)). |
 | `--revocations` 281251 | 9b6d962d, before its rebase | The same. Its trace also showed what that mend had left ([N311](bugs/N311-late-news-of-dead-runs-is-joined-to-the-living-one.md)). |
 | 27000076 | aecb717a, before its rebase | A slow handshake ended a newer target ([N310](bugs/N310-slow-handshake-ends-a-newer-target.md)). |

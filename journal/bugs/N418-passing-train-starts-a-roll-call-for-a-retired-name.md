@@ -1,6 +1,6 @@
 # N418. A passing train starts a roll call for a retired name
 
-Status: open
+Status: mended
 
 Scripts: none
 
@@ -12,16 +12,16 @@ A depot was retired and replaced. It first linked with a train that had not hear
 
 ## Cause
 
-By reading, `OwnEntry.openCall` takes a new id for the disk, and its first id then counts as an earlier disk that nobody has retired.
+`OwnEntry.openCall` takes a new id for the disk, and its first id then counts as an earlier disk that nobody has retired.
 
-## What is left to try
+## Fix
 
-No fix has been tried. The call could ignore this disk's own earlier ids.
+The disk saves the id that it had while it was joining. Once it knows that its name was retired, that id no longer counts as an earlier disk, unless the roster shows that some disk became level or held a roll call under it.
 
 ## Test
 
-`RollCallTest.aRollCallThatAPassingTrainStarted…` is expected to fail.
+`RollCallTest.aRollCallThatAPassingTrainStarted…` failed without the fix. The case after it adds a restart.
 
-## Unfinished work
+## Cost
 
-[This patch](../attempts/N480-N415-N418.patch) has a fix that was still being tested when the code froze. It has not been merged, and is no failed attempt.
+The metadata has one more numbered field.

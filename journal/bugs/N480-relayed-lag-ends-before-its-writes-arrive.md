@@ -1,6 +1,6 @@
 # N480. Under version 6, a relayed lag ends before its writes arrive
 
-Status: open
+Status: mended
 
 Found by: a model that traced `--revocations` seed 865142281339 on 47f3085c. It was not shown on real processes.
 
@@ -14,29 +14,16 @@ Version 6 passes on no targets, so a depot relays a lag only for as long as its 
 
 [N312](N312-snapshot-ends-a-lag-under-version-6.md) closed this gap only for a lag that a snapshot ends. Here a delta ended it. The snapshots in the trace were our first lead, but the test needs only a slow link.
 
-## What is left
+## Fix
 
-This change to `PreviousStates` has not been applied, because the code was frozen. A depot sends an urgent map ahead of the heartbeat that ends its lags, so that its peer has a lag of its own to tell.
+A depot that has shared a peer's lag keeps that lag, and passes it on, until it holds what the peer had when the lag ended. The peer sends its map ahead of any heartbeat that drops a lag, even if another lag lasts.
 
-```diff
-     private boolean isBehindOrOffline;
-+    private boolean hasToldLags;
-@@ statusFor
-+        if (env.isDepot() && session.isDepot() && hasToldLags && lags.isEmpty()) {
-+            session.told().sendMap(true);
-+        }
-+        hasToldLags = !lags.isEmpty();
-         return new PeerStatus(report.serving(), report.cutOff(), wantsStream, told, radiusFor(report), root);
-```
-
-We tried it on 47f3085c. When it was switched on only from 62 s, the seed unfolded as before up to that map. `depot-2` then went on reporting a lag, `depot-1` waited for the writes, and the run was clean. When it was on throughout, the seed and the test below passed. So did `LastingTargetsTest`, `BacklogTest`, `FreshnessTest`, `LetOffTest`, `LostLinkTest`, and 60 seeds with `--revocations` from 774448157451.
-
-By reading, it has one cost and two limits. The urgent map names live writes too, so during an upgrade a depot can say `catching-up` for want of them, and they become a target. It does not help if the depot whose lag ends runs an earlier build. It also sends no map when one lag ends while another lasts, which could leave the same gap if the peer does not share the other.
+An urgent map was tried first, and passed the test. It was not kept, because it makes live writes a target. By reading, the end of that target would send the next urgent map, and so on round a busy mesh.
 
 ## Test
 
-`RelayedLagTest` is expected to fail. The same script passes at the newest link version.
+The first case of `RelayedLagTest` failed without the fix. The second has one lag end while another lasts, and was run only with the fix. The seed was not run again on 47f3085c.
 
-## Unfinished work
+## Cost
 
-[This patch](../attempts/N480-N415-N418.patch) has a fix that was still being tested when the code froze. It has not been merged, and is no failed attempt.
+A depot whose lags change sends other depots a map with each such heartbeat. A depot in between that runs an earlier build still drops the lag too soon.

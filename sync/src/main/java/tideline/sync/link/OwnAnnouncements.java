@@ -149,6 +149,12 @@ public final class OwnAnnouncements {
         if (peer.role() == Role.DEPOT && status != null && hasUnnamedLag(status) && !hasUnnamedLag(now)) {
             // Those writes have come, and can now be named. A train learns of them from the position.
             sendMap(true);
+        } else if (peer.role() == Role.DEPOT
+                && status != null
+                && !now.lags().containsAll(status.lags())
+                && !isMapCurrent()) {
+            // A depot that shared such a lag keeps it until it holds this map.
+            sendMap(false);
         }
         status = now;
         queuedBytes = 0;

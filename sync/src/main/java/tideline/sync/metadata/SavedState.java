@@ -36,17 +36,19 @@ public record SavedState(
      * @param newFleet whether it was given {@code --new-fleet}, and has yet to found one
      * @param restoreId a random name for the present period of restoring, or 0 if that has yet to get one
      * @param expectsLateWrites whether the name's earlier writes may turn up without that being a sign of an old disk
+     * @param joiningId the id that this disk had until it learnt that its name was known, or 0
      */
     public record OwnDisk(
             @Nullable Member entry,
             List<String> accusers,
             boolean newFleet,
             long restoreId,
-            boolean expectsLateWrites) {
+            boolean expectsLateWrites,
+            long joiningId) {
         public static final OwnDisk UNKNOWN = new OwnDisk(null, List.of(), false, 0);
 
         public OwnDisk(@Nullable Member entry, List<String> accusers, boolean newFleet, long restoreId) {
-            this(entry, accusers, newFleet, restoreId, false);
+            this(entry, accusers, newFleet, restoreId, false, 0);
         }
     }
 
@@ -77,7 +79,8 @@ public record SavedState(
     /** The answers stood for writes that may now be gone. */
     SavedState afterDamage() {
         return new SavedState(
-                new OwnDisk(disk.entry(), disk.accusers(), disk.newFleet(), 0, disk.expectsLateWrites()),
+                new OwnDisk(
+                        disk.entry(), disk.accusers(), disk.newFleet(), 0, disk.expectsLateWrites(), disk.joiningId()),
                 new Losses(true, losses.forgiven(), losses.doubtedWallMillis()),
                 roster,
                 List.of(),
@@ -99,7 +102,8 @@ public record SavedState(
                 .groups(11, backlogs, (target, to) -> target.writeTo(to, ClockMap.EMPTY))
                 .groups(12, ownWrites, (target, to) -> target.writeTo(to, ClockMap.EMPTY))
                 .flag(13, hasUnnamedDepot)
-                .flag(20, disk.expectsLateWrites());
+                .flag(20, disk.expectsLateWrites())
+                .number(24, disk.joiningId());
     }
 
     static SavedState readFrom(FieldReader in) {
@@ -110,7 +114,8 @@ public record SavedState(
                         in.values(2, any, ByteReader::string),
                         in.flag(3),
                         in.number(4),
-                        in.flag(20)),
+                        in.flag(20),
+                        in.number(24)),
                 new Losses(in.flag(5), in.value(7, ClockMap::readFrom), in.number(8)),
                 in.groups(9, any, Listing::readFrom),
                 in.values(10, any, Answer::readFrom),

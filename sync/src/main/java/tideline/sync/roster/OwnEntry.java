@@ -55,6 +55,7 @@ public final class OwnEntry {
 
     private Stage stage = Stage.JOINING;
     private long disk;
+    private long joiningId;
     private long generation = 1;
     private int featureLevel;
     private String certificate = "";
@@ -64,9 +65,16 @@ public final class OwnEntry {
      * @param saved null for a disk that is empty or may be old
      * @param run this run's {@link tideline.sync.wire.Message.Hello#instance}
      */
-    public OwnEntry(Environment env, Roster roster, @Nullable Member saved, List<String> savedAccusers, long run) {
+    public OwnEntry(
+            Environment env,
+            Roster roster,
+            @Nullable Member saved,
+            List<String> savedAccusers,
+            long joiningId,
+            long run) {
         this.env = env;
         this.roster = roster;
+        this.joiningId = joiningId;
         this.run = env.isDepot() ? run : 0;
         disk = saved == null || saved.isStandIn() ? env.host().random().nextLong() : saved.disk();
         if (saved != null) {
@@ -95,6 +103,11 @@ public final class OwnEntry {
         return List.copyOf(accusers);
     }
 
+    /** The id that this disk had until its first roll call. It is 0 outside that call. */
+    public long joiningId() {
+        return joiningId;
+    }
+
     public boolean isLevel() {
         return stage == Stage.LEVEL_CALLING || stage == Stage.RESTORED;
     }
@@ -120,7 +133,10 @@ public final class OwnEntry {
     /** Reacts to what the roster now says of this name. */
     public void review() {
         boolean hasRival = rivals().stream().anyMatch(rival -> !isRestored() || rival.generation() >= generation);
-        if (sharesDiskId() || (hasRival && (stage == Stage.JOINING || (isRestored() && !hasCalled)))) {
+        if (sharesDiskId() || (hasRival && isRestored() && !hasCalled)) {
+            openCall();
+        } else if (hasRival && isJoining()) {
+            joiningId = disk;
             openCall();
         } else if (stage == Stage.LEVEL_CALLING && !hasRival) {
             stage = Stage.RESTORED;
@@ -230,8 +246,13 @@ public final class OwnEntry {
     private List<Member> rivals() {
         Listing listing = roster.listingOf(env.name());
         return listing.disks().stream()
-                .filter(other -> other.disk() != disk && !listing.isRetired(other))
+                .filter(other -> other.disk() != disk && !listing.isRetired(other) && !isOwnFirstEntry(other))
                 .toList();
+    }
+
+    /** Had the news of the retirement come first, this disk would have kept that entry, and held no roll call. */
+    private boolean isOwnFirstEntry(Member other) {
+        return other.disk() == joiningId && !other.isLevel() && !other.isCalling() && followsRetirement();
     }
 
     /** A later edition of this disk at another stage may be from before a crash. A second one comes from a live copy. */
@@ -263,6 +284,7 @@ public final class OwnEntry {
         }
         if (isRestored()) {
             accusers.clear();
+            joiningId = 0;
         }
         Member listed = listing.disk(disk).orElse(null);
         if (listed != null && listed.sequence() > entry.sequence() && !env.isDepot()) {

@@ -3,6 +3,7 @@ package tideline.sync.state;
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
+import tideline.clock.Tag;
 import tideline.sync.commit.Applier;
 import tideline.sync.commit.TrackedMap;
 import tideline.sync.host.Environment;
@@ -41,6 +42,12 @@ public final class PeerAnnouncements {
 
     /** Whether the last heartbeat has been judged as a stream's. Its sender may have been put on standby only for its silence since. */
     private boolean wereLagsStreamed;
+
+    /** The last named lag that this replica shared, until the writes that ended it at the peer have come here too. */
+    private @Nullable UpstreamLag lastShared;
+
+    /** The peer's map as it stopped telling that lag. */
+    private ClockMap mapAfterLag = ClockMap.EMPTY;
 
     private long missingFromMap;
     private long recountMillis;
@@ -105,10 +112,14 @@ public final class PeerAnnouncements {
             boolean urgent = hasLags() || (!env.isDepot() && (heartbeat == null || isCutOff() || isRestoringDepot()));
             deadlines.announce(latest.logEnd(), earliestSentMillis, urgent ? nowMillis : sentMillis + GRACE_MILLIS);
         }
+        if (lastShared != null && (toldLagThatIsShared() != null || (streaming && hasLags()))) {
+            mapAfterLag = announcement.newest();
+        }
         heartbeat = latest;
         heartbeatMillis = nowMillis;
         skewMillis = latest.wallMillis() - env.loop().wallMillis();
         wereLagsStreamed = streaming;
+        reviewLastShared(streaming);
     }
 
     /** Crosses off what has become readable. */
@@ -118,6 +129,7 @@ public final class PeerAnnouncements {
         }
         deadlines.update(logged, readable, applier);
         wereLagsStreamed |= streaming;
+        reviewLastShared(streaming);
         if (heartbeat != null && deadlines.areAllMet()) {
             quietMillis = earliestSentMillis;
         }
@@ -216,10 +228,40 @@ public final class PeerAnnouncements {
 
     /**
      * The nearest of a depot's lags that this replica shares. A train shares all. A depot shares only what it really lacks,
-     * or one late depot would mark a whole mesh.
+     * or one late depot would mark a whole mesh. A lag that has ended at the peer lasts while its writes cross the link.
      */
     @Nullable
     UpstreamLag sharedLag() {
+        if (toldLagThatIsShared() instanceof UpstreamLag told) {
+            return told;
+        }
+        int at = readable.firstMissing(mapAfterLag, 0);
+        return lastShared == null || at == mapAfterLag.size()
+                ? lastShared
+                : new UpstreamLag(new Tag(mapAfterLag.clock(at), mapAfterLag.tick(at)), lastShared.hops());
+    }
+
+    /** It never waits for the witness itself, since the lag may have ended because that write is lost. */
+    private void reviewLastShared(boolean streaming) {
+        if (!env.isDepot()) {
+            return;
+        }
+        if (toldLagThatIsShared() instanceof UpstreamLag told) {
+            // An urgent map follows a lag that has no name.
+            lastShared = told.witness().equals(UpstreamLag.UNNAMED) ? lastShared : told;
+        } else if (lastShared != null && streaming && hasLags() && heartbeat != null) {
+            // The hops must go on growing, so that a lag which has found a loop dies out.
+            int hops = heartbeat.status().lags().getFirst().hops();
+            lastShared = new UpstreamLag(lastShared.witness(), Math.max(hops, lastShared.hops()));
+        } else if (lastShared != null
+                && deadlines.dueMillis() > env.nowMillis()
+                && readable.firstMissing(mapAfterLag, 0) == mapAfterLag.size()) {
+            lastShared = null;
+            mapAfterLag = ClockMap.EMPTY;
+        }
+    }
+
+    private @Nullable UpstreamLag toldLagThatIsShared() {
         return heartbeat == null || !hasLags()
                 ? null
                 : heartbeat.status().lags().stream()

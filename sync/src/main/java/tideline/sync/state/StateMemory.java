@@ -73,7 +73,13 @@ public final class StateMemory {
         run = env.host().random().nextLong();
         ownHeadsAtStart = env.newest().writtenBy(env.name(), env.lineage());
         roster = new Roster(saved.roster());
-        own = new OwnEntry(env, roster, saved.disk().entry(), saved.disk().accusers(), run);
+        own = new OwnEntry(
+                env,
+                roster,
+                saved.disk().entry(),
+                saved.disk().accusers(),
+                saved.disk().joiningId(),
+                run);
         firstClock = env.runningClock().id();
         wasRestoredAtStart = own.isRestored();
         rollCalls = new RollCalls(roster, readable, saved.answers());
@@ -190,7 +196,8 @@ public final class StateMemory {
 
     public SavedState saved() {
         return new SavedState(
-                new SavedState.OwnDisk(own.entry(), own.accusers(), joining.mayFound(), restoreId, expectsLateWrites),
+                new SavedState.OwnDisk(
+                        own.entry(), own.accusers(), joining.mayFound(), restoreId, expectsLateWrites, own.joiningId()),
                 damage.saved(),
                 roster.all(),
                 rollCalls.takenAfter(0),

@@ -8,11 +8,11 @@ import static tideline.sync.model.ReplicaState.OFFLINE;
 import static tideline.sync.model.ReplicaState.RESTORING;
 
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.RepeatedTest;
 import tideline.simulator.model.Milestone;
 import tideline.simulator.model.WriteSet;
-import tideline.simulator.scripted.ExpectedToFail;
 import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
@@ -316,9 +316,17 @@ class RollCallTest extends StateScript {
         become(CURRENT, depots.getLast());
     }
 
-    @ExpectedToFail(bug = "N418", saying = "train-2")
-    @RepeatedTest(1)
+    @RepeatedTest(SEEDS)
     void aRollCallThatAPassingTrainStartedEndsWithTheNewsOfTheRetirement() {
+        letAPassingTrainStartARollCallBefore(_ -> {});
+    }
+
+    @RepeatedTest(SEEDS)
+    void evenIfTheDepotHasRestartedSinceThatTrainPassed() {
+        letAPassingTrainStartARollCallBefore(depot -> depot.restartWith(depot.settings()));
+    }
+
+    private void letAPassingTrainStartARollCallBefore(Consumer<Machine> meanwhile) {
         List<Machine> depots = addDepots(2);
         Machine replaced = depots.getFirst();
         Machine passing = fleet.addTrain("train-1", "depot-1");
@@ -334,6 +342,7 @@ class RollCallTest extends StateScript {
         wipe(replaced);
         fleet.runFor(ofSeconds(15));
         fleet.network().isolate(passing);
+        meanwhile.accept(replaced);
 
         rejoin.run();
         fleet.runFor(ofSeconds(30));
