@@ -4,7 +4,7 @@ Status: mended
 
 Found by: the last attacker of the mend of [L32](L32-store-is-deleted-on-a-damaged-peers-word.md).
 
-Scripts: none
+Regression scripts: `unreadable-footer-at-a-depot-stops-a-refill`
 
 ## How it showed
 
@@ -22,7 +22,7 @@ An end is still not put back if it has no copy, if the disk refuses the write, o
 
 ## Test
 
-`RefusedSectorIT.aCheckOfTheFilesWritesARefusedEndAgain` fails without the fix. It replaces the script `unreadable-footer-at-a-depot-stops-a-refill`, which passed with the fix. Both imitate the bad sector with a preloaded library, so a real one was not tried.
+`RefusedSectorIT.aCheckOfTheFilesWritesARefusedEndAgain` fails without the fix. So does the script, which also shows that the depot goes on to refill the train. Both imitate the bad sector with a preloaded library, so a real one was not tried.
 
 ## Cost
 
