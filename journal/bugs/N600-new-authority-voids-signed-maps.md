@@ -1,6 +1,6 @@
 # N600. A new authority voids the signed maps that trains carry
 
-Status: open
+Status: mended
 
 Found by: a model that tested 7becd0a9, on real processes.
 
@@ -10,8 +10,16 @@ The authority was replaced as the manual says, with every writer alive. An only 
 
 ## Cause
 
-By reading, `CarriedSignatures.review` counts a map that the old authority signed as cover, so the train never asks for a new one. `DepotsSignedMap.through` also keeps an edition across a change of key.
+A train counted a map that was signed under the old authority as cover. So it never asked a depot for a new one, and dropped a new one from a neighbour as saying nothing new. An idle depot also went on giving trains the last map that it had signed with its old key.
+
+## Fix
+
+`CarriedSignatures` now leaves out the lapsed maps when it decides what to ask for and what to keep. It deletes them only once others cover their writes, since the old authority may be put back. `DepotsSignedMap` signs again when its map has lapsed.
 
 ## Test
 
-None runs in CI. The finder's script is kept as [a patch](../attempts/N600-N601-N612-scripts.patch).
+`NewAuthorityTest` has a case for each of the three, and all fail without the fix. The finder's script failed on 7becd0a9, and passes in both its modes with the fix.
+
+## Cost
+
+Each train asks its depot for one more signed map after the change. That takes up to ten seconds of a link, once the old authority has left the train's `tls` folder. Until then the train still cannot prove those writes, which belongs to [N341](N341-signatures-are-lost-with-the-outbox.md).

@@ -96,6 +96,7 @@ class OutboxFilesTest {
                                 new byte[0],
                                 0),
                         source,
+                        parcel -> parcel,
                         backup);
             }
             parcels = parcelsIn(storage.outbox());
@@ -145,7 +146,7 @@ class OutboxFilesTest {
                         "train-1", 0, new byte[0], source.snapshot().map(), true, List.of(), List.of(), new byte[0], 0);
                 assertThrows(
                         OutboxUnreadableException.class,
-                        () -> BackupWriter.write(header, source, new ByteArrayOutputStream()));
+                        () -> BackupWriter.write(header, source, parcel -> parcel, new ByteArrayOutputStream()));
             }
         }
     }

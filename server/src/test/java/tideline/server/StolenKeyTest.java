@@ -27,8 +27,10 @@ import tideline.record.Op;
 import tideline.record.Replaced;
 import tideline.record.Write;
 import tideline.server.Config.Security;
+import tideline.server.backup.BackupReader;
 import tideline.server.certs.CertificateAuthority;
 import tideline.server.certs.CertificateTerms;
+import tideline.server.offline.Restore;
 import tideline.sync.model.Role;
 
 /** The guards against a stolen train, with real certificates and signatures. The simulator tries many more forgeries. */
@@ -93,6 +95,22 @@ class StolenKeyTest {
                 assertTrue(carrier.upload(unsigned));
             }
             eventually("it is shown", () -> depot.get(note("unsigned")).status() == 200);
+        }
+    }
+
+    @Test
+    void aTrainThatIsSeededFromAnOfflineTrainsBackupIsNotTakenForAThief() throws Exception {
+        try (var train = start("train-1", Role.TRAIN, "127.0.0.1:1")) {
+            train.put(note("unsent"), "{}").expect(200);
+            try (var backup = train.uri("/v1/backup?allow_partial=true").toURL().openStream()) {
+                Restore.run(new BackupReader(backup, _ -> {}), dir.resolve("train-2"), "train-2");
+            }
+        }
+        try (var depot = start("depot-1", Role.DEPOT)) {
+            awaitLevel(depot, 1);
+            try (var _ = start("train-2", Role.TRAIN, depot.listenAddress())) {
+                eventually("it is shown", () -> depot.get(note("unsent")).status() == 200);
+            }
         }
     }
 

@@ -90,6 +90,7 @@ import tideline.sync.topology.DepotTree;
 import tideline.sync.topology.LinkManager;
 import tideline.sync.topology.NeighbourTree;
 import tideline.sync.topology.StreamTree;
+import tideline.sync.trust.BackupProofs;
 import tideline.sync.trust.Trust;
 import tideline.sync.uplink.UplinkScheduler;
 
@@ -367,6 +368,11 @@ public final class Replica {
     public void noteBackedUp(ClockMap writes) {
         env.loop().requireCurrent();
         confirmations.noteSent(confirmations.ownPartOf(writes));
+    }
+
+    /** From any thread. */
+    public BackupProofs backupProofs() {
+        return new BackupProofs(env);
     }
 
     /** For damage that a client's call has met. From any thread. */

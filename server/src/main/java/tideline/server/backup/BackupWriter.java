@@ -4,10 +4,12 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.function.UnaryOperator;
 import java.util.zip.CRC32;
 import tideline.base.bytes.ByteWriter;
 import tideline.clock.ClockMap;
 import tideline.log.outbox.Outbox;
+import tideline.log.outbox.Parcel;
 import tideline.store.api.SnapshotChunk;
 
 /**
@@ -28,7 +30,9 @@ public final class BackupWriter {
         this.out = out;
     }
 
-    public static void write(BackupHeader header, BackupSource source, OutputStream out) throws IOException {
+    /** @param sign is given each parcel as it will go */
+    public static void write(BackupHeader header, BackupSource source, UnaryOperator<Parcel> sign, OutputStream out)
+            throws IOException {
         var writer = new BackupWriter(out);
         out.write(MAGIC);
         writer.part(header.toBytes());
@@ -36,17 +40,17 @@ public final class BackupWriter {
             writer.part(chunk);
         }
         writer.part(new byte[0]);
-        writer.parcels(source.outbox(), source.outboxEnd(), header.map());
+        writer.parcels(source.outbox(), source.outboxEnd(), header.map(), sign);
         writer.part(new byte[0]);
     }
 
-    private void parcels(Outbox outbox, long end, ClockMap firstBase) throws IOException {
+    private void parcels(Outbox outbox, long end, ClockMap firstBase, UnaryOperator<Parcel> sign) throws IOException {
         ClockMap base = firstBase;
         for (long position = 0; position < end; ) {
             Outbox.Read read = outbox.readEvery(position, end, READ_BYTES);
             for (Outbox.Entry entry : read.entries()) {
                 var bytes = new ByteWriter();
-                entry.parcel().writeTo(bytes, base);
+                sign.apply(entry.parcel()).writeTo(bytes, base);
                 part(bytes.toBytes());
                 base = entry.parcel().needs();
             }

@@ -22,6 +22,7 @@ import tideline.sync.commit.ReceiptFile;
 import tideline.sync.metadata.MetadataFormats;
 import tideline.sync.metadata.ReplicaMetadata;
 import tideline.sync.migration.RestoredLevel;
+import tideline.sync.trust.BackupProofs;
 import tideline.sync.trust.SignedMapFile;
 
 /**
@@ -47,7 +48,7 @@ public final class Restore {
                     ReceiptFile.restore(
                             new FileDisk(folder.log()), backup.header().receipts());
                 }
-                install(backup, folder);
+                install(backup, folder, name);
             } catch (IOException | RuntimeException failure) {
                 folder.erase();
                 throw failure;
@@ -62,7 +63,7 @@ public final class Restore {
         }
     }
 
-    private static void install(BackupReader backup, DataFolder folder) throws IOException {
+    private static void install(BackupReader backup, DataFolder folder, String name) throws IOException {
         var disk = new FileDisk(folder.log());
         var lineage = new Lineage();
         if (MetadataFormats.parse(backup.header().metadata()) instanceof ReplicaMetadata metadata) {
@@ -78,19 +79,19 @@ public final class Restore {
             log.saveLineage();
             installer.install(backup.header().map());
             log.raise(backup.header().map());
-            restoreParcels(backup, folder, lineage, log.limits());
+            restoreParcels(backup, folder, name, lineage, log.limits());
             SignedMapFile.restore(new FileDisk(folder.outbox()), backup.header().signedMaps());
             RestoredLevel.leaveIn(disk, backup.header().featureLevel());
         }
     }
 
-    private static void restoreParcels(BackupReader backup, DataFolder folder, Lineage lineage, LogLimits limits)
-            throws IOException {
+    private static void restoreParcels(
+            BackupReader backup, DataFolder folder, String name, Lineage lineage, LogLimits limits) throws IOException {
         try (Outbox outbox = Outbox.open(new FileDisk(folder.outbox()), lineage, limits.segmentBytes())) {
             List<Parcel> batch = new ArrayList<>();
             long bytes = 0;
             while (backup.nextParcel() instanceof Parcel parcel) {
-                batch.add(parcel);
+                batch.add(BackupProofs.toRestore(parcel, name, lineage));
                 bytes += Blocks.sizeBytes(parcel.blocks());
                 if (bytes >= BATCH_BYTES || batch.size() >= BATCH_PARCELS) {
                     outbox.keep(batch);

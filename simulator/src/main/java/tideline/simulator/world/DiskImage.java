@@ -17,6 +17,7 @@ import tideline.sync.host.FeatureLevel;
 import tideline.sync.metadata.Memo;
 import tideline.sync.metadata.ReplicaMetadata;
 import tideline.sync.migration.RestoredLevel;
+import tideline.sync.trust.BackupProofs;
 import tideline.sync.trust.SignedMapFile;
 import tideline.testkit.MemoryDisk;
 
@@ -40,7 +41,13 @@ public record DiskImage(
 
     /** What {@code tideline restore} makes of a backup of a running replica. The store becomes the stand-in. */
     public static DiskImage restoredFromBackupOf(Machine source) {
+        return restoredFromBackupOf(source, source.settings().name());
+    }
+
+    /** The same, with {@code --name}. */
+    public static DiskImage restoredFromBackupOf(Machine source, String name) {
         SimulatedProcess process = source.process();
+        BackupProofs proofs = source.replica().backupProofs();
         StoreContents shown = process.store().shown();
         var image = new DiskImage(new MemoryDisk(), new StoreImage.InMemory(shown), List.of(), shown.writes(), false);
         if (Memo.load(source.disk().copy()) instanceof ReplicaMetadata metadata) {
@@ -56,11 +63,12 @@ public record DiskImage(
                     .forEach(lineage::add);
             log.saveLineage();
             log.raise(process.store().applied());
-            process.outbox().forEach(entry -> outbox.keep(List.of(entry.parcel())));
+            process.outbox()
+                    .forEach(entry -> outbox.keep(
+                            List.of(BackupProofs.toRestore(proofs.toBackUp(entry.parcel()), name, lineage))));
         }
         SignedMapFile.restore(
-                image.outboxFolder(),
-                SignedMapFile.readFrom(new Subfolder(source.disk().copy(), OUTBOX)));
+                image.outboxFolder(), proofs.signedMaps(process.store().applied()));
         RestoredLevel.leaveIn(image.disk, FeatureLevel.reached(process.outbox().root()));
         return image;
     }

@@ -40,11 +40,10 @@ final class CarriedSignatures {
 
     /** The commit lane works in order, so the map is on the disk before the writes that follow it. */
     void keep(SignedMap signed, boolean isFromDepot) {
-        if (isFromDepot) {
-            maps.replaceWith(signed);
-        } else if (!maps.add(signed)) {
+        if (!isFromDepot && !valid().wouldAdd(signed)) {
             return;
         }
+        maps.replaceWith(signed);
         save();
         env.changed();
     }
@@ -88,8 +87,9 @@ final class CarriedSignatures {
     ClockMap review() {
         ClockMap needed = inLog().union(env.outbox().lastTags());
         maps.retainFor(tag -> needed.headTick(tag.clock()) > 0 || !env.logged().covers(tag));
-        List<SignedMap> all = maps.all();
-        boolean lacksAny = needed.notPlainlyIn(maps.byDepots()).heads().stream()
+        SignedMaps valid = valid();
+        List<SignedMap> all = valid.all();
+        boolean lacksAny = needed.notPlainlyIn(valid.byDepots()).heads().stream()
                 .anyMatch(tag -> !Clock.isBound(tag.clock(), env.name()));
         if (!lacksAny && all.size() <= FEW_MAPS) {
             return ClockMap.EMPTY;
@@ -101,6 +101,13 @@ final class CarriedSignatures {
                 .findFirst()
                 .orElse(ClockMap.EMPTY);
         return needed.notPlainlyIn(heads);
+    }
+
+    /** A lapsed map counts as missing. It stays until others cover it, since its authority may yet be trusted again. */
+    private SignedMaps valid() {
+        return env.signatures() instanceof Signatures signatures
+                ? maps.without(signed -> signed.hasLapsed(signatures))
+                : maps;
     }
 
     /** The heads, and the earlier clocks that the log has writes of. */

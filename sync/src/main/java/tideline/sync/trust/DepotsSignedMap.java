@@ -7,7 +7,7 @@ import tideline.log.LogExtent;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Signatures;
 
-/** A depot's latest signed map, which all its trains share. It is signed again only when a stream has passed it. On the loop. */
+/** A depot's latest signed map, which all its trains share. It is signed again only when a stream has passed it, or it has lapsed. On the loop. */
 final class DepotsSignedMap {
     /**
      * @param number from 1
@@ -28,7 +28,10 @@ final class DepotsSignedMap {
     Edition through(long position, Signatures signatures) {
         LogExtent log = env.log().extent();
         Edition last = latest;
-        if (last != null && last.log().end() >= position && last.log().oldest().equals(log.oldest())) {
+        if (last != null
+                && last.log().end() >= position
+                && last.log().oldest().equals(log.oldest())
+                && !last.heads().hasLapsed(signatures)) {
             return last;
         }
         long number = last == null ? 1 : last.number() + 1;

@@ -36,6 +36,11 @@ public record SignedMap(ClockMap writes, Signature signature, boolean isByDepot)
         return isByDepot || areOwn(writes, signer.name()) ? new SignedMap(writes, signature, isByDepot) : null;
     }
 
+    /** Whether the authority that it was signed under has been replaced, so that peers ignore it. */
+    boolean hasLapsed(Signatures signatures) {
+        return !signatures.isFromAuthority(signature.certificate());
+    }
+
     /** An estimate, in which the signature and its certificate take a kilobyte. */
     long heapBytes() {
         return 1_024 + 2L * Long.BYTES * writes.size();

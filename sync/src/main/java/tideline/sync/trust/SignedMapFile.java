@@ -34,8 +34,13 @@ public final class SignedMapFile {
         folders = List.of(storage.outbox().folder(), storage.disk());
     }
 
+    /** The bytes of a file with just this map. */
+    static byte[] of(SignedMap signed) {
+        return frameOf(signed, new SignedMapCoder(ClockMap.EMPTY), new SignedMapCoder.Changes());
+    }
+
     /** For a backup. A map is saved before its writes, so this has the maps of any snapshot that is already open. */
-    public static byte[] readFrom(Disk folder) {
+    static byte[] readFrom(Disk folder) {
         return Objects.requireNonNullElse(folder.readIfAble(NAME), new byte[0]);
     }
 
@@ -96,11 +101,13 @@ public final class SignedMapFile {
 
     private byte[] framesOf(List<SignedMap> maps) {
         var out = new ByteWriter();
-        for (SignedMap signed : maps) {
-            out.sized(ChecksummedFile.toBytes(
-                    new ByteWriter().bool(signed.isByDepot()).sized(coder.write(signed, changes))));
-        }
+        maps.forEach(signed -> out.raw(frameOf(signed, coder, changes)));
         return out.toBytes();
+    }
+
+    private static byte[] frameOf(SignedMap signed, SignedMapCoder coder, SignedMapCoder.Changes changes) {
+        ByteWriter frame = new ByteWriter().bool(signed.isByDepot()).sized(coder.write(signed, changes));
+        return new ByteWriter().sized(ChecksummedFile.toBytes(frame)).toBytes();
     }
 
     private static SignedMap read(ByteReader frame, SignedMapCoder reader) {

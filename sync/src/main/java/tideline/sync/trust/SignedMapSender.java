@@ -105,9 +105,13 @@ final class SignedMapSender {
     }
 
     private ClockMap heldAmong(ClockMap wanted) {
+        return heldAmong(wanted, env.logged());
+    }
+
+    /** Unlike {@link ClockMap#meet}, this keeps a clock whose successor is there too. */
+    static ClockMap heldAmong(ClockMap wanted, CausalContext held) {
         return ClockMap.of(wanted.heads().stream()
-                .map(tag ->
-                        new Tag(tag.clock(), Math.min(tag.tick(), env.logged().tickOf(tag.clock()))))
+                .map(tag -> new Tag(tag.clock(), Math.min(tag.tick(), held.tickOf(tag.clock()))))
                 .filter(tag -> tag.tick() > 0)
                 .toList());
     }

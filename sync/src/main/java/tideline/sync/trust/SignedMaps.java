@@ -23,14 +23,32 @@ final class SignedMaps {
     private ClockMap byAnybody = ClockMap.EMPTY;
     private ClockMap byDepots = ClockMap.EMPTY;
 
-    /** False if it is not kept, because it says nothing new and takes the place of no more than one. */
+    /** Returns whether it is kept. */
     boolean add(SignedMap signed) {
-        if (isWithin(signed.writes(), signed.isByDepot() ? byDepots : byAnybody)
-                && kept.stream().filter(old -> replaces(signed, old)).count() <= 1) {
+        if (!wouldAdd(signed)) {
             return false;
         }
         replaceWith(signed);
         return true;
+    }
+
+    /** False if it says nothing new, and takes the place of no more than one. */
+    boolean wouldAdd(SignedMap signed) {
+        return !isWithin(signed.writes(), signed.isByDepot() ? byDepots : byAnybody)
+                || kept.stream().filter(old -> replaces(signed, old)).count() > 1;
+    }
+
+    /** Only for reading, since it is this very object if none is left out. */
+    SignedMaps without(Predicate<SignedMap> isLeftOut) {
+        List<Kept> left =
+                kept.stream().filter(each -> !isLeftOut.test(each.signed())).toList();
+        if (left.size() == kept.size()) {
+            return this;
+        }
+        var rest = new SignedMaps();
+        rest.kept.addAll(left);
+        left.forEach(each -> rest.cover(each.signed()));
+        return rest;
     }
 
     /** Keeps it even if it says nothing new, since it may say in one map what took many. */

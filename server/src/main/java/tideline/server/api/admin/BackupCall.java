@@ -17,7 +17,7 @@ import tideline.server.http.Response;
 import tideline.sync.host.FeatureLevel;
 import tideline.sync.host.Storage;
 import tideline.sync.metadata.ReplicaMetadata;
-import tideline.sync.trust.SignedMapFile;
+import tideline.sync.trust.BackupProofs;
 
 /** Streams a backup of one instant, while reads and writes go on. */
 public final class BackupCall {
@@ -42,6 +42,7 @@ public final class BackupCall {
                 replica.noteBackedUp(source.writes());
                 ClockMap map = source.snapshot().map();
                 var receipts = replica.receipts().readThoseOf(new CausalContext(storage.lineage(), source.writes()));
+                BackupProofs proofs = replica.backupProofs();
                 BackupWriter.write(
                         new BackupHeader(
                                 name,
@@ -51,9 +52,10 @@ public final class BackupCall {
                                 true,
                                 revocations.get(),
                                 receipts,
-                                SignedMapFile.readFrom(storage.outbox().folder()),
+                                proofs.signedMaps(map),
                                 FeatureLevel.reached(storage.outbox().root())),
                         source,
+                        proofs::toBackUp,
                         out);
             }
         });

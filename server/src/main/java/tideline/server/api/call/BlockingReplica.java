@@ -35,6 +35,7 @@ import tideline.sync.model.ReplicaStatus;
 import tideline.sync.model.Wait;
 import tideline.sync.model.WriteOutcome;
 import tideline.sync.receipts.ReturnedReceipts;
+import tideline.sync.trust.BackupProofs;
 
 /** The replica as a request's thread sees it: each call crosses to the loop, and blocks until there is an answer. */
 public final class BlockingReplica {
@@ -80,6 +81,10 @@ public final class BlockingReplica {
 
     public void noteBackedUp(ClockMap writes) {
         loop.execute(() -> replica.noteBackedUp(writes));
+    }
+
+    public BackupProofs backupProofs() {
+        return replica.backupProofs();
     }
 
     public boolean isStopping() {
