@@ -23,7 +23,7 @@ A full file system that cannot even overwrite allows neither. The outbox then re
 ## Test
 
 `UnsyncedParcelTest` lost an acknowledged write without the mend. `OutboxTest.aParcelWhoseFsyncFailed…` covers the full disk.
-`UnsyncedParcelTest.evenOnAFullDiskThatCannotOverwrite` lost an acknowledged write until the second part of the fix. The answer to a retry has no test.
+`UnsyncedParcelTest.evenOnAFullDiskThatCannotOverwrite` lost an acknowledged write until the second part of the fix. `EarlierAttemptsTest` covers the answer to a retry, and fails if that check is taken out.
 
 ## Cost
 

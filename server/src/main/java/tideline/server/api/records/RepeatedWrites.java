@@ -4,18 +4,14 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import tideline.base.budget.LimitExceededException;
-import tideline.clock.CausalContext;
 import tideline.clock.Tag;
-import tideline.clock.TickSet;
 import tideline.record.Edit;
-import tideline.record.origin.CopiedRun;
 import tideline.server.api.call.BlockingReplica;
 import tideline.server.api.json.KeysKeptHeader;
 import tideline.server.http.Problem;
@@ -25,7 +21,6 @@ import tideline.sync.commit.Receipt;
 import tideline.sync.commit.ReceiptFile;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.receipts.ReturnedReceipts;
-import tideline.sync.refill.CopyFinder;
 
 /**
  * Gives a request that comes again, with the same {@code Idempotency-Key} and the same edits, the tags that it got the
@@ -53,7 +48,7 @@ public final class RepeatedWrites {
     private final Map<String, CompletableFuture<Boolean>> underWay = new ConcurrentHashMap<>();
     private final KeptReceipts receipts;
     private final EarlierReceipts earlier;
-    private final CopyFinder copies;
+    private final EarlierAttempts earlierAttempts;
 
     /** How many requests that are being served have each hash of a key. */
     private final Map<String, Integer> uses = new ConcurrentHashMap<>();
@@ -62,7 +57,8 @@ public final class RepeatedWrites {
         this.replica = replica;
         receipts = new KeptReceipts(replica.receipts());
         earlier = new EarlierReceipts(replica.storage());
-        copies = new CopyFinder(replica.storage().lineage());
+        earlierAttempts = new EarlierAttempts(
+                replica.storage().lineage(), replica.storage().outbox());
     }
 
     /** An empty one is none, or else all who send such a one would share it. */
@@ -129,45 +125,10 @@ public final class RepeatedWrites {
         return returned;
     }
 
-    /** A crash may have come between a receipt and its writes. A replica that is restoring may also have lost them. */
     private @Nullable List<Tag> savedAmong(List<Receipt> attempts) {
+        // The state comes first, since writes that were missing are applied before restoring ends.
         boolean isRestoring = replica.state() == ReplicaState.RESTORING;
-        var held = new CausalContext(
-                replica.storage().lineage(), replica.storage().store().applied());
-        // A blind write is saved once it is parked, unless a power cut could still take its parcel.
-        boolean mayLoseParcels = replica.storage().outbox().mayLoseLastChange();
-        if (!mayLoseParcels) {
-            held.add(replica.storage().outbox().lastTags());
-        }
-        List<Tag> saved = attempts.stream()
-                .flatMap(receipt -> heldTagsOf(receipt, held).stream())
-                .findFirst()
-                .orElse(null);
-        if (saved == null && isRestoring) {
-            throw Problem.unavailable("This replica is restoring, and cannot tell yet whether it had saved this.");
-        }
-        if (saved == null && mayLoseParcels) {
-            throw Problem.unavailable("This replica cannot tell whether it had saved this until its disk has room.");
-        }
-        return saved;
-    }
-
-    /** Empty unless all its writes are held. One that {@code accept-loss} has reissued goes by its copy's tag. */
-    private Optional<List<Tag>> heldTagsOf(Receipt receipt, CausalContext held) {
-        List<CopiedRun> reissued = List.of();
-        if (!held.covers(receipt.lastTag())) {
-            var originals = new TickSet();
-            receipt.runs().forEach(run -> originals.add(receipt.clock(), run.first(), run.last()));
-            reissued = copies.runsOf(originals, held);
-        }
-        List<Tag> tags = new ArrayList<>(receipt.tags());
-        for (CopiedRun run : reissued) {
-            tags.replaceAll(tag -> run.hasCopyOf(tag) ? run.lastCopyUpTo(tag.tick()) : tag);
-        }
-        // A parcel that a peer has brought may be parked before its clock is known.
-        boolean areHeld = tags.stream()
-                .allMatch(tag -> held.covers(tag) && replica.storage().lineage().knows(tag.clock()));
-        return areHeld ? Optional.of(tags) : Optional.empty();
+        return earlierAttempts.savedAmong(attempts, replica.storage().store().applied(), isRestoring);
     }
 
     private Problem withReach(Problem refusal, String keyHash) {

@@ -1,0 +1,68 @@
+package tideline.server.api.records;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import tideline.clock.CausalContext;
+import tideline.clock.ClockMap;
+import tideline.clock.Lineage;
+import tideline.clock.Tag;
+import tideline.clock.TickSet;
+import tideline.log.outbox.Outbox;
+import tideline.record.origin.CopiedRun;
+import tideline.server.http.Problem;
+import tideline.sync.commit.Receipt;
+import tideline.sync.refill.CopyFinder;
+
+/** Decides whether any attempt that left a receipt was saved, and refuses the retry while nobody can tell. Thread-safe. */
+final class EarlierAttempts {
+    private final Lineage lineage;
+    private final Outbox outbox;
+    private final CopyFinder copies;
+
+    EarlierAttempts(Lineage lineage, Outbox outbox) {
+        this.lineage = lineage;
+        this.outbox = outbox;
+        copies = new CopyFinder(lineage);
+    }
+
+    /** A crash may have come between a receipt and its writes. A replica that is restoring may also have lost them. */
+    @Nullable
+    List<Tag> savedAmong(List<Receipt> attempts, ClockMap applied, boolean isRestoring) {
+        var held = new CausalContext(lineage, applied);
+        // A blind write is saved once it is parked, unless a power cut could still take its parcel.
+        boolean mayLoseParcels = outbox.mayLoseLastChange();
+        if (!mayLoseParcels) {
+            held.add(outbox.lastTags());
+        }
+        List<Tag> saved = attempts.stream()
+                .flatMap(receipt -> heldTagsOf(receipt, held).stream())
+                .findFirst()
+                .orElse(null);
+        if (saved == null && isRestoring) {
+            throw Problem.unavailable("This replica is restoring, and cannot tell yet whether it had saved this.");
+        }
+        if (saved == null && mayLoseParcels) {
+            throw Problem.unavailable("This replica cannot tell whether it had saved this until its disk has room.");
+        }
+        return saved;
+    }
+
+    /** Empty unless all its writes are held. One that {@code accept-loss} has reissued goes by its copy's tag. */
+    private Optional<List<Tag>> heldTagsOf(Receipt receipt, CausalContext held) {
+        List<CopiedRun> reissued = List.of();
+        if (!held.covers(receipt.lastTag())) {
+            var originals = new TickSet();
+            receipt.runs().forEach(run -> originals.add(receipt.clock(), run.first(), run.last()));
+            reissued = copies.runsOf(originals, held);
+        }
+        List<Tag> tags = new ArrayList<>(receipt.tags());
+        for (CopiedRun run : reissued) {
+            tags.replaceAll(tag -> run.hasCopyOf(tag) ? run.lastCopyUpTo(tag.tick()) : tag);
+        }
+        // A parcel that a peer has brought may be parked before its clock is known.
+        boolean areHeld = tags.stream().allMatch(tag -> held.covers(tag) && lineage.knows(tag.clock()));
+        return areHeld ? Optional.of(tags) : Optional.empty();
+    }
+}
