@@ -23,11 +23,13 @@ We first left it there, and argued that a sector which stays bad forces a choice
 
 So each frame is now added to `receipts-mirror` once its writes are logged. Such a frame is never taken back, so the mirror needs no tail files and no fsync of its own. Each run's first keyed commit rewrites both files from what either has. A second `ReceiptFile` would have been less code, but would have doubled a keyed commit's fsyncs.
 
+A model that read this mend found that a frame which only the mirror had was put last. A writer sends its keeper only the receipts after the keeper's last, so it could skip newer ones, and it could take them for delivered. Such a frame now takes its place beside its neighbours in the mirror (`ReceiptFrames.fillFrom`). That was shown in unit tests, and not on real processes.
+
 A key is gone only if both of its copies are, as after a power cut that is followed by a bad sector among the last half minute's receipts. That is N6's case of a replica without its keys.
 
 ## Test
 
-`ReceiptFileTest.aReadErrorThatPassesCostsNoReceipt`, `norDoesOneBesideAFailedWrite…`, `aSectorThatStaysBad…`, `norDoesAFlippedBit` and `KeptReceiptsTest`. The finder's script passes.
+`ReceiptFileTest.aReadErrorThatPassesCostsNoReceipt`, `norDoesOneBesideAFailedWrite…`, `aSectorThatStaysBad…`, `norDoesAFlippedBit`, `aReceiptThatOnlyTheMirrorHas…` and `KeptReceiptsTest`. The finder's script passes.
 
 ## Cost
 

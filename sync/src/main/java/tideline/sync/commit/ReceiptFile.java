@@ -108,7 +108,7 @@ public final class ReceiptFile {
     public static void read(Disk disk, Consumer<Receipt> each) {
         ReceiptFrames found = readEarlier(disk);
         CURRENT.forEach(found::read);
-        found.read(MIRROR).receipts().forEach(each);
+        found.fillFrom(MIRROR).receipts().forEach(each);
     }
 
     public static boolean holdsReceipts(String fileName) {
@@ -147,6 +147,14 @@ public final class ReceiptFile {
         read(disk, receipts::add);
         receipts.removeIf(receipt -> !saved.covers(receipt.lastTag()));
         return receipts;
+    }
+
+    /** Whether a whole file has filled beside this log, so that receipts from anywhere else would have given way. */
+    public synchronized boolean hasOnlyItsOwn() {
+        List<String> names = disk.list();
+        return names.contains(OLDER)
+                && !names.contains(RETURNED)
+                && asides(disk).isEmpty();
     }
 
     /** Whether the disk refused anything to the last {@link #readKept}. */
@@ -249,7 +257,7 @@ public final class ReceiptFile {
         var found = new ReceiptFrames(disk);
         if (!kept.equals(UNREAD)) {
             found.read(NEWER, kept.offset()).frames().addAll(kept.tail());
-            return found.read(MIRROR);
+            return found.fillFrom(MIRROR);
         }
         CURRENT.forEach(found::read);
         SequencedSet<Frame> frames = found.frames();
@@ -259,7 +267,7 @@ public final class ReceiptFile {
                 && frames.getLast().receipts().stream().map(Receipt::lastTag).noneMatch(wasSaved)) {
             frames.removeLast();
         }
-        return found.read(MIRROR);
+        return found.fillFrom(MIRROR);
     }
 
     /** @param frames some that end there, and at least those of the last sector */
@@ -279,8 +287,8 @@ public final class ReceiptFile {
     }
 
     private static ReceiptFrames readEarlier(Disk disk) {
-        ReceiptFrames found = new ReceiptFrames(disk).read(OLDER).read(OLDER_MIRROR);
-        asides(disk).forEach(aside -> found.read(aside.name(), aside.end()));
+        ReceiptFrames found = new ReceiptFrames(disk).read(OLDER).fillFrom(OLDER_MIRROR);
+        asides(disk).forEach(aside -> found.fillFrom(aside.name(), aside.end()));
         return found;
     }
 

@@ -2,8 +2,10 @@ package tideline.sync.commit;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.ByteReader;
@@ -68,18 +70,44 @@ public final class ReceiptFrames {
 
     /** Adds the frames that begin before {@code end}. */
     ReceiptFrames read(String name, long end) {
-        if (readAroundRefusals(name) instanceof byte[] contents) {
-            for (int at = 0; at < Math.min(end, contents.length); at++) {
-                if (FramedFile.frameAt(contents, at) instanceof byte[] frame) {
-                    frames.add(new Frame(frame));
-                    at = (int) FramedFile.offsetAfter(at, frame) - 1;
-                }
-            }
-        }
+        frames.addAll(framesIn(name, end));
         return this;
     }
 
-    /** Each counts where it was first found. */
+    ReceiptFrames fillFrom(String name) {
+        return fillFrom(name, Long.MAX_VALUE);
+    }
+
+    /**
+     * As {@link #read}, for a file that may repeat what has been found. Each frame that is new takes its place beside its
+     * neighbours in that file, so that a receipt which was recovered does not pass for the newest.
+     */
+    ReceiptFrames fillFrom(String name, long end) {
+        Map<Frame, List<Frame>> missingBefore = new HashMap<>();
+        List<Frame> missing = new ArrayList<>();
+        Frame lastKnown = frames.isEmpty() ? null : frames.getLast();
+        for (Frame frame : framesIn(name, end)) {
+            if (frames.contains(frame)) {
+                missingBefore.put(frame, List.copyOf(missing));
+                missing.clear();
+                lastKnown = frame;
+            } else {
+                missing.add(frame);
+            }
+        }
+        List<Frame> known = List.copyOf(frames);
+        frames.clear();
+        for (Frame frame : known) {
+            frames.addAll(missingBefore.getOrDefault(frame, List.of()));
+            frames.add(frame);
+            if (frame.equals(lastKnown)) {
+                frames.addAll(missing);
+            }
+        }
+        frames.addAll(missing);
+        return this;
+    }
+
     public SequencedSet<Frame> frames() {
         return frames;
     }
@@ -94,6 +122,19 @@ public final class ReceiptFrames {
 
     List<Receipt> receipts() {
         return frames.stream().flatMap(frame -> frame.receipts().stream()).toList();
+    }
+
+    private SequencedSet<Frame> framesIn(String name, long end) {
+        SequencedSet<Frame> found = new LinkedHashSet<>();
+        if (readAroundRefusals(name) instanceof byte[] contents) {
+            for (int at = 0; at < Math.min(end, contents.length); at++) {
+                if (FramedFile.frameAt(contents, at) instanceof byte[] frame) {
+                    found.add(new Frame(frame));
+                    at = (int) FramedFile.offsetAfter(at, frame) - 1;
+                }
+            }
+        }
+        return found;
     }
 
     /** With zeros for any sector that the disk refuses. Null if the file is not there, or cannot even be opened. */

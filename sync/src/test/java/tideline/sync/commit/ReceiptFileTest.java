@@ -103,6 +103,24 @@ class ReceiptFileTest {
     }
 
     @Test
+    void aReceiptThatOnlyTheMirrorHasKeepsItsPlaceAlsoIfTheMirrorEndsWithIt() {
+        begin();
+        commit(1, true);
+        long secondOffset = disk.sizeOf("receipts");
+        commit(1, true);
+        long thirdOffset = disk.sizeOf("receipts");
+        for (int i = 0; i < 40; i++) {
+            commit(1, true);
+        }
+        disk.flipBit("receipts", secondOffset);
+        try (var mirror = disk.open("receipts-mirror")) {
+            mirror.truncate(thirdOffset);
+        }
+        restart();
+        requireInOrder("");
+    }
+
+    @Test
     void norDoesABadSectorAmongRestoredReceipts() {
         begin();
         logged.put("restored", receipt("restored", 1));
@@ -174,10 +192,10 @@ class ReceiptFileTest {
             fillOneFileAndBeginTheNext();
             damage.accept(name);
             restart();
-            requireTrue("at the start, with damage in " + name);
+            requireInOrder("at the start, with damage in " + name);
             commit(1, true);
             restart();
-            requireTrue("after a commit, with damage in " + name);
+            requireInOrder("after a commit, with damage in " + name);
         }
     }
 
@@ -235,6 +253,14 @@ class ReceiptFileTest {
             takenBack.addAll(refused);
             refused.clear();
         }
+    }
+
+    /** A writer sends its keeper only the receipts that follow the keeper's last. */
+    private void requireInOrder(String when) {
+        requireTrue(when);
+        List<Receipt> found =
+                file.readKept().stream().filter(logged::containsValue).toList();
+        assertEquals(List.copyOf(logged.values()), found, when);
     }
 
     private void requireTrue(String when) {
