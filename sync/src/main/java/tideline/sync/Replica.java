@@ -601,6 +601,7 @@ public final class Replica {
         if (running) {
             env.loop().schedule(TICK_MILLIS, this::tick);
             invariants.check();
+            sharedReceipts.tick(memory.own().entry().generation() > 1);
             links.tick();
             scheduler.tick(links.streamCount());
             logMaintenance.expectFellowDepots(env.isDepot() && links.knowsOfDepots());

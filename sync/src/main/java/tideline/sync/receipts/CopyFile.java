@@ -7,7 +7,7 @@ import tideline.sync.commit.Receipt;
 import tideline.sync.commit.ReceiptFrames;
 import tideline.sync.commit.ReceiptFrames.Frame;
 
-/** The copies of one writer's latest receipts. Appends are not synced, since a depot makes them for hundreds of trains. */
+/** The copies of one writer's latest receipts. */
 record CopyFile(Disk disk, String name) {
     static CopyFile of(String writer, Disk disk) {
         return new CopyFile(disk, "receipts-of-" + writer + ".copies");
@@ -25,10 +25,15 @@ record CopyFile(Disk disk, String name) {
                         .map(frame -> ReceiptCopy.parse(frame.bytes()).receipt());
     }
 
+    /** Durably. */
     void add(List<ReceiptCopy> copies) {
         long sizeBytes;
         try (Disk.File file = disk.open(name)) {
+            if (file.size() == 0) {
+                disk.syncFolder();
+            }
             file.write(file.size(), framed(copies));
+            file.sync();
             sizeBytes = file.size();
         }
         if (sizeBytes > 2L * ReceiptCopy.KEPT_BYTES) {

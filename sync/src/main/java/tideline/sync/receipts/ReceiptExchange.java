@@ -3,10 +3,7 @@ package tideline.sync.receipts;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Gatherers;
 import tideline.base.bytes.MalformedException;
 import tideline.sync.commit.Receipt;
 import tideline.sync.host.Environment;
@@ -24,11 +21,8 @@ import tideline.sync.wire.ReceiptMessage.ReceiptsReturned;
 import tideline.sync.wire.ReceiptMessage.ReceiptsWanted;
 import tideline.sync.wire.StateMessage.Standing;
 
-/**
- * On one link: each end may keep the other's receipts, and gives them back when asked. A train may have left some at any
- * depot, so the depot that it asks also asks the others, even those that link later.
- */
-final class ReceiptExchange implements LinkFeature {
+/** On one link: each end may keep the other's receipts, and gives them back when asked. */
+final class ReceiptExchange implements LinkFeature, ReceiptSearches.Peer {
     /** The links whose peers keep receipts, oldest first. */
     record Peers(List<ReceiptExchange> depots, List<ReceiptExchange> trains) {
         boolean isKeeper(ReceiptExchange peer) {
@@ -43,14 +37,10 @@ final class ReceiptExchange implements LinkFeature {
     private final boolean isDepot;
     private final ReceiptUpload upload;
     private final CopySaver saver;
+    private final ReceiptSearches searches;
     private final Deque<ReceiptMessage> unsent = new ArrayDeque<>();
 
-    /** The links whose answers to this train's question are still to come. This link stands for the local file. */
-    private final List<ReceiptExchange> sources = new ArrayList<>();
-
-    /** The depots that have answered this train's question in full. */
-    private final Set<String> answeredBy = new HashSet<>();
-
+    private List<String> linkedDepots = List.of();
     private boolean keepsReceipts;
     private boolean hasAsked;
     private boolean wasAsked;
@@ -59,26 +49,29 @@ final class ReceiptExchange implements LinkFeature {
     private long unsavedBytes;
     private long returnedBytes;
 
-    ReceiptExchange(Environment env, Peers peers, OwnReceipts own, ReturnedReceipts returned, Link link) {
+    ReceiptExchange(
+            Environment env,
+            Peers peers,
+            OwnReceipts own,
+            ReturnedReceipts returned,
+            CopySaver saver,
+            ReceiptSearches searches,
+            Link link) {
         this.env = env;
         this.peers = peers;
         this.returned = returned;
+        this.saver = saver;
+        this.searches = searches;
         this.link = link;
         isDepot = link.role() == Role.DEPOT;
         // A train may never meet the same neighbour again.
         upload = new ReceiptUpload(link, own, isDepot || env.isDepot());
-        saver = new CopySaver(env, CopyFile.of(link.name(), env.storage().disk()), this::confirm);
     }
 
     @Override
     public boolean on(Message.Tagged message) {
-        if (message instanceof Standing standing && standing.keepsReceipts() && !keepsReceipts) {
-            keepsReceipts = true;
-            peersOfItsRole().add(this);
-            if (isDepot && env.isDepot()) {
-                List.copyOf(peers.trains()).forEach(train -> train.passQuestionTo(this));
-            }
-            pump();
+        if (message instanceof Standing standing) {
+            take(standing);
         }
         if (!(message instanceof ReceiptMessage news)) {
             return false;
@@ -88,8 +81,8 @@ final class ReceiptExchange implements LinkFeature {
             case ReceiptsKept(int count) -> upload.confirm(count);
             case LastReceiptWanted _ -> tellLast();
             case LastReceipt(var receipts) -> upload.resumeAfter(receipts);
-            case ReceiptsWanted(String writer) -> answer(writer);
-            case ReceiptsReturned(String writer, var copies) when writer.equals(env.name()) -> takeBack(copies);
+            case ReceiptsWanted question -> answer(question);
+            case ReceiptsReturned part when part.writer().equals(env.name()) -> takeBack(part.copies());
             case ReceiptsReturned part -> relay(part);
         }
         pump();
@@ -105,7 +98,7 @@ final class ReceiptExchange implements LinkFeature {
             isAsking = true;
             hasAsked = true;
             returned.noteAsked();
-            link.send(new ReceiptsWanted(env.name()));
+            link.send(new ReceiptsWanted(env.name(), returned.questionId(), false));
         }
         // Sending may have closed the link.
         if (keepsReceipts && peers.isKeeper(this)) {
@@ -119,13 +112,43 @@ final class ReceiptExchange implements LinkFeature {
     @Override
     public void close() {
         keepsReceipts = false;
-        saver.stopRetrying();
         peersOfItsRole().remove(this);
         if (isAsking) {
             returned.noteQuestionLost();
         }
-        if (isDepot) {
-            List.copyOf(peers.trains()).forEach(train -> train.noteEndOf(this));
+        searches.noteClosed(this);
+    }
+
+    @Override
+    public String name() {
+        return link.name();
+    }
+
+    @Override
+    public boolean isDepot() {
+        return isDepot;
+    }
+
+    @Override
+    public List<String> linkedDepots() {
+        return linkedDepots;
+    }
+
+    @Override
+    public void send(ReceiptMessage message) {
+        unsent.add(message);
+        pump();
+    }
+
+    private void take(Standing standing) {
+        linkedDepots = standing.linkedDepots();
+        if (standing.keepsReceipts() && !keepsReceipts) {
+            keepsReceipts = true;
+            peersOfItsRole().add(this);
+            if (isDepot) {
+                searches.noteLinked(this);
+            }
+            pump();
         }
     }
 
@@ -135,12 +158,16 @@ final class ReceiptExchange implements LinkFeature {
 
     private void keep(List<byte[]> receipts) {
         List<ReceiptCopy> copies = new ArrayList<>();
+        if (receipts.isEmpty()) {
+            // It would wait for its turn at the disk without counting against the window.
+            return;
+        }
         for (byte[] bytes : receipts) {
             MalformedException.unless(unsavedBytes < ReceiptUpload.WINDOW_BYTES, "too many receipts at once");
             unsavedBytes += bytes.length;
             copies.add(new ReceiptCopy(Receipt.parse(bytes), env.loop().wallMillis()));
         }
-        saver.add(copies);
+        saver.add(CopyFile.of(link.name(), env.storage().disk()), copies, () -> keepsReceipts, () -> confirm(copies));
     }
 
     private void confirm(List<ReceiptCopy> saved) {
@@ -159,55 +186,17 @@ final class ReceiptExchange implements LinkFeature {
                 last -> send(new LastReceipt(last.orElse(List.of()))));
     }
 
-    private void passQuestionTo(ReceiptExchange depot) {
-        if (wasAsked && !answeredBy.contains(depot.link.name())) {
-            sources.add(depot);
-            depot.send(new ReceiptsWanted(link.name()));
-        }
-    }
-
-    private void answer(String writer) {
-        if (!isDepot) {
-            MalformedException.unless(
-                    !wasAsked && writer.equals(link.name()), "a train asks once, for its own receipts");
-            wasAsked = true;
-            sources.add(this);
-            if (env.isDepot()) {
-                List.copyOf(peers.depots()).forEach(this::passQuestionTo);
-            }
-        }
-        CopyFile file = CopyFile.of(writer, env.storage().disk());
-        env.offloadOptional(Lane.BULK, "reading copies of receipts", file::read, found -> {
-            found.orElse(List.of()).stream()
-                    .map(ReceiptCopy::toBytes)
-                    .gather(Gatherers.windowFixed(ReceiptMessage.MOST_RECEIPTS))
-                    .forEach(copies -> send(new ReceiptsReturned(writer, copies)));
-            if (isDepot) {
-                send(new ReceiptsReturned(writer, List.of()));
-            } else {
-                noteEndOf(this);
-            }
-        });
+    private void answer(ReceiptsWanted question) {
+        MalformedException.unless(
+                isDepot || (!wasAsked && question.writer().equals(link.name())),
+                "a train asks once, for its own receipts");
+        wasAsked = true;
+        searches.answer(this, question);
     }
 
     private void relay(ReceiptsReturned part) {
         MalformedException.unless(isDepot, "a train returns only the receiver's receipts");
-        for (ReceiptExchange train : List.copyOf(peers.trains())) {
-            if (train.link.name().equals(part.writer()) && train.sources.contains(this)) {
-                if (part.copies().isEmpty()) {
-                    train.answeredBy.add(link.name());
-                    train.noteEndOf(this);
-                } else {
-                    train.send(part);
-                }
-            }
-        }
-    }
-
-    private void noteEndOf(ReceiptExchange source) {
-        if (sources.remove(source) && sources.isEmpty()) {
-            send(new ReceiptsReturned(link.name(), List.of()));
-        }
+        searches.relay(this, part);
     }
 
     private void takeBack(List<byte[]> copies) {
@@ -225,10 +214,5 @@ final class ReceiptExchange implements LinkFeature {
             isAsking = false;
             returned.noteAnswered(link.name());
         }
-    }
-
-    private void send(ReceiptMessage message) {
-        unsent.add(message);
-        pump();
     }
 }

@@ -24,21 +24,23 @@ public final class ReturnedReceipts {
     private final long startMillis;
     private final BooleanSupplier mayLackAny;
     private final CopySaver saver;
+    private final CopyFile file;
     private final Set<String> answered = new HashSet<>();
 
     private int openQuestions;
+    private long questionId;
     private volatile boolean isAsking;
     private List<ReceiptCopy> copies;
     private boolean areWanted;
     private volatile @Nullable Long answerDueMillis;
     private volatile SortedMap<String, List<Receipt>> byKey;
 
-    ReturnedReceipts(Environment env, BooleanSupplier mayLackAny) {
+    ReturnedReceipts(Environment env, CopySaver saver, BooleanSupplier mayLackAny) {
         this.env = env;
         startMillis = env.nowMillis();
         this.mayLackAny = mayLackAny;
-        var file = new CopyFile(env.storage().disk(), ReceiptFile.RETURNED);
-        saver = new CopySaver(env, file, _ -> {});
+        this.saver = saver;
+        file = new CopyFile(env.storage().disk(), ReceiptFile.RETURNED);
         copies = file.read();
         byKey = indexOf(copies);
     }
@@ -60,10 +62,19 @@ public final class ReturnedReceipts {
                 : now < startMillis + LINK_MILLIS && mayLackAny.getAsBoolean();
     }
 
-    /** Once they have been wanted, each peer is asked until it has answered, even if restoring has ended by then. */
+    /** From now on each peer is asked until it has answered, even if restoring has ended by then. */
+    void want() {
+        areWanted = true;
+    }
+
     boolean areWantedFrom(String peer) {
         areWanted = areWanted || mayLackAny.getAsBoolean();
         return areWanted && !answered.contains(peer);
+    }
+
+    long questionId() {
+        questionId = questionId == 0 ? ReceiptSearches.newId(env) : questionId;
+        return questionId;
     }
 
     void noteAsked() {
@@ -78,6 +89,8 @@ public final class ReturnedReceipts {
     }
 
     void noteQuestionLost() {
+        // The depots beyond that peer would not answer the same question twice.
+        questionId = 0;
         countQuestions(-1);
     }
 
@@ -87,10 +100,14 @@ public final class ReturnedReceipts {
     }
 
     void add(List<ReceiptCopy> returned) {
-        copies = ReceiptCopy.latestOf(
-                Stream.concat(copies.stream(), returned.stream()).toList());
-        byKey = indexOf(copies);
-        saver.add(returned);
+        Set<ReceiptCopy> known = new HashSet<>(copies);
+        List<ReceiptCopy> news = returned.stream().filter(known::add).toList();
+        if (!news.isEmpty()) {
+            copies = ReceiptCopy.latestOf(
+                    Stream.concat(copies.stream(), news.stream()).toList());
+            byKey = indexOf(copies);
+            saver.add(file, news, () -> true, () -> {});
+        }
     }
 
     private void countQuestions(int more) {

@@ -12,11 +12,16 @@ import tideline.sync.link.Session;
 
 /**
  * Gives each of this replica's receipts to one linked peer, its <em>keeper</em>, which is a depot if any is linked. A
- * replica that is restoring, or that cannot read its own receipts, asks its peers for them. On the loop.
+ * replica that is restoring, or that cannot read its own receipts, asks its peers for them. So does one whose name has had
+ * an earlier disk, in every run until its own receipts have replaced that disk's, since their keeper may not have been met.
+ * On the loop.
  */
 public final class SharedReceipts {
     private final Environment env;
     private final BooleanSupplier isRestoring;
+    private final boolean mayLackEarlierDisks;
+    private final CopySaver saver;
+    private final ReceiptSearches searches;
     private final ReturnedReceipts returned;
     private final OwnReceipts own = new OwnReceipts();
     private final ReceiptExchange.Peers peers = new ReceiptExchange.Peers(new ArrayList<>(), new ArrayList<>());
@@ -25,13 +30,23 @@ public final class SharedReceipts {
     public SharedReceipts(Environment env, ReceiptFile file, ClockMap delivered, BooleanSupplier isRestoring) {
         this.env = env;
         this.isRestoring = isRestoring;
-        returned = new ReturnedReceipts(env, () -> file.hasUnread() || isRestoring.getAsBoolean());
+        mayLackEarlierDisks = !file.hasOnlyItsOwn();
+        saver = new CopySaver(env);
+        searches = new ReceiptSearches(env, saver, peers.depots());
+        returned = new ReturnedReceipts(env, saver, () -> file.hasUnread() || isRestoring.getAsBoolean());
         CausalContext held = env.causalContext(delivered);
         for (Receipt receipt : file.readKept()) {
             long number = own.add(receipt);
             if (held.covers(receipt.lastTag())) {
                 own.noteDelivered(number);
             }
+        }
+    }
+
+    /** @param followsAnotherDisk whether this replica's name has had an earlier disk */
+    public void tick(boolean followsAnotherDisk) {
+        if (isRestoring.getAsBoolean() || (followsAnotherDisk && mayLackEarlierDisks)) {
+            returned.want();
         }
     }
 
@@ -49,6 +64,6 @@ public final class SharedReceipts {
             // Those of an old disk would push the keeper's newer copies out.
             own.forgetDelivered();
         }
-        return new ReceiptExchange(env, peers, own, returned, session.link());
+        return new ReceiptExchange(env, peers, own, returned, saver, searches, session.link());
     }
 }

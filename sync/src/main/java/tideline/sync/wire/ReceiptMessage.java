@@ -25,7 +25,7 @@ public sealed interface ReceiptMessage extends Message.Tagged {
         }
     }
 
-    /** So many more of them have been written. */
+    /** So many more of them are durable, or with an earlier build only written. */
     record ReceiptsKept(int count) implements ReceiptMessage {
         @Override
         public int kind() {
@@ -38,8 +38,17 @@ public sealed interface ReceiptMessage extends Message.Tagged {
         }
     }
 
-    /** @param writer the sender, or a train for which one depot asks another */
-    record ReceiptsWanted(String writer) implements ReceiptMessage {
+    /**
+     * @param writer the sender, or a member for which one depot asks another
+     * @param id 0 from a train or an earlier build. Otherwise the receiver passes the question on, unless it already has.
+     * @param isRelayed whether the sender had it from a depot. A receiver that has seen the id then returns no copies.
+     */
+    record ReceiptsWanted(String writer, long id, boolean isRelayed) implements ReceiptMessage {
+        /** As an earlier build sends it. */
+        public ReceiptsWanted(String writer) {
+            this(writer, 0, false);
+        }
+
         @Override
         public int kind() {
             return 3;
@@ -47,12 +56,20 @@ public sealed interface ReceiptMessage extends Message.Tagged {
 
         @Override
         public void writeTo(FieldWriter out, ClockMap base) {
-            out.value(1, to -> to.string(writer));
+            out.value(1, to -> to.string(writer)).number(2, id).flag(3, isRelayed);
         }
     }
 
-    /** @param copies none in the last message of an answer */
-    record ReceiptsReturned(String writer, List<byte[]> copies) implements ReceiptMessage {
+    /**
+     * @param copies none in the last message of an answer
+     * @param id the question's, or 0 from an earlier build
+     */
+    record ReceiptsReturned(String writer, List<byte[]> copies, long id) implements ReceiptMessage {
+        /** As an earlier build sends it. */
+        public ReceiptsReturned(String writer, List<byte[]> copies) {
+            this(writer, copies, 0);
+        }
+
         @Override
         public int kind() {
             return 4;
@@ -60,7 +77,9 @@ public sealed interface ReceiptMessage extends Message.Tagged {
 
         @Override
         public void writeTo(FieldWriter out, ClockMap base) {
-            out.value(1, to -> to.string(writer)).values(2, copies, (copy, to) -> to.sized(copy));
+            out.value(1, to -> to.string(writer))
+                    .values(2, copies, (copy, to) -> to.sized(copy))
+                    .number(3, id);
         }
     }
 
@@ -92,9 +111,10 @@ public sealed interface ReceiptMessage extends Message.Tagged {
         return switch (kind) {
             case 1 -> new KeepReceipts(in.values(1, MOST_RECEIPTS, ByteReader::sized));
             case 2 -> new ReceiptsKept((int) in.numberUpTo(1, Integer.MAX_VALUE));
-            case 3 -> new ReceiptsWanted(in.value(1, Clock::readWriter));
+            case 3 -> new ReceiptsWanted(in.value(1, Clock::readWriter), in.number(2), in.flag(3));
             case 4 ->
-                new ReceiptsReturned(in.value(1, Clock::readWriter), in.values(2, MOST_RECEIPTS, ByteReader::sized));
+                new ReceiptsReturned(
+                        in.value(1, Clock::readWriter), in.values(2, MOST_RECEIPTS, ByteReader::sized), in.number(3));
             case 5 -> new LastReceiptWanted();
             case 6 -> new LastReceipt(in.values(1, 1, ByteReader::sized));
             default -> throw new MalformedException("an unknown message about receipts");

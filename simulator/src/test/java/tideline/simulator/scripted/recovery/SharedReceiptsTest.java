@@ -4,7 +4,9 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -18,8 +20,14 @@ import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
 import tideline.sync.commit.Receipt;
+import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.ReplicaSettings;
+import tideline.sync.model.Role;
 import tideline.sync.model.WriteOutcome;
+import tideline.sync.wire.Message;
+import tideline.sync.wire.ReceiptMessage;
+import tideline.sync.wire.ReceiptMessage.ReceiptsReturned;
+import tideline.sync.wire.ReceiptMessage.ReceiptsWanted;
 
 /** A replica on an empty disk gets its receipts back from its peers. */
 class SharedReceiptsTest extends Script {
@@ -88,6 +96,129 @@ class SharedReceiptsTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
+    void evenIfTheirKeeperHasHadAPowerCut() {
+        Machine keeper = addDepots(2).getFirst();
+        Machine train = fleet.addTrain("train-1", "depot-1");
+        fleet.converge();
+        saveKeyed(train, 600);
+        settle();
+        train.kill();
+        keeper.cutPower();
+        requireAllBackAfterAWipe(train);
+    }
+
+    @RepeatedTest(SEEDS)
+    void evenIfTheirKeeperIsThreeDepotsAway() {
+        fleet.addDepot("depot-1");
+        fleet.addDepot("depot-3", "depot-1");
+        fleet.addDepot("depot-4", "depot-3");
+        fleet.addDepot("depot-2", "depot-4");
+        Machine train = fleet.addTrain("train-1", "depot-1");
+        fleet.converge();
+        saveKeyed(train, 600);
+        settle();
+        moveToDepot2(train, DiskImage.blank());
+        settle();
+        requireAllBack(train);
+    }
+
+    @RepeatedTest(SEEDS)
+    void aDepotFromOneThatItNoLongerLinksWith() {
+        List<Machine> depots = addDepots(3);
+        Machine depot = depots.getFirst();
+        Runnable heal = fleet.network().separate(depot, depots.get(1));
+        fleet.machines().forEach(Machine::start);
+        fleet.runFor(ofSeconds(10));
+        saveKeyed(depot, 3);
+        fleet.runFor(ofSeconds(10));
+
+        depot.restore(DiskImage.blank());
+        heal.run();
+        fleet.network().separate(depot, depots.get(2));
+        depot.start();
+        fleet.runFor(ofSeconds(20));
+        requireAllBack(depot);
+    }
+
+    @RepeatedTest(SEEDS)
+    void aRingOfDepotsPassesAQuestionOnOnceEach() {
+        int count = 6;
+        for (int i = 1; i <= count; i++) {
+            fleet.addDepot("depot-" + i, "depot-" + (i % count + 1));
+        }
+        Machine train = fleet.addTrain("train-1", "depot-5");
+        fleet.converge();
+        saveKeyed(train, 3);
+        settle();
+        List<Message> between = receiptMessagesToDepots();
+        moveToDepot2(train, DiskImage.blank());
+        settle();
+
+        requireAllBack(train);
+        // The train's question, and one on each link, but for the link on which the two halves cross.
+        assertTrue(between.stream().filter(ReceiptsWanted.class::isInstance).count() <= 1 + count + 1);
+        long partsWithCopies = between.stream()
+                .filter(message -> message instanceof ReceiptsReturned part
+                        && !part.copies().isEmpty())
+                .count();
+        assertEquals(count / 2, partsWithCopies);
+    }
+
+    @RepeatedTest(SEEDS)
+    void depotsThatAllHearEachOtherAreAskedOnceEach() {
+        addDepots(5);
+        fleet.converge();
+        settle();
+        List<Message> between = receiptMessagesToDepots();
+        fleet.addTrain("train-1", "depot-1");
+        settle();
+        assertEquals(
+                5, between.stream().filter(ReceiptsWanted.class::isInstance).count());
+    }
+
+    @RepeatedTest(SEEDS)
+    void evenIfTheWriterRestartsAfterARefillThatBroughtNone() {
+        List<Machine> depots = addDepots(2);
+        Machine depot = depots.getFirst();
+        Machine keeper = depots.getLast();
+        fleet.converge();
+        saveKeyed(depot, 3);
+        settle();
+        refillWithoutReceipts(depot, keeper);
+        depot.kill();
+        settle();
+        requireAllBack(depot);
+    }
+
+    @RepeatedTest(SEEDS)
+    void evenIfTheWriterIsRefilledByAnEarlierRelease() {
+        Machine keeper = addDepots(2).getFirst();
+        Machine train = fleet.addTrain("train-1", "depot-1");
+        fleet.converge();
+        saveKeyed(train, 3);
+        settle();
+        keeper.restartSpeaking(ProtocolVersions.OLDEST);
+        train.restore(DiskImage.blank());
+        settle();
+        assertEquals(List.of(), train.replica().returnedReceipts().startingWith("k"));
+
+        keeper.restartSpeaking(ProtocolVersions.NEWEST);
+        settle();
+        requireAllBack(train);
+    }
+
+    @RepeatedTest(SEEDS)
+    void aReplicaOnItsFirstDiskDoesNotAskAfterARestart() {
+        addDepots(2);
+        Machine train = fleet.addTrain("train-1", "depot-1");
+        settle();
+        List<Message> between = receiptMessagesToDepots();
+        train.kill();
+        settle();
+        assertEquals(List.of(), between);
+    }
+
+    @RepeatedTest(SEEDS)
     void aRestartSendsNoneThatTheKeeperHas() {
         Machine keeper = addDepots(2).getFirst();
         Machine train = fleet.addTrain("train-1", "depot-1");
@@ -150,6 +281,35 @@ class SharedReceiptsTest extends Script {
         ReplicaSettings was = train.settings();
         train.restartWith(new ReplicaSettings(was.name(), was.role(), was.address(), List.of("depot-2"), was.fleet())
                 .withTuning(was.tuning()));
+    }
+
+    private static void moveToDepot2(Machine train, DiskImage image) {
+        train.restore(image);
+        moveToDepot2(train);
+    }
+
+    /** The keeper's copies are back once this returns, but it has answered without them. */
+    private void refillWithoutReceipts(Machine writer, Machine keeper) {
+        String copies = "receipts-of-" + writer.settings().name() + ".copies";
+        keeper.disk().rename(copies, "out-of-reach");
+        writer.restore(DiskImage.blank());
+        settle();
+        assertEquals(List.of(), writer.replica().returnedReceipts().startingWith("k"));
+        keeper.disk().rename("out-of-reach", copies);
+    }
+
+    private List<Message> receiptMessagesToDepots() {
+        List<Message> heard = new ArrayList<>();
+        fleet.network().eavesdrop((_, to, message) -> {
+            if (message instanceof ReceiptMessage && to.settings().role() == Role.DEPOT) {
+                heard.add(message);
+            }
+        });
+        return heard;
+    }
+
+    private void requireAllBack(Machine machine) {
+        assertEquals(made, Set.copyOf(machine.replica().returnedReceipts().startingWith("k")));
     }
 
     private void settle() {
