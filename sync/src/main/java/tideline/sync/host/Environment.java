@@ -121,7 +121,7 @@ public record Environment(
         return new CausalContext(lineage(), map);
     }
 
-    /** All that the log holds or has held, for asking and never for adding to. On the loop. */
+    /** All that the log holds or has held, for asking on this thread and never for adding to. */
     public CausalContext logged() {
         return lastContext.of(newest(), lineage());
     }
