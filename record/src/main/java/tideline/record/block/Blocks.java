@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.Gatherers;
 import tideline.base.bytes.MalformedException;
 import tideline.clock.CausalContext;
 import tideline.clock.Clock;
@@ -53,6 +54,18 @@ public final class Blocks {
             }
         }
         return blocks;
+    }
+
+    /** As {@link #encode}, for groups of writes that should each be shown at once. Only a group that fits no block is cut. */
+    public static List<Block> encodeWhole(List<List<Write>> groups, Lineage lineage) {
+        List<Block> blocks = encode(groups.stream().flatMap(List::stream).toList(), lineage);
+        if (blocks.size() <= 1 || groups.size() == 1) {
+            return blocks;
+        }
+        return groups.stream()
+                .gather(Gatherers.windowFixed(Math.ceilDiv(groups.size(), blocks.size() + 1)))
+                .flatMap(part -> encodeWhole(part, lineage).stream())
+                .toList();
     }
 
     /**

@@ -22,7 +22,7 @@ import tideline.record.merge.RecordState;
  * Makes the writes that remove what blind writes would have replaced, had their writer been able to read its records.
  * Whoever admits blind writes logs these just before them. Two replicas may each do so, and then remove the same values.
  *
- * <p>A feed shows a removal as a delete if the record goes, and otherwise as a patch of no fields. That would claim that
+ * <p>A feed shows a removal as a delete if the record goes for good, and otherwise as a patch of no fields. That would claim that
  * the record exists, and keep it alive through a concurrent delete. So it replaces itself too, along with all the earlier
  * values of its clock, which is why removals need a clock of their own. A delete does the same, since that is how
  * {@link OwedRemovals} tells a removal from a client's write.
@@ -35,6 +35,9 @@ public final class BlindRemovals {
 
     /** What the writes and removals so far will add to each record. */
     private final Map<Key, RecordState> added = new HashMap<>();
+
+    /** How many removals there were once each blind write had its own. */
+    private final Map<Tag, Integer> removalsThrough = new HashMap<>();
 
     private long lastStamp;
 
@@ -59,7 +62,11 @@ public final class BlindRemovals {
         if (blind.merge() == Merge.KEEP) {
             var owed = new OwedRemovals();
             owed.add(BlindEdit.of(blind), blind.stamp());
-            add(blind.key(), owed, former, choosesShown);
+            OwedRemovals.Removal removal = removalOf(blind.key(), owed, former, choosesShown);
+            remove(
+                    blind.key(),
+                    new OwedRemovals.Removal(removal.replaces(), removal.isGone() && blind.op() == Op.DELETE));
+            removalsThrough.putIfAbsent(blind.tag(), removals.size());
         }
         pass(blind, former);
     }
@@ -83,26 +90,45 @@ public final class BlindRemovals {
     }
 
     public void add(Key key, OwedRemovals owed, FormerWrites former, boolean choosesShown) {
+        remove(key, removalOf(key, owed, former, choosesShown));
+    }
+
+    private OwedRemovals.Removal removalOf(Key key, OwedRemovals owed, FormerWrites former, boolean choosesShown) {
         StoredRecord record = stored.apply(key);
         if (!(added.get(key) instanceof RecordState more)) {
-            remove(key, owed.in(record, former, choosesShown));
-        } else if (record instanceof RecordState small) {
-            remove(key, owed.in(small.merge(more), former, choosesShown));
-        } else {
-            // A large record cannot be merged on the heap, and neither part alone says which value is shown.
-            OwedRemovals.Removal old = owed.in(record, former, false);
-            OwedRemovals.Removal recent = owed.inLatestPart(more, former);
-            remove(
-                    key,
-                    new OwedRemovals.Removal(
-                            Stream.concat(old.replaces().stream(), recent.replaces().stream())
-                                    .toList(),
-                            old.isGone() && recent.isGone()));
+            return owed.in(record, former, choosesShown);
         }
+        if (record instanceof RecordState small) {
+            return owed.in(small.merge(more), former, choosesShown);
+        }
+        // A large record cannot be merged on the heap, and neither part alone says which value is shown.
+        OwedRemovals.Removal old = owed.in(record, former, false);
+        OwedRemovals.Removal recent = owed.inLatestPart(more, former);
+        return new OwedRemovals.Removal(
+                Stream.concat(old.replaces().stream(), recent.replaces().stream())
+                        .toList(),
+                old.isGone() && recent.isGone());
     }
 
     public List<Write> writes() {
         return removals;
+    }
+
+    /**
+     * All the removals and these blind writes in the order for the log, with each write in one group with its own removals. A
+     * reader that had only those would see neither the old values nor the new.
+     */
+    public List<List<Write>> groupedWith(List<Write> blind) {
+        List<List<Write>> groups = new ArrayList<>();
+        int taken = 0;
+        for (Write write : blind) {
+            int through = Math.max(taken, removalsThrough.getOrDefault(write.tag(), 0));
+            groups.add(Stream.concat(removals.subList(taken, through).stream(), Stream.of(write))
+                    .toList());
+            taken = through;
+        }
+        removals.subList(taken, removals.size()).forEach(removal -> groups.add(List.of(removal)));
+        return groups;
     }
 
     public void remove(Key key, OwedRemovals.Removal removal) {

@@ -3,7 +3,6 @@ package tideline.sync.commit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tideline.base.Invariant;
 import tideline.base.bytes.MalformedException;
@@ -270,7 +269,7 @@ final class LogWriter {
     }
 
     /**
-     * Logs blind writes, just after their removals. If they fit they share one block, which is shown and sent whole.
+     * Logs each blind write in one block with its removals, since a block is shown and sent whole.
      *
      * @throws DiskFullException if nothing was logged
      */
@@ -279,9 +278,11 @@ final class LogWriter {
         try {
             CausalContext before = logged.copy();
             List<Block> fresh = fit(blind, List.of());
-            List<Block> own = Blocks.encode(prepare(removals, before, now), env.lineage());
-            List<Block> blocks =
-                    Blocks.join(Stream.concat(own.stream(), fresh.stream()).toList());
+            BlindRemovals made = prepare(removals, before, now);
+            List<Block> own = Blocks.encode(made.writes(), env.lineage());
+            List<Write> writes =
+                    fresh.stream().flatMap(block -> block.writes().stream()).toList();
+            List<Block> blocks = Blocks.encodeWhole(made.groupedWith(writes), env.lineage());
             appendAfterAllThatIsShown(blocks, parcelOf(own, Parcel.NO_HASH));
             long duplicates = Blocks.writeCount(blind.blocks()) - Blocks.writeCount(fresh);
             return new RemoteBatch.Logged(blocks, duplicates, env.log().extent().end());
@@ -295,21 +296,22 @@ final class LogWriter {
         }
     }
 
-    private List<Write> prepare(Removals removals, CausalContext held, Moment now) {
+    private BlindRemovals prepare(Removals removals, CausalContext held, Moment now) {
         long clock = removalClock.id(~now.newClock());
         var first = new Tag(clock, held.tickOf(clock) + 1);
+        List<BlindRemovals> made = new ArrayList<>(1);
         Function<View, List<Write>> make = view -> {
-            var made = new BlindRemovals(
-                    view::find, first, lastRemovalStamp, now.stampTime().millis());
-            removals.addTo(made, held);
-            return made.writes();
+            made.add(new BlindRemovals(
+                    view::find, first, lastRemovalStamp, now.stampTime().millis()));
+            removals.addTo(made.getFirst(), held);
+            return made.getFirst().writes();
         };
         List<Write> writes = env.store().prepareAsGiven(make, env.name());
         if (!writes.isEmpty()) {
             open(clock);
             lastRemovalStamp = writes.getLast().stamp();
         }
-        return writes;
+        return made.getFirst();
     }
 
     void raise(ClockMap installed) {

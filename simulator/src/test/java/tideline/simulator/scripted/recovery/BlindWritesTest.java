@@ -4,11 +4,14 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
 import tideline.clock.Tag;
@@ -22,6 +25,7 @@ import tideline.record.Precondition;
 import tideline.simulator.scripted.Script;
 import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Machine;
+import tideline.simulator.world.NetworkRoute;
 import tideline.sync.host.Lane;
 import tideline.sync.model.BlindConditionException;
 import tideline.sync.model.ProtocolVersions;
@@ -75,6 +79,29 @@ class BlindWritesTest extends Script {
             return train.state() == ReplicaState.CURRENT;
         });
         check();
+    }
+
+    @RepeatedTest(SEEDS)
+    void aBystanderAlwaysShowsARecordThoughTheBlindPutsFillSeveralBlocks() {
+        Machine bystander = fleet.addTrain("train-2", "depot-1");
+        fleet.runUntil(() -> bystander.isUp() && bystander.state() == ReplicaState.CURRENT);
+        fleet.network().setRoute(bystander, depot, NetworkRoute.slow(1_000));
+        var random = new Random(0);
+        List<Edit> puts = new ArrayList<>();
+        for (String id : List.of("a", "b", "c", "d", "e", "f", "deleted", "put", "patched")) {
+            var noise = new byte[600_000];
+            random.nextBytes(noise);
+            var photo = Field.of("photo", '"' + Base64.getEncoder().encodeToString(noise) + '"');
+            puts.add(new Edit(Op.PUT, Merge.KEEP, new Key("notes", id), List.of(photo), List.of()));
+        }
+        fleet.clients().write(train, puts);
+        fleet.runUntil(fleet.clients()::allAnswered);
+
+        leaveTunnel.run();
+        fleet.runUntil(() -> {
+            List.of("deleted", "put", "patched").forEach(id -> assertNotNull(read(bystander, id), id));
+            return read(bystander, "patched").body().size() == 1;
+        });
     }
 
     @RepeatedTest(SEEDS)
