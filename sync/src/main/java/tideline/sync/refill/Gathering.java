@@ -18,7 +18,7 @@ import tideline.sync.wire.GatherMessage.Gather;
  */
 final class Gathering {
     /** Enough for a train to change depots, and for the new one to settle for its snapshot. */
-    private static final long PATIENCE_MILLIS = 20_000;
+    static final long PATIENCE_MILLIS = 20_000;
 
     private static final class Source {
         ClockMap writes;
@@ -87,12 +87,16 @@ final class Gathering {
         }
         hasBegun = true;
         Set<Session> up = new LinkedHashSet<>(linked);
-        awaited.entrySet().removeIf(each -> isOver(each.getKey(), each.getValue(), up.contains(each.getKey())));
+        awaited.entrySet().removeIf(each -> isOver(each.getKey(), each.getValue(), up));
         return awaited.isEmpty();
     }
 
-    private boolean isOver(Session peer, Source source, boolean isLinked) {
-        boolean maySayMore = isLinked && (owesAnswer(source) || !peer.state().isBriefed());
+    private boolean isOver(Session peer, Source source, Set<Session> up) {
+        // A depot stands for all the replicas behind it, so it gets time to link again, and is then asked afresh.
+        boolean isExpected = up.contains(peer)
+                || (peer.isDepot()
+                        && up.stream().noneMatch(other -> other.name().equals(peer.name())));
+        boolean maySayMore = isExpected && (owesAnswer(source) || !peer.state().isBriefed());
         return env.nowMillis() - source.activeMillis >= PATIENCE_MILLIS
                 || (!maySayMore && env.logged().covers(source.writes));
     }
@@ -110,6 +114,7 @@ final class Gathering {
                 && !peer.inbound().hasFailed()
                 && !peer.mayBeUnableToServe()
                 && (peer.inbound().hasLoggedWithin(PATIENCE_MILLIS)
+                        || peer.isInLongFrame()
                         || !peer.inbound().hasNothingStaged());
     }
 }

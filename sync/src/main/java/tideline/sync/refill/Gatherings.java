@@ -48,6 +48,9 @@ public final class Gatherings {
     private long ownId;
     private long highestId;
 
+    /** Until then, at the least, this replica's own command may keep later ones waiting. */
+    private long turnEndMillis = Long.MIN_VALUE;
+
     public Gatherings(Environment env, BooleanSupplier isInstalling) {
         this.isInstalling = isInstalling;
         this.env = env;
@@ -58,9 +61,11 @@ public final class Gatherings {
         return new GatherExchange(this, peer);
     }
 
-    /** In place of any that this replica began earlier. */
+    /** A repeated command joins the one that is open, or an operator who kept repeating it would never see it end. */
     void begin() {
-        open.remove(ownId);
+        if (isOwnOpen()) {
+            return;
+        }
         long chance = Math.floorMod(env.host().random().nextLong() ^ env.loop().wallMillis(), ID_SPREAD);
         // After every command that it has heard of. Of those that begin together, the depots' go first.
         ownId = highestId + 1 + chance + (env.isDepot() ? 0 : ID_SPREAD);
@@ -73,6 +78,9 @@ public final class Gatherings {
 
     /** @param isTakingTurn whether this replica's own command has yet to log all that it will */
     void advance(Supplier<List<Session>> linked, boolean isTakingTurn) {
+        if (isOwnOpen()) {
+            turnEndMillis = env.nowMillis() + Gathering.PATIENCE_MILLIS;
+        }
         open.entrySet().removeIf(each -> {
             Session asker = askers.get(each.getKey());
             List<Session> sources =
@@ -80,7 +88,7 @@ public final class Gatherings {
             boolean isOver = each.getValue().advance(sources, able::contains, isInstalling.getAsBoolean())
                     && !(isTakingTurn
                             && ownId < each.getKey()
-                            && each.getValue().isRecent());
+                            && (each.getValue().isRecent() || env.nowMillis() < turnEndMillis));
             if (isOver) {
                 noteFinished(each.getKey());
             }
@@ -105,7 +113,13 @@ public final class Gatherings {
     }
 
     void on(Session peer, Gather request) {
-        if (open.containsKey(request.id())
+        if (askers.get(request.id()) instanceof Session asker && asker.name().equals(peer.name())) {
+            // It has lost a link and begun again, so the one answer that it still needs is the one to come.
+            askers.put(request.id(), peer);
+            if (!asker.equals(peer)) {
+                asker.link().send(new Gathered(request.id(), ClockMap.EMPTY));
+            }
+        } else if (open.containsKey(request.id())
                 || askedBy(peer).size() >= (peer.isDepot() ? MOST_FOR_A_DEPOT : MOST_FOR_A_TRAIN)) {
             // A train's writes leave it by its depot, whoever asked first.
             boolean isToOwnDepot = !env.isDepot() && peer.isDepot();

@@ -1,7 +1,9 @@
 package tideline.simulator.scripted.recovery;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 
@@ -62,6 +64,28 @@ class LossBeyondTheLinksTest extends Script {
         other.acceptLoss();
 
         assertNothingIsGivenUp();
+    }
+
+    @RepeatedTest(SEEDS)
+    void andThoughTheLinkBetweenTheDepotsIsResetMeanwhile() {
+        fleet.network().setRoute(other, train, NetworkRoute.slow(1));
+        linkTheTrain();
+        depot.acceptLoss();
+        fleet.network().flap(depot, other, ofSeconds(2), ofMillis(500));
+        assertNothingIsGivenUp();
+    }
+
+    @RepeatedTest(SEEDS)
+    void aCommandThatIsRepeatedAllTheTimeStillEndsBesideATrainThatCannotDeliver() {
+        other.leaveRoomFor(0);
+        linkTheTrain();
+
+        for (int tries = 0; tries < 6 && depot.state() == ReplicaState.RESTORING; tries++) {
+            depot.acceptLoss();
+            fleet.runFor(ofSeconds(10));
+        }
+
+        assertNotEquals(ReplicaState.RESTORING, depot.state());
     }
 
     @RepeatedTest(SEEDS)

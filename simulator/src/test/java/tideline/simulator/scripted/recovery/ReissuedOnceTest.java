@@ -19,7 +19,9 @@ import tideline.record.Op;
 import tideline.record.block.Blocks;
 import tideline.simulator.scripted.Script;
 import tideline.simulator.world.Machine;
+import tideline.simulator.world.NetworkRoute;
 import tideline.sync.host.Lane;
+import tideline.sync.wire.Message;
 
 /** A train's first write is destroyed, and depots are left with the parcels of its later ones. */
 class ReissuedOnceTest extends Script {
@@ -77,6 +79,30 @@ class ReissuedOnceTest extends Script {
         fleet.runFor(ofSeconds(15));
 
         assertEquals(5, depot.held().size(), "three marks and two copies");
+        assertEquals(List.of(), read(depot, "first").conflicts());
+    }
+
+    @RepeatedTest(SEEDS)
+    void andDoThoughAnotherTrainEntersATunnelInTheMiddleOfItsUpload() {
+        Machine busy = fleet.addTrain("train-2", "depot-2");
+        strandEverywhere();
+        Runnable leaveTunnel = fleet.network().isolate(busy);
+        fleet.runFor(ofSeconds(15));
+        save(busy, 2_000);
+        fleet.network().setRoute(depots.get(1), busy, NetworkRoute.slow(1));
+        leaveTunnel.run();
+        runUntilReceived(
+                depots.get(1),
+                1,
+                message -> message instanceof Message.VerdictReply reply
+                        && reply.verdict().missingWrites() > 1_000);
+
+        depots.forEach(Machine::acceptLoss);
+        fleet.runFor(ofSeconds(2));
+        fleet.network().isolate(busy);
+        fleet.runFor(ofSeconds(90));
+
+        assertEquals(List.of(OPEN), read(depot, "first").body());
         assertEquals(List.of(), read(depot, "first").conflicts());
     }
 
