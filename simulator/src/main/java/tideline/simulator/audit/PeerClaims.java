@@ -43,7 +43,6 @@ public final class PeerClaims {
     private boolean peerWantsStream;
     private boolean peerIsRestoring;
     private boolean peerIsCutOff;
-    private boolean isPeersMapMarked;
 
     /** Whether the peer's roster is on its way. Its targets come just before that. */
     private boolean awaitsTargets;
@@ -74,7 +73,6 @@ public final class PeerClaims {
         WriteSet announced = tapped.announced();
         if (message instanceof MapAnnouncement announcement) {
             boolean vouches = !announcement.restoring();
-            isPeersMapMarked = announcement.restoring();
             boolean isBacklog = !greeted;
             owed.add(new Owed(announced, nowMillis + (isBacklog ? 0 : GRACE_MILLIS), false, vouches));
             backlog = isBacklog ? announced : backlog;
@@ -136,9 +134,8 @@ public final class PeerClaims {
         return peerIsCutOff && !peerIsRestoring;
     }
 
-    /** A depot that is restoring only for its roll call does not mark its maps. */
-    boolean isToOwnDepotThatIsNotLevel() {
-        return isTrainsOwnDepot && peerIsRestoring && isPeersMapMarked;
+    boolean isToOwnDepotThatIsRestoring() {
+        return isTrainsOwnDepot && peerIsRestoring;
     }
 
     /** What the peer held when the link came up, until all of that has been crossed off. */

@@ -148,7 +148,7 @@ public final class StateAudit {
     }
 
     private void checkCurrent(PeerClaims link, WriteSet shown, long nowMillis) {
-        Violation.unless(!link.isToOwnDepotThatIsNotLevel(), "it says current while its depot is restoring");
+        Violation.unless(!link.isToOwnDepotThatIsRestoring(), "it says current while its depot is restoring");
         Lacked lacked = link.lackedByDepot();
         // A depot that hears the holder itself is held to what that has announced to it. Clones share one target.
         boolean hearsHolder = settings.role() == Role.DEPOT

@@ -445,6 +445,10 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
     public void sendHeartbeatIfDue(ReplicaStateTracker.Report report, int root) {
         link.tellMembership();
         PeerStatus status = state().statusFor(report, wanted, root);
+        if (env.isDepot() && !isDepot() && report.isServingWhileRestoring()) {
+            // Only a lag keeps a train of an earlier build from being current at a depot that is level.
+            status = status.withSomeLag();
+        }
         if (told.isHeartbeatDue(status)) {
             if (env.isDepot() && !isDepot() && isStreaming()) {
                 told.nameLatePosition();

@@ -69,7 +69,7 @@ final class Freshness {
             }
             if (!depot.state().isBriefed() && !(env.isDepot() && isBriefed)) {
                 waits.add(Pending.behind(Pending.ALREADY, () -> Wait.forDelivery(name)));
-            } else if (!env.isDepot() && !depot.state().isLevel()) {
+            } else if (!env.isDepot() && depot.isRestoring()) {
                 waits.add(Pending.behind(Pending.ALREADY, () -> Wait.behindRestoring(name)));
             } else if (depot.heard().sharedLag() != null
                     || depot.heard().wasLastBehindBefore(relayedFromMillis)

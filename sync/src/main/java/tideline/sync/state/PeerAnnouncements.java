@@ -109,7 +109,8 @@ public final class PeerAnnouncements {
         }
         if (streaming) {
             // What a depot has just caught up on is no fresh news, and gets no grace.
-            boolean urgent = hasLags() || (!env.isDepot() && (heartbeat == null || isCutOff() || isRestoringDepot()));
+            boolean urgent = hasLags()
+                    || (!env.isDepot() && (heartbeat == null || isCutOff() || (role == Role.DEPOT && saysRestoring())));
             deadlines.announce(latest.logEnd(), earliestSentMillis, urgent ? nowMillis : sentMillis + GRACE_MILLIS);
         }
         if (lastShared != null && (toldLagThatIsShared() != null || (streaming && hasLags()))) {
@@ -194,6 +195,11 @@ public final class PeerAnnouncements {
         return role == Role.DEPOT
                 && status() instanceof PeerStatus status
                 && (status.cutOff() || status.state() == ReplicaState.OFFLINE);
+    }
+
+    /** By its last heartbeat. A depot that is level still says so while its roll call is open. */
+    public boolean saysRestoring() {
+        return status() instanceof PeerStatus status && status.state() == ReplicaState.RESTORING;
     }
 
     public void makeLatestMapDue() {
@@ -317,13 +323,5 @@ public final class PeerAnnouncements {
         return sentMillis < millis
                 && status() instanceof PeerStatus status
                 && status.state() == ReplicaState.CATCHING_UP;
-    }
-
-    /** The marked map of a depot that is level says only that it is offline or behind, under version 6. */
-    private boolean isRestoringDepot() {
-        return role == Role.DEPOT
-                && announcement.restoring()
-                && status() instanceof PeerStatus status
-                && status.state() == ReplicaState.RESTORING;
     }
 }

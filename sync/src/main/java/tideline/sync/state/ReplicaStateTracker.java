@@ -31,9 +31,14 @@ public final class ReplicaStateTracker {
     /**
      * What the replica tells its peers.
      *
-     * @param serving the state that it would have without its roll call, which holds up only its own reads
+     * @param serving the state that it would have without its roll call, which holds up no other depot
      */
-    public record Report(ReplicaState state, ReplicaState serving, boolean cutOff, List<Lag> lags) {}
+    public record Report(ReplicaState state, ReplicaState serving, boolean cutOff, List<Lag> lags) {
+        /** Whether it is level, and yet may lack writes that its name once held. */
+        public boolean isServingWhileRestoring() {
+            return state == RESTORING && serving != RESTORING;
+        }
+    }
 
     private final Environment env;
     private final StateMemory memory;

@@ -19,6 +19,11 @@ public interface Surroundings {
 
         PeerState state();
 
+        /** Whether a depot may lack writes that it once held, so that its trains cannot be current. */
+        default boolean isRestoring() {
+            return !state().isLevel() || heard().saysRestoring();
+        }
+
         /** Whether it has only a snapshot to offer, and has said that its store is damaged. */
         boolean mayBeUnableToServe();
 

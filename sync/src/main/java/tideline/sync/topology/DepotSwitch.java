@@ -120,9 +120,7 @@ final class DepotSwitch {
     void tick(List<Session> depots) {
         if (!env.isDepot() && depots.size() == 1 && env.nowMillis() >= nextSearchMillis) {
             Session depot = depots.getFirst();
-            if (depot.state().isBriefed()
-                    && !depot.state().isLevel()
-                    && depot.link().ageMillis() >= HANDOVER_MILLIS) {
+            if (depot.state().isBriefed() && depot.isRestoring() && depot.link().ageMillis() >= HANDOVER_MILLIS) {
                 nextSearchMillis = env.nowMillis() + ENQUIRY_MILLIS;
                 lookBeyond(depot);
             }
@@ -145,7 +143,7 @@ final class DepotSwitch {
 
     /** No wait is so long that a snapshot is better than a delta, while the delta has anything to bring. */
     private static boolean isSooner(WaitQuoted quote, Session depot) {
-        if (!depot.state().isLevel()) {
+        if (!depot.state().isLevel() || (depot.isRestoring() && !quote.needsSnapshot())) {
             return true;
         }
         return depot.inbound().queued() instanceof Queued queued

@@ -515,7 +515,7 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
     private boolean couldServe(WaitWanted wanted) {
         return env.isDepot()
                 && !stuck.isStuck()
-                && stateTracker.report(around).serving() == ReplicaState.CURRENT
+                && stateTracker.state() == ReplicaState.CURRENT
                 && env.causalContext(env.newest()).covers(wanted.awaited());
     }
 

@@ -111,7 +111,12 @@ public sealed interface Message {
             boolean wantsStream,
             List<UpstreamLag> lags,
             int newFleetRadius,
-            int root) {}
+            int root) {
+        public PeerStatus withSomeLag() {
+            List<UpstreamLag> some = lags.isEmpty() ? List.of(new UpstreamLag(UpstreamLag.UNNAMED, 1)) : lags;
+            return new PeerStatus(state, cutOff, wantsStream, some, newFleetRadius, root);
+        }
+    }
 
     /** About writes that one end or the other knows itself to lack. */
     sealed interface GapNews extends Message {}

@@ -3,6 +3,7 @@ package tideline.simulator.scripted.state;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static tideline.sync.model.ReplicaState.CATCHING_UP;
 import static tideline.sync.model.ReplicaState.CURRENT;
 import static tideline.sync.model.ReplicaState.OFFLINE;
 import static tideline.sync.model.ReplicaState.RESTORING;
@@ -16,6 +17,7 @@ import tideline.simulator.model.WriteSet;
 import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
+import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.ReplicaSettings;
 import tideline.sync.model.Wait;
 
@@ -290,8 +292,18 @@ class RollCallTest extends StateScript {
         wipe(depots.getFirst());
 
         waitsFor(depots.getFirst(), "parked");
-        become(CURRENT, fleet.addTrain("train-2", "depot-1"));
-        stay(CURRENT, ofSeconds(20), depots.getLast(), train);
+        Machine added = fleet.addTrain("train-2", "depot-1");
+        become(CATCHING_UP, added);
+        for (int second = 0; second < 20; second += 5) {
+            WriteSet saved = fleet.clients().saved();
+            stay(CURRENT, ofSeconds(5), depots.getLast());
+            for (Machine served : List.of(train, added)) {
+                assertTrue(served.shown().containsAll(saved), fleet::toString);
+                assertEquals(
+                        List.of(Wait.behindRestoring("depot-1")),
+                        served.status().waitingFor());
+            }
+        }
         finish();
     }
 
@@ -314,6 +326,62 @@ class RollCallTest extends StateScript {
         waitsFor(depots.getLast(), "train-2");
         fleet.retire("train-2", depots.getFirst());
         become(CURRENT, depots.getLast());
+    }
+
+    @RepeatedTest(SEEDS)
+    void aTrainIsNotCurrentWhileItsDepotsRollCallIsOpen() {
+        keepATrainAtACallingDepot(ProtocolVersions.NEWEST);
+    }
+
+    /** Such a train is not told of the roll call, and goes by a lag, as the trains of all earlier builds do. */
+    @RepeatedTest(SEEDS)
+    void norIsOneThatSpeaksVersion6() {
+        keepATrainAtACallingDepot(ProtocolVersions.OLDEST);
+    }
+
+    private void keepATrainAtACallingDepot(int trainsVersion) {
+        Machine depot = fleet.addDepot("depot-1");
+        Machine carrier = fleet.addTrain("train-2", "depot-1");
+        fleet.addTrain("train-3", "depot-1");
+        fleet.speak(trainsVersion);
+        Machine staying = fleet.addTrain("train-1", "depot-1");
+        settle();
+        Runnable exit = fleet.network().isolate(staying);
+        Runnable witnessBack = fleet.network().isolate(fleet.at("train-3"));
+        saveBacklog(depot);
+        runUntilCaughtUp(carrier);
+        Runnable back = fleet.network().isolate(carrier);
+        wipe(depot);
+        witnessBack.run();
+        fleet.runUntil(() -> depot.status().waitingFor().contains(Wait.forAnswer("train-2")));
+        exit.run();
+        become(CATCHING_UP, staying);
+
+        stay(CATCHING_UP, ofSeconds(30), staying);
+
+        fleet.network().setRoute(depot, staying, NetworkRoute.slow(1));
+        back.run();
+        become(CURRENT, staying);
+        assertTrue(staying.shown().containsAll(fleet.clients().saved()));
+    }
+
+    @RepeatedTest(SEEDS)
+    void soATrainMovesToAnotherDepotIfItCan() {
+        Machine depot = addDepots(2).getFirst();
+        Machine train = fleet.addTrain("train-1", "depot-1", "depot-2");
+        Machine absent = fleet.addTrain("train-2", "depot-1");
+        settle();
+        fleet.network().isolate(absent);
+        Runnable reach = fleet.network().separate(train, fleet.at("depot-2"));
+        wipe(depot);
+        fleet.runFor(ofSeconds(30));
+        stay(CATCHING_UP, ofSeconds(5), train);
+
+        reach.run();
+
+        become(CURRENT, train);
+        stay(CURRENT, ofSeconds(90), train);
+        assertEquals(RESTORING, depot.state());
     }
 
     @RepeatedTest(SEEDS)
@@ -408,9 +476,10 @@ class RollCallTest extends StateScript {
         arrive.run();
 
         waitsFor(depot, "train-2");
-        become(CURRENT, near);
+        assertEquals(List.of(Wait.behindRestoring("depot-1")), near.status().waitingFor());
         back.run();
         isRestoredWhole(depot);
+        become(CURRENT, near);
     }
 
     @RepeatedTest(SEEDS)
