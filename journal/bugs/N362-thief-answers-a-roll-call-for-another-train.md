@@ -14,8 +14,12 @@ Trains pass on their neighbours' roster entries and answers, and neither is sign
 
 ## What a fix needs
 
-No fix has been built. Signing the answer alone would not do, because the carrier also chooses the map that the caller must hold first. The signature must cover the answering member's own map. Entries need signatures too, or the thief could list the train under a disk that is never asked.
+Signatures have not been built. Signing the answer alone would not do, because the carrier also chooses the map that the caller must hold first. The signature must cover the answering member's own map. Entries need signatures too, or the thief could list the train under a disk that is never asked.
+
+## A failed attempt
+
+In [this patch](../attempts/N362-own-answers-only.patch), a replica takes from a train only that train's own answers. The first test below then passes, and so does `RollCallTest`. But the thief ends the same wait with a forged roster entry, which the second test shows with and without the patch. Entries cannot be refused in the same way, since a train that reaches no depot can announce its own roll call only through its neighbours. By reading, the patch would also keep from a coach the answers that its engine passes on. It protects nobody by itself, and was not merged.
 
 ## Test
 
-`StolenTrainTest.aThiefCannotAnswerARollCallForAnotherTrain` is expected to fail.
+`StolenTrainTest.aThiefCannotAnswerARollCallForAnotherTrain` and `norCanItListThatTrainUnderADiskThatIsNeverAsked` are expected to fail.

@@ -177,7 +177,7 @@ A running writer knows where each of its clocks ended. If a whole snapshot claim
 
 **What is left.**
 
-- A writer that has restarted looks to itself like a disk that was rolled back, and a claim that stops at a used tick looks like an honest delete that was reclaimed. [No rule can tell those apart](../disputed-tags.md#what-no-rule-can-tell). The script of [W46](W46-new-write-overtakes-its-writers-earlier-ones.md) restarts its train, so this fix does not reach it.
+- A writer that has crashed looks to itself like a disk that was rolled back, and a claim that stops at a used tick looks like an honest delete that was reclaimed. [No rule can tell those apart](../disputed-tags.md#what-no-rule-can-tell). A writer that stopped cleanly [is now defended](W46-new-write-overtakes-its-writers-earlier-ones.md#clocks-that-a-clean-stop-has-closed).
 - Forged writes, as opposed to a snapshot, erase nothing, but the depot that took them never takes the real ones. `depot-writes` still fails. That needs depots to compare contents, as does `thief-alters-signed-writes-at-a-cut-off-depot`, and was not attempted here.
 
 ## Since parted depots compare their writes

@@ -64,8 +64,12 @@ The same mistake was in two more places. A blind parcel removes whatever its nee
 
 ## Attempt to refute
 
-Another model [refuted the argument](../checks/refutations.md) for `latest`. A depot could hold back a write that is stamped in the future, which is still to be tried.
+Another model [refuted the argument](../checks/refutations.md) for `latest`. A depot could hold back a write that is stamped in the future. That was not built. An honest train with a fast clock would have to take back writes that it and its neighbours have already applied, or else miss promise 4.
 
-## Unfinished work
+## A failed attempt: saving the hidden values again
 
-[This patch](../attempts/S16-future-stamps.patch) has a fix that was still being tested when the code froze. It has not been merged, and is no failed attempt.
+In [this patch](../attempts/S16-future-stamps.patch), a replica that hears of a revocation reads the records of its unsettled writes. A `latest` write counts as a thief's if its writer is newly revoked, has no new key, and stamped it later than the revocation. The values that would stand without it are saved again, just above its stamp. The patch's test of a thief passes, and so does its test of a train with a new key.
+
+**It undoes honest deletes.** A list of revocations takes time to reach the fleet, and a train that is to be scrapped can go on working meanwhile. In the patch's third test such a train deletes a record, and a depot confirms that. A train in a tunnel had saved the record earlier. When that train returned, the deleted record came back, with no thief and no wrong clock. The same test passes without the patch. Each was run once, on real servers in one process.
+
+Both deletes are stamped after the revocation, so the victim cannot tell them apart. A margin would only move the limit, since a list can take any time to arrive. The patch also saves nothing that was settled before its writer heard of the revocation. So it was not merged.

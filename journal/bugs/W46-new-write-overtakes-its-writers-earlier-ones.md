@@ -4,7 +4,7 @@ Status: partly mended
 
 Found by: the tester of the core.
 
-Scripts: `sent-salvage-gives-way-to-a-forged-snapshot thief`, `sent-salvage-gives-way-to-a-forged-snapshot restart`
+Scripts: `sent-salvage-gives-way-to-a-forged-snapshot crash`
 
 ## How it showed
 
@@ -100,8 +100,20 @@ Nothing is sent from `salvage/` any more. Unsent writes leave as parcels, and a 
 The fourth missed its case for a while. Its 140 MB took 34 s as parcels, and it allowed 22 s. Its fleet also reached feature level 1, which takes no forged snapshot. It now stays at level 0, waits up to 180 s for the upload, and has a larger store, so that the refill outlasts the upload.
 It shows that **the loss remains below feature level 1**: neither replica kept any of the first 2,000 records. No further mend was built. The depot had those writes, and at that level a forged snapshot can erase whatever a depot has ([S1](S1-forged-snapshot-erases-unsent-writes.md)).
 
-Its old control, which restarted the train after the revocation, loses them too. That is now the mode `restart`, which is expected to fail, and the control leaves out the forgery instead.
-**That loss is no regression since d8a37b6d.** A model ran `restart` once each on d8a37b6d, dee485f8 and 13a74e00, and each time both replicas ended with none of the 2,000 records.
-**It is a regression since release 0.3.0.** The same script passed once on 2329f324, and failed once on 7becd0a9. So the old control was right, and `restart` still makes its demand.
-By reading, release 0.3.0 kept a restarted train's set-aside log, and disputed a claim beyond its saved account of what it had handed out. b8bd4ccd and 5b9be567 removed that code, and `ForgedClaims`, which took its place, knows only the clocks of the present run. The commits were not bisected.
-Extending `ForgedClaims` to earlier runs has not been tried. A restored backup hears the same claim from honest peers, so its copies could undo deletes.
+Its old control, which restarted the train after the revocation, loses them too. That became the mode `restart`, and the control leaves out the forgery instead.
+**That loss was no regression since d8a37b6d.** A model ran `restart` once each on d8a37b6d, dee485f8 and 13a74e00, and each time both replicas ended with none of the 2,000 records.
+**It was a regression since release 0.3.0.** The same script passed once on 2329f324, and failed once on 7becd0a9. So the old control was right, and `restart` still makes its demand.
+By reading, release 0.3.0 kept a restarted train's set-aside log, and disputed a claim beyond its saved account of what it had handed out. b8bd4ccd and 5b9be567 removed that code, and `ForgedClaims`, which took its place, knew only the clocks of the present run. The commits were not bisected.
+
+## Clocks that a clean stop has closed
+
+A restarted writer could not tell a forged claim from its own rollback. But no image of a stopped replica lacks any tick of the clocks that it has used. So below feature level 1 a clean stop now notes the last tick of each clock in the outbox's root (`ClosedClocks`). A claim beyond such a tick counts as forged, once somebody has been revoked since that run began. Backups do not have the root, and neither does an image of a running replica have such a note of its clock, so those copy nothing.
+
+A sound replica then reissues that clock's writes before it installs the snapshot, as it does for the present run. A damaged replica must be refilled first. It then counts the claim as proof of a fork, and reissues the writes in its outbox that were unconfirmed at the damage. It keeps those parcels meanwhile, even on a full disk.
+
+**Test.** Both cases of `StolenKeyTest.soDoesAWriteOfARunThatEndedInACleanStop` fail without the fix. The script's modes `restart` and `thief` each passed in one run.
+
+**Cost.** The root has one more value, of at most 64 clocks. As in [S1](S1-forged-snapshot-erases-unsent-writes.md#confirmed-writes-below-feature-level-1), a copy can undo an honest delete that the forgery has hidden. A damaged replica holds all its copies in memory at once, and on a full disk it refuses writes until they fit.
+
+**What is left.** The writes of a run that ended in a crash are still lost, which the mode `crash` shows. That disk is the same as an image of a running replica, so [no rule can tell](../disputed-tags.md#what-no-rule-can-tell) the forgery from a rollback. By reading, release 0.3.0 kept those writes if the crash came in a tunnel, and in return brought deleted records back after a rollback across a revocation. That rule was not restored, because its fault needs no thief.
+By reading, the fix also leaves out the clocks of blind writes and of copies, the runs of earlier builds, and any earlier clock that the forgery claims only up to its real end.

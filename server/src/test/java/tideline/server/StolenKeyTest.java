@@ -16,6 +16,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tideline.base.disk.FileTrees;
 import tideline.clock.Clock;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
@@ -263,24 +266,7 @@ class StolenKeyTest {
                     train.put(note("confirmed") + CONFIRMED, "{}").expect(200).tag());
             tunnel.enter();
             train.put(note("unsent"), "{}").expect(200);
-            ClockMap claimed = ClockMap.of(List.of(new Tag(last.clock(), 1L << 43)));
-            try (var thief = new Forger(york, issue("stolen"))) {
-                thief.sendSnapshotOf(claimed, claimed);
-            }
-            eventually(
-                    "the forgery erases it", () -> york.get(note("confirmed")).status() == 404);
-            authority.revoke(List.of("stolen"));
-            Files.copy(
-                    dir.resolve("certs/revoked.pem"),
-                    dir.resolve("certs/york/revoked.pem"),
-                    StandardCopyOption.REPLACE_EXISTING);
-            eventually(
-                    "it is revoked",
-                    () -> york.get("/v1/status")
-                                    .json()
-                                    .get("revoked_certificates")
-                                    .asInt()
-                            == 1);
+            forgeTicksAfter(last, york);
 
             tunnel.leave();
 
@@ -298,6 +284,68 @@ class StolenKeyTest {
                                 && train.get(note(id)).status() == 200);
             }
         }
+    }
+
+    @ParameterizedTest(name = "losing its store: {0}")
+    @ValueSource(booleans = {false, true})
+    void soDoesAWriteOfARunThatEndedInACleanStop(boolean losesStore) throws Exception {
+        Files.writeString(dir.resolve("certs/issued.txt"), "1f york\n", StandardOpenOption.APPEND);
+        try (var york = start("york", Role.DEPOT);
+                var tunnel = new Tunnel(york.listenAddress())) {
+            Config config = withoutNewFleet(config("train-1", Role.TRAIN, issue("train-1"), tunnel.address()));
+            Tag last;
+            try (var train = new TestServer(config)) {
+                train.put(note("confirmed") + CONFIRMED, "{}").expect(200);
+                tunnel.enter();
+                eventually(
+                        "the link has ended",
+                        () -> !train.get("/v1/status")
+                                .json()
+                                .findValues("up")
+                                .toString()
+                                .contains("true"));
+                last = Lineage.parse(train.put(note("unsent"), "{}").expect(200).tag());
+            }
+            if (losesStore) {
+                FileTrees.delete(dir.resolve("train-1/log"));
+                Files.writeString(dir.resolve("train-1/store/CURRENT"), "MANIFEST-999999\n");
+            }
+            forgeTicksAfter(last, york);
+            tunnel.leave();
+
+            try (var train = new TestServer(config)) {
+                eventually(
+                        "it takes the snapshot",
+                        () -> train.get("/v1/status")
+                                        .json()
+                                        .at("/received/snapshots")
+                                        .asInt()
+                                > 0);
+                for (String id : losesStore ? List.of("unsent") : List.of("unsent", "confirmed")) {
+                    eventually(
+                            id + " is kept",
+                            () -> york.get(note(id)).status() == 200
+                                    && train.get(note(id)).status() == 200);
+                }
+            }
+        }
+    }
+
+    /** By an empty snapshot, which erases the record "confirmed". The thief is then revoked. */
+    private void forgeTicksAfter(Tag last, TestServer york) throws Exception {
+        ClockMap claimed = ClockMap.of(List.of(new Tag(last.clock(), 1L << 43)));
+        try (var thief = new Forger(york, issue("stolen"))) {
+            thief.sendSnapshotOf(claimed, claimed);
+        }
+        eventually("the forgery erases it", () -> york.get(note("confirmed")).status() == 404);
+        authority.revoke(List.of("stolen"));
+        Files.copy(
+                dir.resolve("certs/revoked.pem"),
+                dir.resolve("certs/york/revoked.pem"),
+                StandardCopyOption.REPLACE_EXISTING);
+        eventually(
+                "it is revoked",
+                () -> york.get("/v1/status").json().get("revoked_certificates").asInt() == 1);
     }
 
     private boolean isParcelKept(TestServer depot, Write write, Tag need, boolean isBlind) throws Exception {

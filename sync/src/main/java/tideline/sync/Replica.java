@@ -42,6 +42,7 @@ import tideline.sync.host.Connection;
 import tideline.sync.host.DiskRoom;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Host;
+import tideline.sync.host.Lane;
 import tideline.sync.host.Storage;
 import tideline.sync.link.CreditExchange;
 import tideline.sync.link.LinkFeatureFactory;
@@ -189,7 +190,7 @@ public final class Replica {
         visible = new VisibleMap(env, confirmations);
         readable = new TrackedMap(storage.lineage(), visible::map);
         invariants = new InvariantChecker(env, visible);
-        installation = new SnapshotInstallation(env, committer, applier, confirmations, visible, methodPolicy);
+        installation = new SnapshotInstallation(env, committer, applier, confirmations, lost, visible, methodPolicy);
 
         leases = new LogLeases(env, saved == null ? List.of() : saved.leases());
         logMaintenance = new LogMaintenance(env, leases, confirmations);
@@ -281,7 +282,7 @@ public final class Replica {
         env.loop().requireCurrent();
         running = false;
         links.closeAll();
-
+        env.loop().offload(Lane.COMMIT, confirmations.forks().closedClocks()::noteStop);
         outboxUpkeep.saveLast(() -> metadataSaver.saveLast(
                 () -> links.fleetTracker().ifPresentOrElse(tracker -> tracker.stop(then), then)));
     }
@@ -610,7 +611,8 @@ public final class Replica {
             confirmations.unsettled().tick(isOnlyDepot());
             boolean needsRoom = committer.isDiskFull() || applier.foundDiskFull() || outboxUpkeep.lacksRoom();
             Forks forks = confirmations.forks();
-            outboxRelease.tick(needsRoom, forks.wantsNewStore(), forks.needsOwnParcels() && !needsRoom);
+            outboxRelease.tick(
+                    needsRoom, forks.wantsNewStore(), needsRoom ? forks.mayHaveLastCopies() : forks.needsOwnParcels());
             if (lost.areAllBack() && !confirmations.areInDoubt()) {
                 forks.seekShadowed();
             }

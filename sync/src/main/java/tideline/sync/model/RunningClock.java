@@ -1,9 +1,10 @@
 package tideline.sync.model;
 
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.SequencedSet;
+import java.util.SequencedMap;
 import tideline.clock.CausalContext;
+import tideline.clock.Tag;
 
 /**
  * The clock under which this replica writes. It is <em>spent</em>, and the next commit opens another, once its later
@@ -16,8 +17,8 @@ public final class RunningClock {
 
     private static final int MOST_REMEMBERED = 64;
 
-    /** The latest clocks of this process, since its wall clock last jumped, oldest first. */
-    private final SequencedSet<Long> ofThisRun = new LinkedHashSet<>();
+    /** The latest clocks of this process, since its wall clock last jumped, oldest first. Each has the highest tick that it may have used. */
+    private final SequencedMap<Long, Long> ofThisRun = new LinkedHashMap<>();
 
     private long id;
     private long usedTick;
@@ -40,6 +41,7 @@ public final class RunningClock {
     /** Before the writes are logged, since a peer may have them before the commit is over. */
     public synchronized void useThrough(long tick) {
         usedTick = tick;
+        ofThisRun.computeIfPresent(id, (_, highest) -> Math.max(highest, tick));
     }
 
     /** No peer is refused for holding ticks that have yet to be used, since a reverted machine hears that from honest ones. */
@@ -66,12 +68,21 @@ public final class RunningClock {
 
     /** If so, this process has seen all that was done under it, unless the machine was reverted with no sign at all. */
     public synchronized boolean isOfThisRun(long clock) {
-        return ofThisRun.contains(clock);
+        return ofThisRun.containsKey(clock);
     }
 
     /** Oldest first. */
     public synchronized List<Long> allOfThisRun() {
-        return List.copyOf(ofThisRun);
+        return List.copyOf(ofThisRun.keySet());
+    }
+
+    /** Spends this clock, and returns the last tag that each clock of this run may have used, oldest first. Between commits. */
+    public synchronized List<Tag> closeAll() {
+        isSpent = true;
+        return ofThisRun.entrySet().stream()
+                .filter(clock -> clock.getValue() > 0)
+                .map(clock -> new Tag(clock.getKey(), clock.getValue()))
+                .toList();
     }
 
     /** Whether every member can read a {@linkplain tideline.record.Write#isSparing sparing write}. */
@@ -96,9 +107,9 @@ public final class RunningClock {
         id = newId;
         usedTick = 0;
         isSpent = false;
-        ofThisRun.add(newId);
+        ofThisRun.put(newId, 0L);
         if (ofThisRun.size() > MOST_REMEMBERED) {
-            ofThisRun.removeFirst();
+            ofThisRun.pollFirstEntry();
         }
     }
 }

@@ -1,12 +1,15 @@
 package tideline.sync.snapshot;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
+import tideline.sync.commit.ClosedClocks;
 import tideline.sync.commit.Confirmations;
 import tideline.sync.commit.Forks;
+import tideline.sync.commit.LostWrites;
 import tideline.sync.commit.TickSpan;
 import tideline.sync.host.Environment;
 import tideline.sync.host.FeatureLevel;
@@ -14,33 +17,39 @@ import tideline.sync.host.FeatureLevel;
 /**
  * Saves this replica's own writes from a snapshot that a thief has forged below {@link FeatureLevel#SIGNED}. A whole snapshot
  * erases the writes that it claims and lacks, also at the peers that have confirmed them. If it claims ticks that this process
- * has never used, that clock's writes are reissued as a {@linkplain Forks fork} before the snapshot is installed.
+ * has never used, or that lie beyond the end of one of the {@link ClosedClocks}, that clock's writes are reissued as a
+ * {@linkplain Forks fork} before the snapshot is installed.
  *
  * <p>A machine that was reverted with its memory and its time hears the same claim from honest peers, and its copies could undo
- * deletes. So this also takes a revocation since the process started. On the loop.
+ * deletes. So this also takes a revocation since the clock's run began. On the loop.
  */
 final class ForgedClaims {
     private final Environment env;
     private final Confirmations confirmations;
-    private final long revocationsAtStart;
+    private final LostWrites lost;
     private final Set<Long> reissuedClocks = new HashSet<>();
 
-    ForgedClaims(Environment env, Confirmations confirmations) {
+    ForgedClaims(Environment env, Confirmations confirmations, LostWrites lost) {
         this.env = env;
         this.confirmations = confirmations;
-        revocationsAtStart = env.host().revocations().digest();
+        this.lost = lost;
     }
 
     /** Opens a fork if a whole snapshot of this map calls for one. Returns whether the snapshot must wait. */
     boolean reissueBefore(ClockMap snapshot) {
-        if (env.signatures() == null
-                || FeatureLevel.reached(env) >= FeatureLevel.SIGNED
-                || env.host().revocations().digest() == revocationsAtStart) {
-            return false;
-        }
         Forks forks = confirmations.forks();
         CausalContext claimed = env.causalContext(snapshot);
-        List<Long> clocks = env.runningClock().allOfThisRun();
+        List<Long> clocks = new ArrayList<>();
+        // A damaged replica may lack later writes that replaced these. It checks its outbox once it has been refilled.
+        if (lost.areAllBack()) {
+            forks.closedClocks().overclaimedBy(claimed).forEach(last -> clocks.add(last.clock()));
+        }
+        if (forks.closedClocks().suspectsThisRun()) {
+            clocks.addAll(env.runningClock().allOfThisRun());
+        }
+        if (clocks.isEmpty()) {
+            return false;
+        }
         reissuedClocks.retainAll(clocks);
         for (long clock : clocks) {
             TickSpan kept = keptTicksOf(clock);

@@ -7,6 +7,7 @@ import tideline.log.LogExtent;
 import tideline.sync.commit.Applier;
 import tideline.sync.commit.Confirmations;
 import tideline.sync.commit.GroupCommitter;
+import tideline.sync.commit.LostWrites;
 import tideline.sync.commit.Openings;
 import tideline.sync.commit.VisibleMap;
 import tideline.sync.host.Environment;
@@ -89,6 +90,7 @@ public final class SnapshotInstallation {
             GroupCommitter committer,
             Applier applier,
             Confirmations confirmations,
+            LostWrites lost,
             VisibleMap visible,
             Listener listener) {
         this.env = env;
@@ -99,7 +101,7 @@ public final class SnapshotInstallation {
         this.visible = visible;
         staged = new StagedTransfer(env);
         this.listener = listener;
-        forgedClaims = new ForgedClaims(env, confirmations);
+        forgedClaims = new ForgedClaims(env, confirmations, lost);
         uploadFirst = toUpload();
     }
 

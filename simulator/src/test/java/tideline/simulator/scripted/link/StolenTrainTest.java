@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,8 @@ import tideline.sync.model.Role;
 import tideline.sync.model.Wait;
 import tideline.sync.wire.Answer;
 import tideline.sync.wire.Listing;
+import tideline.sync.wire.Member;
+import tideline.sync.wire.Message;
 import tideline.sync.wire.StateMessage;
 
 /** A thief with a train's certificate tries every forgery. The ledger fails the run if any replica takes one. */
@@ -77,6 +80,56 @@ class StolenTrainTest extends Script {
     @ExpectedToFail(bug = "N362", saying = "the forged answer counts")
     @RepeatedTest(SEEDS)
     void aThiefCannotAnswerARollCallForAnotherTrain() {
+        Map<String, Listing> roster = waitForTheAbsentTrain();
+        Machine caller = depots.getFirst();
+
+        var answer = new Answer(
+                roster.get("depot-1").current().getFirst().disk(),
+                roster.get("train-1").current().getFirst().disk(),
+                true);
+        new Thief(caller, Role.TRAIN, 1).say(new StateMessage.Answers(List.of(answer), ClockMap.EMPTY));
+        fleet.runFor(ofSeconds(5));
+
+        assertTrue(caller.status().waitingFor().contains(Wait.forAnswer("train-1")), "the forged answer counts");
+    }
+
+    @ExpectedToFail(bug = "N362", saying = "the forged entry counts")
+    @RepeatedTest(SEEDS)
+    void norCanItListThatTrainUnderADiskThatIsNeverAsked() {
+        List<Message> standings = new ArrayList<>();
+        fleet.network().eavesdrop((from, _, message) -> {
+            if (from == train && message instanceof StateMessage.Standing) {
+                standings.add(message);
+            }
+        });
+        Member real = waitForTheAbsentTrain().get("train-1").current().getFirst();
+        Machine caller = depots.getFirst();
+
+        var forged = new Member(
+                Role.TRAIN,
+                real.disk() + 1,
+                real.generation() + 1,
+                real.sequence() + 1,
+                0,
+                true,
+                false,
+                false,
+                real.featureLevel(),
+                "",
+                List.of(),
+                List.of(),
+                false);
+        var thief = new Thief(caller, Role.TRAIN, 1);
+        thief.say(standings.getLast());
+        thief.say(new StateMessage.RosterDigest(List.of()));
+        thief.say(new StateMessage.Listings(List.of(Listing.of("train-1", forged))));
+        fleet.runFor(ofSeconds(5));
+
+        assertTrue(caller.status().waitingFor().contains(Wait.forAnswer("train-1")), "the forged entry counts");
+    }
+
+    /** Wipes the first depot, and returns the roster as it was overheard. */
+    private Map<String, Listing> waitForTheAbsentTrain() {
         Map<String, Listing> roster = new HashMap<>();
         fleet.network().eavesdrop((_, _, message) -> {
             if (message instanceof StateMessage.Listings(var listings)) {
@@ -90,15 +143,7 @@ class StolenTrainTest extends Script {
         caller.start();
         fleet.runFor(ofSeconds(40));
         assertEquals(List.of(Wait.forAnswer("train-1")), caller.status().waitingFor());
-
-        var answer = new Answer(
-                roster.get("depot-1").current().getFirst().disk(),
-                roster.get("train-1").current().getFirst().disk(),
-                true);
-        new Thief(caller, Role.TRAIN, 1).say(new StateMessage.Answers(List.of(answer), ClockMap.EMPTY));
-        fleet.runFor(ofSeconds(5));
-
-        assertTrue(caller.status().waitingFor().contains(Wait.forAnswer("train-1")), "the forged answer counts");
+        return roster;
     }
 
     /** The control, which shows that the forgeries are well formed and that the ledger sees them. */
