@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.security.MessageDigest;
 import java.util.HexFormat;
+import java.util.regex.Pattern;
 import tideline.base.bytes.ByteWriter;
 import tideline.base.bytes.Checksums;
 import tideline.clock.Tag;
@@ -15,6 +16,8 @@ import tideline.clock.Tag;
 public final class EntityTag {
     private static final int HASH_BYTES = 16;
     private static final int MAX_PENDING_BYTES = 8 << 10;
+
+    private static final Pattern CODING = Pattern.compile("-[-a-z]+\"$");
 
     private final MessageDigest hash = Checksums.sha256();
 
@@ -35,6 +38,14 @@ public final class EntityTag {
         }
         entityTag.hashPending();
         return '"' + HexFormat.of().formatHex(entityTag.hash.digest(), 0, HASH_BYTES) + '"';
+    }
+
+    /**
+     * One that a caller has sent back. The quotes are easily lost in a shell, or in a batch line's own, so they may be left out.
+     * Some proxies that compress add the name of their coding, as in {@code "5be1-gzip"}, which is still the same record.
+     */
+    public static String asGiven(String sent) {
+        return CODING.matcher(sent.endsWith("\"") ? sent : '"' + sent + '"').replaceFirst("\"");
     }
 
     private void add(Field field) {

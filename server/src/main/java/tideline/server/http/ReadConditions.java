@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tideline.record.EntityTag;
 
 /** {@code If-Match} and {@code If-None-Match} on a GET or a HEAD, as in section 13 of RFC 9110. */
 public final class ReadConditions {
@@ -38,8 +39,7 @@ public final class ReadConditions {
         return Arrays.stream(list.split(",")).map(String::strip);
     }
 
-    /** As for a write, the quotes may have been lost in a shell. */
     private static boolean matches(Stream<String> tags, @Nullable String entityTag) {
-        return tags.anyMatch(tag -> tag.equals("*") || tag.equals(entityTag) || ('"' + tag + '"').equals(entityTag));
+        return tags.anyMatch(tag -> tag.equals("*") || EntityTag.asGiven(tag).equals(entityTag));
     }
 }

@@ -29,6 +29,17 @@ class ConditionalWritesTest {
     }
 
     @Test
+    void anETagStillMatchesOnceAProxyHasAddedItsCoding() throws Exception {
+        String path = "/v1/records/c/compressed";
+        depot.put(path, "{\"n\":1}").expect(200);
+        String altered = etag(path).replaceFirst("\"$", "-gzip\"");
+
+        depot.call("GET", path, "", "If-None-Match", altered).expect(304);
+        depot.call("PUT", path, "{\"n\":2}", "If-Match", altered).expect(200);
+        depot.call("PUT", path, "{\"n\":3}", "If-Match", altered).expect(412);
+    }
+
+    @Test
     void aStaleETagSavesNothing() throws Exception {
         String path = "/v1/records/c/stale";
         depot.put(path, "{\"n\":1}").expect(200);

@@ -12,6 +12,7 @@ import tideline.base.budget.Limit;
 import tideline.clock.Lineage;
 import tideline.clock.Tag;
 import tideline.query.index.IndexDefinition;
+import tideline.record.EntityTag;
 import tideline.record.Key;
 import tideline.record.Merge;
 import tideline.record.Op;
@@ -85,13 +86,12 @@ public final class InputChecks {
         };
     }
 
-    /** The quotes are easily lost in a shell, or in a batch line's own, so they may be left out. */
     private static Set<String> entityTags(String list) {
         String[] parts = list.split(",", Limit.ENTITY_TAGS.max() + 1);
         Limit.ENTITY_TAGS.require(parts.length);
         return Arrays.stream(parts)
                 .map(String::strip)
-                .map(entityTag -> entityTag.endsWith("\"") ? entityTag : '"' + entityTag + '"')
+                .map(EntityTag::asGiven)
                 .collect(toUnmodifiableSet());
     }
 
