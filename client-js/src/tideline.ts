@@ -1,5 +1,6 @@
 import { wholeBackup } from "./backup.js";
 import { Collection } from "./collection.js";
+import { NoAnswer } from "./errors.js";
 import { follow } from "./events.js";
 import { answerTo, connect, type Connection, type Http, paged, requireKnown, waiting, waitingToOpen } from "./http.js";
 import type { Index } from "./query.js";
@@ -74,9 +75,17 @@ export class Tideline {
 
   /** Every record as of one instant. An export that is cut short throws `NoAnswer`, rather than ending. */
   async *export(options: ReadOptions = {}): AsyncGenerator<ExportedRecord, void> {
-    const call = this.#http.GET("/v1/export", { ...reading(options), parseAs: "stream" });
+    // A proxy may give a proper end to half an export, so this asks for one that ends with an empty line.
+    const headers = { Accept: "application/x-ndjson; end=empty-line" };
+    const call = this.#http.GET("/v1/export", { ...reading(options), headers, parseAs: "stream" });
     const data = await download(call, options.signal);
-    for await (const line of linesOf(data, options.signal)) yield JSON.parse(line);
+    for await (const line of linesOf(data, options.signal)) {
+      if (line === "") return;
+      yield JSON.parse(line);
+    }
+    if ((await call).response.headers.get("Content-Type") === headers.Accept) {
+      throw new NoAnswer("the answer was cut short");
+    }
   }
 
   /** The bytes of a backup as of one instant, for `tideline restore`. Needs admin access. */

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { choices, NoAnswer, Tideline } from "tideline-client";
-import { all, Replica } from "./replica.js";
+import { all, Replica, TOKEN } from "./replica.js";
 
 interface Defect {
   kind: string;
@@ -96,6 +96,19 @@ test("an export has every record that the digest counts, and throws if it is cut
 
   const fetch = async () => new Response('{"id":"1"}\n{"id', { headers: { "Tideline-State": "current" } });
   await assert.rejects(all(new Tideline({ url: "http://127.0.0.1:2", fetch }).export()), NoAnswer);
+});
+
+test("an export that a proxy ends properly between two lines is no answer", async () => {
+  const cutting: typeof fetch = async (request) => {
+    const whole = await fetch(request);
+    const [first] = (await whole.text()).split("\n");
+    const headers = { "Tideline-State": "current", "Content-Type": whole.headers.get("Content-Type")! };
+    return new Response(`${first}\n`, { headers });
+  };
+  await assert.rejects(
+    all(new Tideline({ url: `http://${depot.http}`, token: async () => TOKEN, fetch: cutting }).export()),
+    NoAnswer,
+  );
 });
 
 test("a refusal, no answer and an abort can be told apart", async () => {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -137,8 +138,8 @@ public final class ChangeFeed implements AutoCloseable {
 
     private Download dial(Wait wait) {
         return OLDEST.equals(cursor)
-                ? http.stream(target.with("from", OLDEST), wait, null)
-                : http.stream(target, wait, cursor);
+                ? http.stream(target.with("from", OLDEST), wait, Map.of())
+                : http.stream(target, wait, cursor == null ? Map.of() : Map.of("Last-Event-ID", cursor));
     }
 
     /** Reads one server-sent event. It is empty unless all of it has arrived. */

@@ -3,12 +3,14 @@ package tideline.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedReader;
+import java.io.EOFException;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.util.Optional;
 import org.apache.hc.core5.concurrent.Cancellable;
+import org.jspecify.annotations.Nullable;
 import tideline.client.TidelineException.NoAnswer;
 
 /**
@@ -16,12 +18,17 @@ import tideline.client.TidelineException.NoAnswer;
  * One thread reads, and any may close.
  */
 final class Download extends FilterInputStream {
+    /** Ends with an empty line, since a proxy may give a proper end to half of it. */
+    static final String MARKED_NDJSON = "application/x-ndjson; end=empty-line";
+
+    private final boolean marksEnd;
     private final Endpoint endpoint;
     private final Cancellable request;
     private final BufferedReader lines;
 
-    Download(InputStream body, Endpoint endpoint, Cancellable request) {
+    Download(InputStream body, @Nullable String type, Endpoint endpoint, Cancellable request) {
         super(body);
+        marksEnd = MARKED_NDJSON.equals(type);
         this.endpoint = endpoint;
         this.request = request;
         this.lines = new BufferedReader(new InputStreamReader(body, UTF_8));
@@ -30,7 +37,11 @@ final class Download extends FilterInputStream {
     /** Empty at the proper end of the answer. */
     Optional<String> nextLine() {
         try {
-            return Optional.ofNullable(lines.readLine());
+            String line = lines.readLine();
+            if (marksEnd && line == null) {
+                throw new EOFException("the answer was cut short");
+            }
+            return Optional.ofNullable(line).filter(text -> !(marksEnd && text.isEmpty()));
         } catch (IOException e) {
             throw new NoAnswer(endpoint, e);
         }

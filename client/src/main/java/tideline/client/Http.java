@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.regex.Pattern;
 import org.apache.hc.client5.http.classic.methods.HttpUriRequestBase;
 import org.apache.hc.client5.http.config.ConnectionConfig;
@@ -91,18 +92,19 @@ final class Http implements AutoCloseable {
     }
 
     /** Opens an answer that is too long to hold, or never ends. */
-    Download stream(Target target, Wait wait, @Nullable String lastEventId) {
+    Download stream(Target target, Wait wait, Map<String, String> headers) {
         var request = request("GET", target, wait);
-        if (lastEventId != null) {
-            request.setHeader("Last-Event-ID", lastEventId);
-        }
+        headers.forEach(request::setHeader);
         try {
             var context = HttpClientContext.create();
-            var body = open(request, context).getEntity().getContent();
+            var entity = open(request, context).getEntity();
             // Whatever lost this connection has probably lost the idle ones too, and the next stream would wait on one.
             var checked = new CheckedBody(
-                    body, executor, context.getSSLSession(), () -> pool.closeIdle(TimeValue.ZERO_MILLISECONDS));
-            return new Download(checked, endpoint, request);
+                    entity.getContent(),
+                    executor,
+                    context.getSSLSession(),
+                    () -> pool.closeIdle(TimeValue.ZERO_MILLISECONDS));
+            return new Download(checked, entity.getContentType(), endpoint, request);
         } catch (IOException e) {
             throw new NoAnswer(endpoint, e);
         }
@@ -114,8 +116,12 @@ final class Http implements AutoCloseable {
 
     /** A proxy may give a proper end to half an answer. A write may have been saved even if this fails. */
     <T> T parse(Answer answer, Class<T> type) {
+        return parse(answer.body(), type);
+    }
+
+    <T> T parse(String json, Class<T> type) {
         try {
-            return Json.read(answer.body(), type);
+            return Json.read(json, type);
         } catch (IllegalArgumentException ignored) {
             throw noAnswer("the answer was cut short");
         }

@@ -128,8 +128,8 @@ record Reads(Http http, Wait condition) {
     }
 
     Stream<Stored<Json>> export() {
-        return lines(Target.of("export"))
-                .map(line -> Json.read(line, Shown.class).located());
+        return lines(Target.of("export"), Map.of("Accept", Download.MARKED_NDJSON))
+                .map(line -> http.parse(line, Shown.class).located());
     }
 
     <T> T read(Target target, Class<T> type) {
@@ -141,13 +141,13 @@ record Reads(Http http, Wait condition) {
     }
 
     private <T> Stream<T> follow(Json question, Class<T> type) {
-        return lines(Target.of("query", "live").with("q", question))
+        return lines(Target.of("query", "live").with("q", question), Map.of())
                 .filter(line -> line.startsWith("data:"))
-                .map(line -> Json.read(line.substring("data:".length()), type));
+                .map(line -> http.parse(line.substring("data:".length()), type));
     }
 
-    private Stream<String> lines(Target target) {
-        Download lines = http.stream(target, condition, null);
+    private Stream<String> lines(Target target, Map<String, String> headers) {
+        Download lines = http.stream(target, condition, headers);
         return Stream.generate(lines::nextLine)
                 .takeWhile(Optional::isPresent)
                 .map(Optional::orElseThrow)

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.InputStream;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -131,7 +132,7 @@ public final class Tideline implements AutoCloseable {
 
     /** The bytes of a backup as of one instant, for {@code tideline restore}. Close the stream. Needs admin access. */
     public InputStream backup() {
-        return new WholeBackup(http.stream(Target.of("backup"), reads.condition(), null), http);
+        return new WholeBackup(http.stream(Target.of("backup"), reads.condition(), Map.of()), http);
     }
 
     /** The fleet's indexes, and how far this replica has built each. */

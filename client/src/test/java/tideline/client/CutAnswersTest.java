@@ -37,6 +37,18 @@ class CutAnswersTest {
     }
 
     @Test
+    void norDoesOneThatAProxyHasEndedProperly() throws Exception {
+        String whole = RECORD + RECORD + "\n";
+        Function<Tideline, Long> export = client -> client.export().count();
+
+        for (int length = 1; length < whole.length(); length++) {
+            String part = chunked(whole.substring(0, length)).replace("application/json", Download.MARKED_NDJSON);
+            assertThrows(NoAnswer.class, () -> call(part, export));
+        }
+        assertEquals(2, call(chunked(whole).replace("application/json", Download.MARKED_NDJSON), export));
+    }
+
+    @Test
     void noPartOfARecordPassesForTheWhole() throws Exception {
         String answer = HEAD + "Content-Length: %d\r\n\r\n%s".formatted(RECORD.length(), RECORD);
         Function<Tideline, Long> get =

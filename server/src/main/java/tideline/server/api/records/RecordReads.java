@@ -49,6 +49,11 @@ public final class RecordReads {
     private static final String AFTER_EVERY_ID =
             Character.toString(Character.MAX_CODE_POINT).repeat(Key.MAX_ID_BYTES / 4);
 
+    private static final String NDJSON = "application/x-ndjson";
+
+    /** Ends with an empty line, since a proxy may give a proper end to half an export. The digest is of the plain one. */
+    private static final String MARKED_NDJSON = NDJSON + "; end=empty-line";
+
     private final BlockingReplica replica;
     private final ReadScheduler scheduler;
     private final PutsWhileRestoring ownPuts;
@@ -99,15 +104,19 @@ public final class RecordReads {
 
     public Response export(Call call) throws IOException {
         ReplicaState state = awaitRestored(call);
-        HttpHeaders headers = new DefaultHttpHeaders().set("Content-Type", "application/x-ndjson");
+        boolean marksEnd = MARKED_NDJSON.equals(call.request().header("Accept"));
+        HttpHeaders headers = new DefaultHttpHeaders().set("Content-Type", marksEnd ? MARKED_NDJSON : NDJSON);
         Reading reading = Reading.ofView((view, out) -> {
             // Any other answer shows by its own form where it ends.
-            if (call.request().needsLength()) {
+            if (!marksEnd && call.request().needsLength()) {
                 var length = new ByteCounter();
                 writeExport(view, length);
                 headers.set("Content-Length", length.count);
             }
             writeExport(view, out);
+            if (marksEnd) {
+                out.write('\n');
+            }
         });
         return StateHeader.stamp(
                 new Response(200, headers, out -> scheduler.stream(reading, call.request(), out)), state);

@@ -164,6 +164,15 @@ class RecordsTest {
     }
 
     @Test
+    void anExportEndsWithAnEmptyLineForACallerWhoAsks() throws Exception {
+        String type = "application/x-ndjson; end=empty-line";
+        var marked = depot.call("GET", "/v1/export", "", "Accept", type);
+
+        assertEquals(type, marked.header("Content-Type"));
+        assertEquals(depot.get("/v1/export").text() + "\n", marked.text());
+    }
+
+    @Test
     void theExportHasARecordToALineAndTheDigestIsItsHash() throws Exception {
         depot.put("/v1/records/lines/1", "{\n \"a\": [\r\n 1\n ]\n}\n").expect(200);
         String export = depot.get("/v1/export").text();
