@@ -1,6 +1,7 @@
 package tideline.sync.trust;
 
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.Clock;
@@ -64,8 +65,8 @@ public final class SignatureExchange implements LinkFeature, WaitSource {
                 trust.absentTrainsMaps().take(session.link().name()));
         check = new WriteCheck(env, session.link().name(), shown, trust.concurrentClocks());
         stream = new StreamGuard(env, check, shown.counted(), directAuthor());
-        waitHere = new SignatureWait(writes -> env.logged().covers(writes));
-        waitAtPeer = new SignatureWait(writes -> session.heldByPeer().covers(writes));
+        waitHere = new SignatureWait(writes -> () -> env.logged().covers(writes));
+        waitAtPeer = new SignatureWait(this::watchAtPeer);
         trust.add(session, this);
         session.inbound().confineSnapshotsIf(this::hasOnlyTrainsWord);
     }
@@ -185,6 +186,14 @@ public final class SignatureExchange implements LinkFeature, WaitSource {
         if (!env.isDepot()) {
             waitAtPeer.noteAsked(writes, env.nowMillis());
         }
+    }
+
+    /** While a stream runs the peer sends no map, and only its confirmations show how far it has come. */
+    private BooleanSupplier watchAtPeer(ClockMap writes) {
+        boolean areLogged = env.logged().covers(writes);
+        long logEnd = env.log().extent().end();
+        return () -> session.heldByPeer().covers(writes)
+                || (areLogged && session.outbound().isConfirmedThrough(logEnd));
     }
 
     private boolean hasOnlyTrainsWord(ClockMap snapshot) {

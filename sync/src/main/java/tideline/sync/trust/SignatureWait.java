@@ -1,6 +1,7 @@
 package tideline.sync.trust;
 
-import java.util.function.Predicate;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import tideline.clock.ClockMap;
 
 /**
@@ -13,21 +14,22 @@ final class SignatureWait {
     /** The requests pause while a stream begins again. */
     private static final long LONGEST_PAUSE_MILLIS = 5_000;
 
-    private final Predicate<ClockMap> haveArrived;
+    private final Function<ClockMap, BooleanSupplier> watch;
 
-    // The first unsigned writes that have yet to arrive, and since when.
-    private ClockMap watched = ClockMap.EMPTY;
+    // Whether the unsigned writes that are being watched have arrived, and since when they are watched.
+    private BooleanSupplier haveArrived = () -> true;
     private long sinceMillis;
 
     private long askedMillis;
 
-    SignatureWait(Predicate<ClockMap> haveArrived) {
-        this.haveArrived = haveArrived;
+    /** @param watch is given some writes as they are asked for, and returns what tells whether they have arrived */
+    SignatureWait(Function<ClockMap, BooleanSupplier> watch) {
+        this.watch = watch;
     }
 
     void noteAsked(ClockMap unsigned, long nowMillis) {
-        if (haveArrived.test(watched)) {
-            watched = unsigned;
+        if (haveArrived.getAsBoolean()) {
+            haveArrived = watch.apply(unsigned);
             sinceMillis = nowMillis;
         }
         askedMillis = nowMillis;
@@ -36,6 +38,6 @@ final class SignatureWait {
     boolean isLasting(long nowMillis) {
         return askedMillis - sinceMillis >= LASTING_MILLIS
                 && nowMillis - askedMillis <= LONGEST_PAUSE_MILLIS
-                && !haveArrived.test(watched);
+                && !haveArrived.getAsBoolean();
     }
 }

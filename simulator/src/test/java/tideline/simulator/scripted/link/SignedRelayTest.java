@@ -1,5 +1,6 @@
 package tideline.simulator.scripted.link;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -120,6 +121,23 @@ class SignedRelayTest extends Script {
         fleet.runFor(ofSeconds(7));
         assertEquals(List.of(), peersOfSignatureWaits(far));
         assertEquals(List.of(), peersOfSignatureWaits(train));
+    }
+
+    @RepeatedTest(SEEDS)
+    void neighboursThatWriteSteadilyNameNoSuchWait() {
+        fleet.issueCertificates();
+        addDepots(2);
+        fleet.neighbours(List.of("train-1", "train-2"));
+        fleet.addTrain("train-1", "depot-1");
+        fleet.addTrain("train-2", "depot-2");
+        fleet.converge();
+        writeEvery(ofMillis(200));
+        fleet.machines().forEach(this::keepWriting);
+
+        for (int seconds = 0; seconds < 60; seconds++) {
+            fleet.runFor(ofSeconds(1));
+            fleet.machines().forEach(machine -> assertEquals(List.of(), peersOfSignatureWaits(machine)));
+        }
     }
 
     @RepeatedTest(SEEDS)
