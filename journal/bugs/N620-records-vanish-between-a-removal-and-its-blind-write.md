@@ -14,13 +14,15 @@ A train with a damaged store put 2,000 existing records again, 3 KB each, in one
 
 ## Fix
 
-Each blind write follows its own removals at once, and `Blocks.encodeWhole` cuts only between such groups. A removal is a delete only if its blind write is one.
+Each blind write follows its own removals at once, and `Blocks.encodeWhole` cuts only between such groups. Such a removal is never a delete, since the blind write itself is in the feed.
+
+Our first fix kept the delete beside a blind delete. The tester broke that: two replicas may each admit a blind write, and the second one's removal reached the feed after a later put. An empty patch can likewise follow a delete, and the manual now says that it creates no record. We found no way to leave such removals out of the feed without a new mark on writes.
 
 We did not put the removals after the write. A crash between the two would then keep the replaced values for good.
 
 ## Tests
 
-`BlindWritesTest.aBystanderAlwaysShowsARecordThoughTheBlindPutsFillSeveralBlocks` and `OwedRemovalsTest.aFeedShowsARemovalAsADeleteOnlyIfItsBlindWriteIsOne`. Both fail without the fix, and the tester's script passes with it.
+`BlindWritesTest.aBystanderAlwaysShowsARecordThoughTheBlindPutsFillSeveralBlocks` and `OwedRemovalsTest.aFeedNeverShowsTheRemovalBesideABlindWriteAsADelete`. Both fail without the fix, and the tester's script passes with it.
 
 ## Cost
 

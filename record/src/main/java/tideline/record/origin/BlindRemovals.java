@@ -22,7 +22,7 @@ import tideline.record.merge.RecordState;
  * Makes the writes that remove what blind writes would have replaced, had their writer been able to read its records.
  * Whoever admits blind writes logs these just before them. Two replicas may each do so, and then remove the same values.
  *
- * <p>A feed shows a removal as a delete if the record goes for good, and otherwise as a patch of no fields. That would claim that
+ * <p>A feed shows a removal as a delete if it comes long after its write and the record goes, and otherwise as a patch of no fields. That would claim that
  * the record exists, and keep it alive through a concurrent delete. So it replaces itself too, along with all the earlier
  * values of its clock, which is why removals need a clock of their own. A delete does the same, since that is how
  * {@link OwedRemovals} tells a removal from a client's write.
@@ -63,9 +63,8 @@ public final class BlindRemovals {
             var owed = new OwedRemovals();
             owed.add(BlindEdit.of(blind), blind.stamp());
             OwedRemovals.Removal removal = removalOf(blind.key(), owed, former, choosesShown);
-            remove(
-                    blind.key(),
-                    new OwedRemovals.Removal(removal.replaces(), removal.isGone() && blind.op() == Op.DELETE));
+            // Never a delete, since a second admitter's can reach a feed after later writes to the record.
+            remove(blind.key(), new OwedRemovals.Removal(removal.replaces(), false));
             removalsThrough.putIfAbsent(blind.tag(), removals.size());
         }
         pass(blind, former);

@@ -12,7 +12,7 @@ import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import tideline.clock.CausalContext;
 import tideline.clock.Clock;
 import tideline.clock.ClockMap;
@@ -109,15 +109,16 @@ class OwedRemovalsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"PUT, PATCH", "DELETE, DELETE"})
-    void aFeedShowsARemovalAsADeleteOnlyIfItsBlindWriteIsOne(Op blindOp, Op shown) {
+    @EnumSource(names = {"PUT", "DELETE"})
+    void aFeedNeverShowsTheRemovalBesideABlindWriteAsADelete(Op blindOp) {
         former.add(write(edit(Op.PUT, Field.of("a", "1")), RecordState.EMPTY, new Tag(2, 1)));
         var removals = new BlindRemovals(_ -> stateOf(former), new Tag(REMOVAL_CLOCK, 1), 0, millis);
 
         Edit edit = blindOp == Op.PUT ? edit(blindOp, Field.of("a", "2")) : edit(blindOp);
         removals.add(blind(edit, 1), formerWrites(), true);
 
-        assertEquals(List.of(shown), removals.writes().stream().map(Write::op).toList());
+        assertEquals(
+                List.of(Op.PATCH), removals.writes().stream().map(Write::op).toList());
     }
 
     /** Expected to fail while N2 is open. The value that hid it has been deleted, and its tombstone reclaimed. */
