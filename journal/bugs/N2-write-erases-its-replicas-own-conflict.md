@@ -22,9 +22,20 @@ Both clients' `update` had a like mistake: the caller sees only the body, but a 
 
 ## What is left
 
-**Until every member is upgraded,** the first mend's limits remain. Once a fleet has 1,000 clocks, a process opens at most eight a day for writes without a condition, and beyond that such a write replaces its running clock's hidden value. Conditional writes open clocks without limit. `OwnConflictsTest.beforeTheUpgrade…` shows the limit.
+**Until every member is upgraded,** the first mend's limits remain. Once a fleet has 1,000 clocks, a process opens at most eight a day for writes without a condition, and beyond that such a write replaces its running clock's hidden value. Conditional writes open clocks without limit. `OwnConflictsTest.beforeTheUpgradeAPlainWriteSpares…` shows the loss, and is expected to fail. Lifting the limit would stop it, but every replica keeps every clock for ever, and programs that contend for one field could open several a second for the weeks of an upgrade. We kept the limit.
 
 **A blind write still takes its writer's own highest value for the shown one** in three cases of doubt: the value that hid it was removed by another damaged replica's blind write, or its tombstone has been reclaimed, or `accept-loss` gave it up. The same holds in a record of over 512 KB. Keeping the value instead would leave a conflict in every record that a damaged train rewrites during a long absence. `OwedRemovalsTest.aWritersOwnHiddenValueStillGoes…` shows it.
+
+We tried keeping it. The attempt chose no shown value in doubt, and passed over no tombstone, by two changes in `OwedRemovals`:
+
+    -  if (!set.isEmpty()) {
+    +  if (!set.isEmpty() && choosesShown) {
+           scan.chooseShown();
+    -      scan.shown.values().removeIf(rank -> !choosesShown && !former.isOwn(rank.tag()));
+
+    -      && !(former.isOwn(highest.tag()) && removalClocks.contains(tombstone.removerClock()))
+
+That kept the hidden value. But it brought back the first of the two bugs below, and left a replaced value as a conflict where nothing had ever hidden it. `OwedRemovalsTest.aWritersOwnShownValueGoes…` and the expected failure give the admitting replica the same record and the same needs, and one demands a removal while the other forbids it. So no rule that reads only those is right in both. The loss also needs an unresolved conflict whose winner is removed meanwhile, while the false conflict would come with every rewritten record, so the attempt was not merged. It was not run on real processes. A fix needs evidence that survives the damage, such as a list in the outbox of the writer's own hidden values. That has not been built.
 
 Two other ways were thought through, and not built:
 

@@ -135,6 +135,21 @@ class OwedRemovalsTest {
         assertThrows(AssertionError.class, () -> assertEquals(List.of(), removals.writes()));
     }
 
+    /** The other past that leaves the same record and needs: the peer's write was to another record, and hid nothing. */
+    @Test
+    void aWritersOwnShownValueGoesThoughTombstonesHaveBeenReclaimed() {
+        Write shown = blind(edit(Op.PATCH, Field.of("a", "1")), 1);
+        var elsewhere = new Edit(Op.PATCH, Merge.KEEP, new Key("other", "1"), List.of(Field.of("a", "2")), List.of());
+        former.add(write(elsewhere, RecordState.EMPTY, new Tag(2, 1)));
+        FormerWrites needs = formerWrites();
+        needs.add(shown.tag());
+        var removals = new BlindRemovals(_ -> RecordState.of(shown), new Tag(REMOVAL_CLOCK, 1), 0, millis);
+
+        removals.add(blind(edit(Op.PATCH, Field.of("a", "3")), 2), needs, false);
+
+        assertEquals(1, removals.writes().size());
+    }
+
     @Test
     void aValueThatTheReplicaNeverHeldStays() {
         former.add(write(edit(Op.PUT, Field.of("a", "1")), RecordState.EMPTY, new Tag(2, 1)));

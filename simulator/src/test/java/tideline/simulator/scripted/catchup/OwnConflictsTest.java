@@ -19,6 +19,7 @@ import tideline.record.Merge;
 import tideline.record.Merged;
 import tideline.record.Op;
 import tideline.record.Precondition;
+import tideline.simulator.scripted.ExpectedToFail;
 import tideline.simulator.scripted.Script;
 import tideline.simulator.store.MemoryDraft;
 import tideline.simulator.world.Machine;
@@ -149,6 +150,19 @@ class OwnConflictsTest extends Script {
         loseAConflictIn("conditional");
         rate("conditional", new Precondition.Present());
         assertEquals(List.of("5"), conflictsIn("conditional"));
+    }
+
+    @RepeatedTest(1)
+    @ExpectedToFail(bug = "N2", saying = "the ninth conflict")
+    void beforeTheUpgradeAPlainWriteSparesTheValueEvenBeyondTheDailyAllowance() {
+        link(ProtocolVersions.OLDEST);
+        addManyClocks();
+        for (int i = 1; i <= 9; i++) {
+            loseAConflictIn("plain-" + i);
+            rate("plain-" + i, Precondition.NONE);
+        }
+        assertEquals(List.of("5"), conflictsIn("plain-8"));
+        assertEquals(List.of("5"), conflictsIn("plain-9"), "the ninth conflict");
     }
 
     private Lineage addManyClocks() {
