@@ -25,8 +25,11 @@ import tideline.sync.wire.StateMessage.Standing;
 final class ReceiptExchange implements LinkFeature, ReceiptSearches.Peer {
     /** The links whose peers keep receipts, oldest first. */
     record Peers(List<ReceiptExchange> depots, List<ReceiptExchange> trains) {
+        /** A depot has two keepers if it can, since one may be away just when its disk is replaced. */
         boolean isKeeper(ReceiptExchange peer) {
-            return (depots.isEmpty() ? trains : depots).getFirst() == peer;
+            return depots.isEmpty()
+                    ? trains.getFirst() == peer
+                    : depots.stream().limit(2).anyMatch(depot -> depot == peer);
         }
     }
 
@@ -97,7 +100,7 @@ final class ReceiptExchange implements LinkFeature, ReceiptSearches.Peer {
         if (!isAsking && returned.areWantedFrom(link.name())) {
             isAsking = true;
             hasAsked = true;
-            returned.noteAsked();
+            returned.patience().noteAsked();
             link.send(new ReceiptsWanted(env.name(), returned.questionId(), false));
         }
         // Sending may have closed the link.
@@ -206,7 +209,7 @@ final class ReceiptExchange implements LinkFeature, ReceiptSearches.Peer {
         if (!copies.isEmpty()) {
             // A stolen train could hold writes up by answering slowly.
             if (isDepot) {
-                returned.allowMoreTime();
+                returned.patience().allowMoreTime();
             }
             copies.forEach(copy -> returnedBytes += copy.length);
             returned.add(copies.stream().map(ReceiptCopy::parse).toList());

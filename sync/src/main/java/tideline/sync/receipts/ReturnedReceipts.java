@@ -10,36 +10,29 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import tideline.sync.commit.Receipt;
 import tideline.sync.commit.ReceiptFile;
 import tideline.sync.host.Environment;
 
 /** This replica's own receipts, as far as peers have given them back. The public methods are for any thread. */
 public final class ReturnedReceipts {
-    private static final long LINK_MILLIS = 2_000;
-    private static final long ANSWER_MILLIS = 3_000;
-
     private final Environment env;
-    private final long startMillis;
     private final BooleanSupplier mayLackAny;
     private final CopySaver saver;
     private final CopyFile file;
+    private final ReceiptWait patience;
     private final Set<String> answered = new HashSet<>();
 
-    private int openQuestions;
     private long questionId;
-    private volatile boolean isAsking;
     private List<ReceiptCopy> copies;
     private boolean areWanted;
-    private volatile @Nullable Long answerDueMillis;
     private volatile SortedMap<String, List<Receipt>> byKey;
 
     ReturnedReceipts(Environment env, CopySaver saver, BooleanSupplier mayLackAny) {
         this.env = env;
-        startMillis = env.nowMillis();
         this.mayLackAny = mayLackAny;
         this.saver = saver;
+        patience = new ReceiptWait(env::nowMillis);
         file = new CopyFile(env.storage().disk(), ReceiptFile.RETURNED);
         copies = file.read();
         byKey = indexOf(copies);
@@ -51,15 +44,13 @@ public final class ReturnedReceipts {
                 .toList();
     }
 
-    /**
-     * Whether a keyed write should wait a little. Peers get a moment to link after the start, and one moment in each run
-     * to answer, which lasts while a depot's answer keeps coming. Writes must go on if they do not.
-     */
+    /** Whether a keyed write should wait a little. */
     public boolean areWorthWaitingFor() {
-        long now = env.nowMillis();
-        return answerDueMillis instanceof Long due
-                ? isAsking && now < due
-                : now < startMillis + LINK_MILLIS && mayLackAny.getAsBoolean();
+        return patience.goesOn(mayLackAny.getAsBoolean());
+    }
+
+    ReceiptWait patience() {
+        return patience;
     }
 
     /** From now on each peer is asked until it has answered, even if restoring has ended by then. */
@@ -77,26 +68,15 @@ public final class ReturnedReceipts {
         return questionId;
     }
 
-    void noteAsked() {
-        countQuestions(1);
-        if (answerDueMillis == null) {
-            allowMoreTime();
-        }
-    }
-
-    void allowMoreTime() {
-        answerDueMillis = env.nowMillis() + ANSWER_MILLIS;
-    }
-
     void noteQuestionLost() {
         // The depots beyond that peer would not answer the same question twice.
         questionId = 0;
-        countQuestions(-1);
+        patience.noteQuestionEnded();
     }
 
     void noteAnswered(String peer) {
         answered.add(peer);
-        countQuestions(-1);
+        patience.noteQuestionEnded();
     }
 
     void add(List<ReceiptCopy> returned) {
@@ -108,11 +88,6 @@ public final class ReturnedReceipts {
             byKey = indexOf(copies);
             saver.add(file, news, () -> true, () -> {});
         }
-    }
-
-    private void countQuestions(int more) {
-        openQuestions += more;
-        isAsking = openQuestions > 0;
     }
 
     private static SortedMap<String, List<Receipt>> indexOf(List<ReceiptCopy> copies) {

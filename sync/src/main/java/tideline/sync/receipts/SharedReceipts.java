@@ -11,7 +11,7 @@ import tideline.sync.link.LinkFeature;
 import tideline.sync.link.Session;
 
 /**
- * Gives each of this replica's receipts to one linked peer, its <em>keeper</em>, which is a depot if any is linked. A
+ * Gives each of this replica's receipts to its <em>keepers</em>, which are two linked depots, or else one train. A
  * replica that is restoring, or that cannot read its own receipts, asks its peers for them. So does one whose name has had
  * an earlier disk, in every run until its own receipts have replaced that disk's, since their keeper may not have been met.
  * On the loop.
@@ -45,6 +45,7 @@ public final class SharedReceipts {
 
     /** @param followsAnotherDisk whether this replica's name has had an earlier disk */
     public void tick(boolean followsAnotherDisk) {
+        returned.patience().noteRunning();
         if (isRestoring.getAsBoolean() || (followsAnotherDisk && mayLackEarlierDisks)) {
             returned.want();
         }

@@ -262,6 +262,40 @@ class SharedReceiptsTest extends Script {
         assertEquals(made, Set.copyOf(train.replica().returnedReceipts().startingWith("k")));
     }
 
+    @RepeatedTest(SEEDS)
+    void keyedWritesWaitForAKeeperThatLinksJustAfterAnotherPeerHasAnswered() {
+        Machine depot = fleet.addDepot("depot-1", "depot-2", "depot-3");
+        Machine keeper = fleet.addDepot("depot-2");
+        Machine other = fleet.addDepot("depot-3");
+        settle();
+        other.kill();
+        saveKeyed(depot, 3);
+        fleet.runFor(ofSeconds(10));
+        fleet.network().setRoute(depot, keeper, new NetworkRoute(100, 10_000, 64 << 10));
+        depot.restore(DiskImage.blank());
+        other.start();
+        depot.start();
+
+        fleet.runUntil(() -> !depot.replica().returnedReceipts().areWorthWaitingFor());
+        requireAllBack(depot);
+    }
+
+    @RepeatedTest(SEEDS)
+    void aDepotGetsThemBackWhileAnyOneOfItsPeersIsAway() {
+        List<Machine> depots = addDepots(3);
+        Machine depot = depots.getFirst();
+        settle();
+        saveKeyed(depot, 3);
+        for (Machine away : depots.subList(1, 3)) {
+            settle();
+            away.kill();
+            depot.restore(DiskImage.blank());
+            depot.start();
+            fleet.runFor(ofSeconds(10));
+            requireAllBack(depot);
+        }
+    }
+
     /** The keys are long, so that a few hundred fill the window. */
     private void saveKeyed(Machine machine, int requests) {
         for (int i = 0; i < requests; i++) {
