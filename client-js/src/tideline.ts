@@ -83,7 +83,7 @@ export class Tideline {
       if (line === "") return;
       yield JSON.parse(line);
     }
-    if ((await call).response.headers.get("Content-Type") === headers.Accept) {
+    if ((await call).response.headers.get("Content-Type")?.includes("end=empty-line")) {
       throw new NoAnswer("the answer was cut short");
     }
   }

@@ -102,7 +102,10 @@ test("an export that a proxy ends properly between two lines is no answer", asyn
   const cutting: typeof fetch = async (request) => {
     const whole = await fetch(request);
     const [first] = (await whole.text()).split("\n");
-    const headers = { "Tideline-State": "current", "Content-Type": whole.headers.get("Content-Type")! };
+    const headers = {
+      "Tideline-State": "current",
+      "Content-Type": `${whole.headers.get("Content-Type")}; charset=utf-8`,
+    };
     return new Response(`${first}\n`, { headers });
   };
   await assert.rejects(

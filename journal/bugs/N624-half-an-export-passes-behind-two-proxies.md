@@ -16,6 +16,8 @@ An export had no end mark. [W19](W19-export-behind-a-proxy-is-cut-short.md)'s re
 
 Both clients ask, in `Accept`, for an export that ends with an empty line, and demand that line if the answer's type promises it. The plain export keeps its bytes, since they define the digest. We chose `Accept` because an older replica refuses an unknown parameter, and its CORS rules would refuse a new header.
 
+Our first fix compared the whole type, and the tester found that a whole export then failed behind an nginx that adds a charset.
+
 An export from an older replica, or by a caller who does not ask for the mark, can still be cut unseen behind such proxies. Compare its SHA-256 with the digest.
 
 ## Tests

@@ -18,8 +18,10 @@ import tideline.client.TidelineException.NoAnswer;
  * One thread reads, and any may close.
  */
 final class Download extends FilterInputStream {
+    private static final String END_MARK = "end=empty-line";
+
     /** Ends with an empty line, since a proxy may give a proper end to half of it. */
-    static final String MARKED_NDJSON = "application/x-ndjson; end=empty-line";
+    static final String MARKED_NDJSON = "application/x-ndjson; " + END_MARK;
 
     private final boolean marksEnd;
     private final Endpoint endpoint;
@@ -28,7 +30,8 @@ final class Download extends FilterInputStream {
 
     Download(InputStream body, @Nullable String type, Endpoint endpoint, Cancellable request) {
         super(body);
-        marksEnd = MARKED_NDJSON.equals(type);
+        // A proxy may add a charset.
+        marksEnd = type != null && type.contains(END_MARK);
         this.endpoint = endpoint;
         this.request = request;
         this.lines = new BufferedReader(new InputStreamReader(body, UTF_8));

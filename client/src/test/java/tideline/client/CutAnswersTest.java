@@ -38,14 +38,15 @@ class CutAnswersTest {
 
     @Test
     void norDoesOneThatAProxyHasEndedProperly() throws Exception {
+        String type = Download.MARKED_NDJSON + "; charset=utf-8";
         String whole = RECORD + RECORD + "\n";
         Function<Tideline, Long> export = client -> client.export().count();
 
         for (int length = 1; length < whole.length(); length++) {
-            String part = chunked(whole.substring(0, length)).replace("application/json", Download.MARKED_NDJSON);
+            String part = chunked(whole.substring(0, length)).replace("application/json", type);
             assertThrows(NoAnswer.class, () -> call(part, export));
         }
-        assertEquals(2, call(chunked(whole).replace("application/json", Download.MARKED_NDJSON), export));
+        assertEquals(2, call(chunked(whole).replace("application/json", type), export));
     }
 
     @Test
