@@ -92,7 +92,8 @@ public final class StorageAudit {
         store.audit();
     }
 
-    private void readNewWrites(LogExtent extent) {
+    /** Tells the ledger of the writes that have joined the log. */
+    public void readNewWrites(LogExtent extent) {
         long position = firstPosition + numbers.size();
         Violation.unless(position <= extent.end(), "the log's end went back");
         while (position < extent.end()) {

@@ -6,9 +6,11 @@ import java.util.stream.Stream;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
+import tideline.clock.Tag;
 import tideline.log.SalvagedLog;
 import tideline.log.outbox.Outbox;
 import tideline.log.outbox.Parcel;
+import tideline.record.Write;
 import tideline.record.block.Block;
 import tideline.simulator.model.Ledger;
 import tideline.simulator.model.WriteSet;
@@ -64,11 +66,14 @@ record KeptWrites(WriteSet writes, WriteSet needs, boolean isAbandoned) {
 
     private static KeptWrites of(Stream<Block> blocks, ClockMap needs, boolean isAbandoned, Ledger ledger) {
         // A crash can leave a last commit that the ledger has yet to see on a disk. Nobody has been told of it.
+        List<Tag> tags = blocks.flatMap(block -> block.writes().stream())
+                .map(Write::tag)
+                .filter(ledger::wasLogged)
+                .toList();
+        // Such a commit may be all that the needs name of a clock, whose other writes still follow their past.
         return new KeptWrites(
-                WriteSet.of(blocks.flatMap(block -> block.writes().stream())
-                        .filter(write -> ledger.wasLogged(write.tag()))
-                        .mapToInt(write -> ledger.numberOf(write.tag()))),
-                ledger.claimedBy(needs.where(ledger::wasLogged)),
+                WriteSet.of(tags.stream().mapToInt(ledger::numberOf)),
+                ledger.claimedBy(needs.where(ledger::wasLogged).union(ClockMap.of(tags))),
                 isAbandoned);
     }
 }

@@ -73,6 +73,8 @@ public final class SimulatedProcess {
         }
         storageAudit =
                 new StorageAudit(fleet.ledger(), machine.settings(), log, store, atStart.held(), fleet.retired());
+        // The replica may move a last commit into the store, and die again before it has opened.
+        storageAudit.readNewWrites(log.extent());
         outboxAudit = new OutboxAudit(fleet.ledger(), fleet.milestones(), machine.settings(), outbox, log);
         Host host = new Host(
                 loop,

@@ -1,6 +1,7 @@
 package tideline.simulator.world;
 
 import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -15,9 +16,13 @@ import tideline.log.outbox.Parcel;
 import tideline.simulator.model.Violation;
 import tideline.simulator.model.WriteSet;
 import tideline.simulator.scripted.Script;
+import tideline.testkit.MemoryDisk;
 
 /** A train in a tunnel has two writes that its depot holds too, and three that no other disk has. */
 class LossAuditTest extends Script {
+    private static final int COMMIT_OPERATIONS = 12;
+    private static final int START_OPERATIONS = 20;
+
     private Machine depot;
     private Machine train;
     private WriteSet unsent;
@@ -105,10 +110,61 @@ class LossAuditTest extends Script {
         assertFalse(operator.stepInIfNeeded());
     }
 
+    @RepeatedTest(1)
+    void aCommitThatNobodySawDoesNotMakeSalvagedWritesSeemToNeedNothing() {
+        for (int operations = 0; operations < COMMIT_OPERATIONS; operations++) {
+            startAfresh();
+            Machine alone = addDepotWithWitness();
+            fleet.converge();
+            keepWriting(alone);
+            fleet.runFor(BEYOND_RETENTION);
+            keepWriting();
+            fleet.converge();
+            fleet.machines().removeIf(machine -> !machine.equals(alone));
+            cutPowerInACommit(alone, operations);
+
+            alone.loseStore();
+
+            assertEquals(WriteSet.EMPTY, fleet.losses().recoverable(), "cut after " + operations);
+        }
+    }
+
+    @RepeatedTest(SEEDS)
+    void aCommitThatOnlyAFailedStartSawIsKnownToTheLedger() {
+        for (int first = 0; first < COMMIT_OPERATIONS; first++) {
+            for (int second = 0; second < START_OPERATIONS; second++) {
+                startAfresh();
+                Machine writer = addDepotWithWitness();
+                fleet.converge();
+                save(writer, 100);
+                save(writer, 1);
+                fleet.runFor(ofSeconds(1));
+                cutPowerInACommit(writer, first);
+                // A dying store keeps what it showed only on some draws.
+                fleet.random().ints(second).forEach(_ -> {});
+                writer.cutPowerAfter(second);
+                writer.start();
+                writer.damageLog(LossAuditTest::deleteSegments);
+
+                assertDoesNotThrow(writer::start);
+            }
+        }
+    }
+
+    private void cutPowerInACommit(Machine machine, int operations) {
+        machine.cutPowerAfter(operations);
+        fleet.clients().write(machine, 1);
+        fleet.runUntil(() -> !machine.isUp() || fleet.clients().allAnswered());
+        machine.kill();
+    }
+
     private static void loseLogAndStore(Machine machine) {
-        machine.damageLog(log ->
-                log.list().stream().filter(name -> name.matches("[0-9].*")).forEach(log::delete));
+        machine.damageLog(LossAuditTest::deleteSegments);
         machine.loseStore();
         machine.start();
+    }
+
+    private static void deleteSegments(MemoryDisk log) {
+        log.list().stream().filter(name -> name.matches("[0-9].*")).forEach(log::delete);
     }
 }
