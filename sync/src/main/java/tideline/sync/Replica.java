@@ -202,7 +202,7 @@ public final class Replica {
         setAside = new SetAsideLogs(env, committer, confirmations, lost);
         lateRemovals = new LateRemovals(env, committer, applier, confirmations, copies);
         farStamps = new FarStampSurvey(env);
-        gatherings = new Gatherings(env, installation::isUnderWay);
+        gatherings = new Gatherings(env, setAside, installation::isUnderWay);
         lossAcceptance = new LossAcceptance(
                 env, outboxWriter, lost, setAside, confirmations, copies, lateRemovals, readable, gatherings);
         reissuedParcels = new ReissuedParcels(env, confirmations, copies);

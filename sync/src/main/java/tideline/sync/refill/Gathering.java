@@ -6,15 +6,24 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
 import tideline.sync.host.Environment;
 import tideline.sync.link.Session;
 import tideline.sync.wire.GatherMessage.Gather;
+import tideline.sync.wire.GatherMessage.Gathered;
 
 /**
  * One replica's part in collecting the writes in reach: it passes the request on to its peers, and logs what they answer with.
  * Some train in a large fleet is always leaving or stuck, so unlike {@link LastFetch} it stops waiting for a peer that
  * delivers nothing. On the loop.
+ *
+ * <p>The writes in a log that was {@linkplain SetAsideLogs set aside} can be logged only after those that they follow. So a
+ * replica with such writes first catches up with its asker. So does a depot that is being filled, for those beyond it.
+ *
+ * <pre>
+ * Refilling -> Asking    the asker has delivered
+ * Asking    -> Placing   so have the other peers</pre>
  */
 final class Gathering {
     /** Enough for a train to change depots, and for the new one to settle for its snapshot. */
@@ -32,27 +41,58 @@ final class Gathering {
         }
     }
 
+    private sealed interface Phase {}
+
+    private record Refilling(Session asker, ClockMap writes, long activeMillis) implements Phase {}
+
+    private record Asking() implements Phase {}
+
+    private record Placing(long sinceMillis) implements Phase {}
+
     private final Environment env;
+    private final SetAsideLogs setAside;
     private final Gather request;
     private final Set<Session> met = new LinkedHashSet<>();
     private final Map<Session, Source> awaited = new LinkedHashMap<>();
     private final long openedMillis;
+    private final ClockMap loggedAtFirst;
+    private Phase phase;
+    private boolean isSalvageLeftBeyond;
     private boolean hasBegun;
 
-    Gathering(Environment env, Gather request) {
+    /** @param asker null at the replica that has the command */
+    Gathering(Environment env, SetAsideLogs setAside, Gather request, @Nullable Session asker) {
         this.env = env;
+        this.setAside = setAside;
         this.request = request;
         openedMillis = env.nowMillis();
+        loggedAtFirst = env.newest();
+        phase = asker != null
+                        && (setAside.holdWaitingWrites()
+                                || (env.isDepot() && asker.state().withholdsWord()))
+                ? new Refilling(asker, asker.heard().announcement().newest(), env.nowMillis())
+                : new Asking();
     }
 
     boolean isRecent() {
-        return env.nowMillis() - openedMillis < PATIENCE_MILLIS;
+        return !hasLostPatience(openedMillis);
     }
 
-    void onAnswer(Session peer, ClockMap writes) {
+    /** Whether set-aside writes are still waiting, here or at a replica that has answered. */
+    boolean leavesSalvage() {
+        return isSalvageLeftBeyond || setAside.holdWaitingWrites();
+    }
+
+    /** Whether the writes that have come meanwhile may let another replica log some that it has set aside. */
+    boolean isWorthRepeating() {
+        return isSalvageLeftBeyond && !env.newest().equals(loggedAtFirst);
+    }
+
+    void onAnswer(Session peer, Gathered answer) {
+        isSalvageLeftBeyond |= answer.leavesSalvage();
         if (awaited.get(peer) instanceof Source source && !source.hasAnswered) {
             source.hasAnswered = true;
-            source.writes = writes.notPlainlyIn(env.newest());
+            source.writes = answer.writes().notPlainlyIn(env.newest());
             source.activeMillis = env.nowMillis();
         }
     }
@@ -64,6 +104,22 @@ final class Gathering {
      */
     boolean advance(List<Session> linked, Predicate<Session> canBeAsked, boolean isInstalling) {
         boolean isFetchingFromDepot = linked.stream().anyMatch(peer -> peer.isDepot() && isDelivering(peer));
+        if (phase instanceof Refilling(Session asker, ClockMap writes, long activeMillis)) {
+            if (env.logged().covers(writes) || asker.mayBeUnableToServe() || hasLostPatience(activeMillis)) {
+                phase = new Asking();
+            } else if (isInstalling || isFetchingFromDepot || isDelivering(asker)) {
+                phase = new Refilling(asker, writes, env.nowMillis());
+            }
+        }
+        if (phase instanceof Asking && ask(linked, canBeAsked, isInstalling, isFetchingFromDepot)) {
+            phase = new Placing(env.nowMillis());
+        }
+        return phase instanceof Placing(long sinceMillis) && setAside.isDoneAsOf(sinceMillis);
+    }
+
+    /** Returns whether no peer is awaited any more. */
+    private boolean ask(
+            List<Session> linked, Predicate<Session> canBeAsked, boolean isInstalling, boolean isFetchingFromDepot) {
         for (Session peer : linked) {
             if (met.add(peer) && (!hasBegun || peer.isDepot() || isAwaited(peer.name()))) {
                 ClockMap announced = peer.heard().announcement().newest();
@@ -72,6 +128,9 @@ final class Gathering {
             if (awaited.get(peer) instanceof Source source) {
                 if (!source.wasAsked && canBeAsked.test(peer)) {
                     source.wasAsked = true;
+                    if (peer.heard().announcement().restoring() && !peer.told().isMapCurrent()) {
+                        peer.told().sendMap(false);
+                    }
                     peer.link().send(request);
                 }
                 // A depot's writes may come through any other depot.
@@ -97,8 +156,12 @@ final class Gathering {
                 || (peer.isDepot()
                         && up.stream().noneMatch(other -> other.name().equals(peer.name())));
         boolean maySayMore = isExpected && (owesAnswer(source) || !peer.state().isBriefed());
-        return env.nowMillis() - source.activeMillis >= PATIENCE_MILLIS
+        return hasLostPatience(source.activeMillis)
                 || (!maySayMore && env.logged().covers(source.writes));
+    }
+
+    private boolean hasLostPatience(long activeMillis) {
+        return env.nowMillis() - activeMillis >= PATIENCE_MILLIS;
     }
 
     private boolean isAwaited(String name) {

@@ -31,9 +31,13 @@ public final class Gatherings {
     private static final int MOST_FOR_A_DEPOT = 64;
     private static final int MOST_FOR_A_TRAIN = 16;
 
+    /** Clients' writes alone can make each round seem worth repeating. */
+    private static final int MOST_ROUNDS = 3;
+
     private static final long ID_SPREAD = 1L << 40;
 
     private final Environment env;
+    private final SetAsideLogs setAside;
     private final BooleanSupplier isInstalling;
 
     /** The linked peers that understand the request. */
@@ -45,13 +49,15 @@ public final class Gatherings {
     /** Who awaits each of those, apart from this replica's own. */
     private final Map<Long, Session> askers = new LinkedHashMap<>();
 
+    private int rounds;
     private long ownId;
     private long highestId;
 
     /** Until then, at the least, this replica's own command may keep later ones waiting. */
     private long turnEndMillis = Long.MIN_VALUE;
 
-    public Gatherings(Environment env, BooleanSupplier isInstalling) {
+    public Gatherings(Environment env, SetAsideLogs setAside, BooleanSupplier isInstalling) {
+        this.setAside = setAside;
         this.isInstalling = isInstalling;
         this.env = env;
     }
@@ -66,6 +72,12 @@ public final class Gatherings {
         if (isOwnOpen()) {
             return;
         }
+        rounds = 0;
+        beginRound();
+    }
+
+    private void beginRound() {
+        rounds++;
         long chance = Math.floorMod(env.host().random().nextLong() ^ env.loop().wallMillis(), ID_SPREAD);
         // After every command that it has heard of. Of those that begin together, the depots' go first.
         ownId = highestId + 1 + chance + (env.isDepot() ? 0 : ID_SPREAD);
@@ -78,7 +90,8 @@ public final class Gatherings {
 
     /** @param isTakingTurn whether this replica's own command has yet to log all that it will */
     void advance(Supplier<List<Session>> linked, boolean isTakingTurn) {
-        if (isOwnOpen()) {
+        Gathering own = open.get(ownId);
+        if (own != null) {
             turnEndMillis = env.nowMillis() + Gathering.PATIENCE_MILLIS;
         }
         open.entrySet().removeIf(each -> {
@@ -94,10 +107,15 @@ public final class Gatherings {
             }
             if (isOver && asker != null) {
                 askers.remove(each.getKey());
-                asker.link().send(new Gathered(each.getKey(), env.newest()));
+                asker.link()
+                        .send(new Gathered(
+                                each.getKey(), env.newest(), each.getValue().leavesSalvage()));
             }
             return isOver;
         });
+        if (own != null && !isOwnOpen() && own.isWorthRepeating() && rounds < MOST_ROUNDS) {
+            beginRound();
+        }
     }
 
     void join(Session peer) {
@@ -134,7 +152,7 @@ public final class Gatherings {
 
     void on(Session peer, Gathered answer) {
         if (open.get(answer.id()) instanceof Gathering gathering) {
-            gathering.onAnswer(peer, answer.writes());
+            gathering.onAnswer(peer, answer);
             env.changed();
         }
     }
@@ -147,7 +165,7 @@ public final class Gatherings {
 
     private void open(Gather request) {
         highestId = Math.max(highestId, request.id());
-        open.put(request.id(), new Gathering(env, request));
+        open.put(request.id(), new Gathering(env, setAside, request, askers.get(request.id())));
         env.changed();
     }
 

@@ -24,7 +24,8 @@ import tideline.sync.model.ReplicaEvent;
  *
  * <ol>
  *   <li>Whatever the linked peers hold is {@linkplain LastFetch fetched}, and what lies beyond them is {@linkplain Gatherings gathered}.
- *   <li>Once that is readable, the roll call and the targets are given up.
+ *   <li>Whatever can follow that is taken back from {@code salvage/}.
+ *   <li>Once all that is readable, the roll call and the targets are given up.
  *   <li>The logs in {@code salvage/} are abandoned, so that no original comes back beside its copy.
  *   <li>The parked parcels are {@linkplain ParcelRescue freed} from what is gone.
  *   <li>The shown map is lowered to what the log holds. Nothing else ever lowers it.
@@ -52,7 +53,10 @@ public final class LossAcceptance {
     /** This replica's own writes as the last command left them, with its copies. */
     private ClockMap rescued = ClockMap.EMPTY;
 
-    /** The log's map when the peers had delivered, which readers have yet to see. */
+    /** When the peers had delivered, or the greatest long. */
+    private long deliveredMillis = Long.MAX_VALUE;
+
+    /** The log's map once {@code salvage/} had delivered too, which readers have yet to see. */
     private @Nullable ClockMap fetched;
 
     public LossAcceptance(
@@ -106,6 +110,7 @@ public final class LossAcceptance {
         }
         waiting = givenUp.isEmpty() ? null : new Command(fetch, parked, isForced, !ofDamage.isEmpty(), waits.end());
         fetched = null;
+        deliveredMillis = Long.MAX_VALUE;
         advance(() -> linked);
         return givenUp;
     }
@@ -116,6 +121,11 @@ public final class LossAcceptance {
             command.fetch.review(linked.get());
             if (!command.fetch.holders().isEmpty() || gatherings.isOwnOpen()) {
                 fetched = null;
+                deliveredMillis = Long.MAX_VALUE;
+                return;
+            }
+            deliveredMillis = Math.min(deliveredMillis, env.nowMillis());
+            if (!setAside.isDoneAsOf(deliveredMillis)) {
                 return;
             }
             fetched = fetched == null ? env.newest() : fetched;

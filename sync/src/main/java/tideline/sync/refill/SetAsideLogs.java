@@ -25,6 +25,7 @@ import tideline.sync.wire.ParcelMessage.Unsettled;
  */
 public final class SetAsideLogs {
     private static final long READ_AGAIN_MILLIS = 60_000;
+    private static final long STUCK_MILLIS = 20_000;
 
     /**
      * @param hasWaiting whether intact writes there are not back
@@ -50,6 +51,11 @@ public final class SetAsideLogs {
     /** Blocks on their way into the log may be waiting for room that only another round can make. */
     private boolean isPlacing;
 
+    /** When the last round began that found nothing to take back. */
+    private long exhaustedMillis = Long.MIN_VALUE;
+
+    private long placedMillis = Long.MIN_VALUE;
+
     /** Blocks on the disk, if any log has been set aside. */
     public SetAsideLogs(Environment env, GroupCommitter committer, Confirmations confirmations, LostWrites lost) {
         this.env = env;
@@ -67,6 +73,13 @@ public final class SetAsideLogs {
 
     public boolean holdUnprintedWrites() {
         return survey.hasUnprinted;
+    }
+
+    /** Whether it has taken back all that could follow what the log held at that time, or is stuck, as on a full disk. */
+    boolean isDoneAsOf(long millis) {
+        return !survey.hasWaiting
+                || exhaustedMillis > millis
+                || env.nowMillis() - Math.max(millis, placedMillis) >= STUCK_MILLIS;
     }
 
     /** Nothing more is taken from them, since copies of their writes may be made now. */
@@ -92,6 +105,7 @@ public final class SetAsideLogs {
         readAgainMillis = readsAgain ? env.nowMillis() + READ_AGAIN_MILLIS : readAgainMillis;
         boolean mayDelete = lost.areAllBack() && !committer.isOutboxBehind();
         boolean wantsBlocks = !isPlacing;
+        long begunMillis = env.nowMillis();
         Supplier<Round> work = () -> {
             for (SalvagedLog log : logs) {
                 if (readsAgain) {
@@ -114,6 +128,8 @@ public final class SetAsideLogs {
             }
             if (!round.blocks.isEmpty()) {
                 place(round.blocks);
+            } else if (wantsBlocks) {
+                exhaustedMillis = begunMillis;
             }
         });
     }
@@ -148,6 +164,7 @@ public final class SetAsideLogs {
                     throw new IllegalStateException("a salvaged block was rejected: " + reason);
             }
             isPlacing = false;
+            placedMillis = env.nowMillis();
             tick(_ -> List.of());
         }));
     }

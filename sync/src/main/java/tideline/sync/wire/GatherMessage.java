@@ -25,8 +25,15 @@ public sealed interface GatherMessage extends Message.Tagged {
         }
     }
 
-    /** @param writes what the asker is to fetch from the sender */
-    record Gathered(long id, ClockMap writes) implements GatherMessage {
+    /**
+     * @param writes what the asker is to fetch from the sender
+     * @param leavesSalvage whether the sender, or a replica that it asked, has set-aside writes that wait for others
+     */
+    record Gathered(long id, ClockMap writes, boolean leavesSalvage) implements GatherMessage {
+        public Gathered(long id, ClockMap writes) {
+            this(id, writes, false);
+        }
+
         @Override
         public int kind() {
             return 2;
@@ -34,14 +41,14 @@ public sealed interface GatherMessage extends Message.Tagged {
 
         @Override
         public void writeTo(FieldWriter out, ClockMap base) {
-            out.number(1, id).value(2, to -> writes.writeChanges(base, to));
+            out.number(1, id).value(2, to -> writes.writeChanges(base, to)).flag(3, leavesSalvage);
         }
     }
 
     static GatherMessage read(int kind, FieldReader in, ClockMap base) {
         return switch (kind) {
             case 1 -> new Gather(in.number(1), in.flag(2));
-            case 2 -> new Gathered(in.number(1), in.value(2, from -> WireFields.readMap(base, from)));
+            case 2 -> new Gathered(in.number(1), in.value(2, from -> WireFields.readMap(base, from)), in.flag(3));
             default -> throw new MalformedException("an unknown message about gathering");
         };
     }
