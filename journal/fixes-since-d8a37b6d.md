@@ -52,7 +52,7 @@ One storm of each at `--scale 0.1` ran on an overloaded machine. The medians of 
 - The new tests of N1, N5 and N33, the first ones of N2 and N10, and the Java ones of N120, N121 and N123, were not run against the code without their fixes. The finders' scripts failed before and pass now.
 - Testers only read the fixes of N49, N73, N90, N145, N146, N220 to N222, N301, N305, N310 to N312, N320 and N321. None has looked at those of N323 to N325, N390 to N392, or N440 and later.
 - C10, the alerts' rules and N392's outlines have no test in CI.
-- What is left of N5, N64 and N281, W14's case of two gaps, and N2's growth of clocks, have no test that is expected to fail.
+- What is left of N5, W14's case of two gaps, and N2's growth of clocks, have no test that is expected to fail.
 - No tester has reported on the fixes of N5's mirror, N320, N421, N463, N470, N471, N520, N540, N541, N610, N611 or C57, and their cost has not been timed.
 - The wider faults are not among CI's fresh seeds.
 

@@ -1,6 +1,6 @@
 # N281. A replaced depot behind a shared address denies a confirmed write
 
-Status: mended
+Status: partly mended
 
 Found by: a model that tested dee485f8 on real processes. d8a37b6d has the bug too.
 
@@ -27,3 +27,9 @@ In d8a37b6d and dee485f8, a train and a depot answer each other only if the trai
 ## Cost
 
 A depot that holds a roll call refuses its clients' reads until every train of the fleet has linked with some depot, and no longer just its own trains. A train that holds one waits for every depot, even a dead one that is not yet retired. The status names those that are missing. Retiring a member before it is replaced still avoids the roll call, and `accept-loss` ends it. A roster entry has one more numbered field.
+
+## What is left
+
+A member of d8a37b6d or dee485f8 that was met only through a shared address is still not asked. `RollCallTest.evenIfThatTrainRunsAnEarlierBuild` is expected to fail. It strips the newer fields from that train's messages.
+
+Asking all such members was not tried. They do not answer, and neither does a depot of their build answer for them. So every roll call in a fleet with such depots would stay open until the upgrade ended, even if no address is shared.

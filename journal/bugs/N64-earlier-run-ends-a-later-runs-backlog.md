@@ -1,6 +1,6 @@
 # N64. An earlier run of a depot can end a later run's backlog
 
-Status: mended
+Status: partly mended
 
 Found by: the model that mended [N12](N12-train-of-a-new-depot-forgets-its-backlog.md). The case comes from the unreleased work that ends at f4bca686.
 
@@ -31,5 +31,16 @@ The first build forgot to turn a received age into a local time, which three exi
 ## Cost
 
 A wait for writes that a depot has really lost now ends only while its new run is in reach. That takes 15 s longer at a depot that has no link to it.
-`Standing` has three more numbered fields, and `Unmet` has one. A train whose depot runs an earlier release still goes by dates, and so does a target that such a release has relayed without its run.
-Retirements and `accept-loss` still end the targets that are dated before them.
+`Standing` has three more numbered fields, and `Unmet` has one. Retirements and `accept-loss` still end the targets that are dated before them.
+
+## At a depot of an earlier build
+
+Builds d8a37b6d and dee485f8 do not tell a train which runs have ended, so at first a train at such a depot still went by dates, and had the bug. Such a depot sends the same messages whether the other run came earlier or later, so the train must either risk a wrong answer or wait. It now waits.
+`LastingTargetsTest.evenAtADepotOfAnEarlierBuild` failed without that. It strips the newer fields from a depot's messages, and the case was not run on those builds themselves.
+
+If the backlog is really lost, the train stays `catching-up` until it links with the holder or with an upgraded depot, or an operator retires the holder or runs `accept-loss` on the train. `atADepotOfAnEarlierBuild…` and the case after it show the first two.
+
+## What is left
+
+Build d8a37b6d relays a target without its run. That target can be ordered only by its date, so it can take the place of a later run's target, or end too soon. `evenIfAnEarlierBuildRelaysItWithoutItsRun` is expected to fail.
+Ignoring those dates too was not tried. No depot can say that an unnamed run has ended, so the wait for a lost backlog would outlast the upgrade.

@@ -316,7 +316,8 @@ public final class Socket implements Connection {
                     writesBeforeLast = lastWrites;
                     lastWrites = completed.whole();
                 }
-                listener.onFrame(completed.bytes());
+                listener.onFrame(
+                        network.rewriter().rewrite(remote, completed.tapped().message(), completed.bytes()));
             });
         }
     }

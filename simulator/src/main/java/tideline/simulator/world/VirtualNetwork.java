@@ -18,6 +18,11 @@ public final class VirtualNetwork {
         void hear(Machine from, Machine to, Message message);
     }
 
+    /** Gives the frame that a receiver reads in place of the one that was sent. */
+    public interface Rewriter {
+        byte[] rewrite(Machine from, Message message, byte[] frame);
+    }
+
     private record Flap(Machine one, Machine another, Duration up, Duration down) {}
 
     private final List<Flap> flaps = new ArrayList<>();
@@ -31,6 +36,7 @@ public final class VirtualNetwork {
     private final Map<Integer, Integer> isolations = new HashMap<>();
     private final TreeMap<Long, List<Runnable>> waiting = new TreeMap<>();
     private NetworkRoute usual = NetworkRoute.FAST;
+    private Rewriter rewriter = (_, _, frame) -> frame;
     private int machines;
 
     VirtualNetwork(Timeline timeline, RandomGenerator random) {
@@ -57,6 +63,15 @@ public final class VirtualNetwork {
 
     public void eavesdrop(Eavesdropper eavesdropper) {
         eavesdroppers.add(eavesdropper);
+    }
+
+    /** The audits and eavesdroppers still see what was sent. */
+    public void rewrite(Rewriter fromNowOn) {
+        rewriter = fromNowOn;
+    }
+
+    Rewriter rewriter() {
+        return rewriter;
     }
 
     void delivered(Machine from, Machine to, Message message) {

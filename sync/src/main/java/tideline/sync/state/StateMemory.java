@@ -308,17 +308,12 @@ public final class StateMemory {
         if (env.isDepot()) {
             runs.noteLinks(heard);
         } else {
-            List<PeerState> briefed = linked.stream()
+            endedRuns = linked.stream()
                     .map(LinkedPeer::state)
                     .filter(PeerState::isBriefed)
-                    .toList();
-            endedRuns = briefed.stream()
                     .flatMap(depot -> Stream.ofNullable(depot.endedRuns()))
                     .flatMap(List::stream)
                     .toList();
-            boolean goesByDates = briefed.stream().anyMatch(depot -> depot.endedRuns() == null);
-            backlogs.goByDates(goesByDates);
-            ownWrites.goByDates(goesByDates);
         }
     }
 

@@ -69,7 +69,6 @@ public final class Targets {
     /** As of the last {@link #review}. */
     private Predicate<Target> wasLinked = _ -> false;
 
-    private boolean goesByDates;
     private long revision;
     private long rounds;
 
@@ -189,11 +188,6 @@ public final class Targets {
         return !ousted.isEmpty();
     }
 
-    /** A depot of an earlier release does not tell its train which runs have ended, so the roster's dates must do. */
-    void goByDates(boolean mustGoByDates) {
-        goesByDates = mustGoByDates;
-    }
-
     /** @param isLinked whether the run that gave a target is linked here or at a peer. It then speaks for itself, whatever the roster says. */
     void review(Predicate<Target> isLinked) {
         wasLinked = isLinked;
@@ -305,7 +299,7 @@ public final class Targets {
     /** An operator's retirement or edition counts by its date. Another run's edition may be earlier than it seems. */
     private boolean isOutdated(Target target) {
         Listing listing = roster.listingOf(target.holder());
-        long endedAt = goesByDates || target.run() == 0 ? listing.sequence() : listing.givenUpAt();
+        long endedAt = target.run() == 0 ? listing.sequence() : listing.givenUpAt();
         return endedAt > target.sequence() && !listing.wasLastEditedBy(target.run());
     }
 

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.RepeatedTest;
 import tideline.simulator.model.Milestone;
 import tideline.simulator.model.WriteSet;
+import tideline.simulator.scripted.ExpectedToFail;
 import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
@@ -41,6 +42,23 @@ class RollCallTest extends StateScript {
         assertEquals(1, fleet.milestones().of(Milestone.ROLL_CALL_CHECKED));
     }
 
+    @ExpectedToFail(bug = "W24", saying = "expected: <restoring> but was: <current>")
+    @RepeatedTest(SEEDS)
+    void evenIfThatTrainSpeaksVersion6() {
+        Machine lost = addDepots(2).getFirst();
+        fleet.speak(ProtocolVersions.OLDEST);
+        Machine train = fleet.addTrain("train-1", "depot-1");
+        settle();
+        handWritesOnlyTo(train, lost);
+        Runnable back = fleet.network().isolate(train);
+
+        wipe(lost);
+
+        waitsFor(lost, "train-1");
+        back.run();
+        isRestoredWhole(lost);
+    }
+
     @RepeatedTest(SEEDS)
     void aWipedDepotWaitsForATrainThatFirstUsedItWhileItWasCutOff() {
         List<Machine> depots = addDepots(3);
@@ -61,6 +79,17 @@ class RollCallTest extends StateScript {
 
     @RepeatedTest(SEEDS)
     void aWipedDepotWaitsForATrainWhoseOnlyAddressFailedOverToIt() {
+        wipeADepotThatATrainsAddressFailedOverTo();
+    }
+
+    @ExpectedToFail(bug = "N281", saying = "expected: <restoring> but was: <current>")
+    @RepeatedTest(SEEDS)
+    void evenIfThatTrainRunsAnEarlierBuild() {
+        fleet.network().rewrite(new EarlierBuild("train-1"));
+        wipeADepotThatATrainsAddressFailedOverTo();
+    }
+
+    private void wipeADepotThatATrainsAddressFailedOverTo() {
         List<Machine> depots = addDepots(2);
         Machine lost = depots.getLast();
         fleet.forward("proxy:7400", depots.getFirst());
