@@ -22,7 +22,7 @@ An urgent map was tried first, and passed the test. It was not kept, because it 
 
 ## Test
 
-The first case of `RelayedLagTest` failed without the fix. The second has one lag end while another lasts, and was run only with the fix. The seed was not run again on 47f3085c.
+Both cases of `RelayedLagTest` failed without the fix. In the second, one lag ends while another lasts. The seed was not run again on 47f3085c.
 
 ## Cost
 

@@ -97,3 +97,13 @@ Each depot's entry names the addresses at which it has found one, so the address
 
 The cost is one numbered field in a roster entry, and a wait for a mistyped address ([C39](C39-dead-address-keeps-all-depots-restoring.md)). An entry of d8a37b6d names no addresses, so its successor waits for all that are silent.
 What is left is a newcomer that the lost depot does not list, or that has taken over an address at which it had met another member.
+
+## Trains of 0.3.0
+
+Such a train cannot answer a roll call, and was waited for only while it was linked. So during an upgrade a wiped depot denied a confirmed write that an absent old train held, with no partition between depots at all.
+
+A stand-in entry now says whether its train has linked with a depot, in the field that already means that a depot asks it. An upgraded depot answers for its own old train once it holds what that train has announced since the call. For the trains of an old depot it goes by the view of the fleet, as it did before.
+`RollCallTest.evenIfThatTrainSpeaksVersion6` failed without that. On real processes with trains of 0.3.0, the wiped depot waited for the absent train and then showed the write, beside an upgraded depot and beside one of 0.3.0.
+
+A roll call therefore waits for absent old trains too. Builds between 0.3.0 and this one do not answer for their old trains, so a train that has moved to one of those is waited for until it moves again, or one of the two is upgraded.
+An old train is still not asked by a wiped train, or if no upgraded member in reach has recorded it. That includes every old train of a fleet's only depot, unless an upgraded train brings the roster back.
