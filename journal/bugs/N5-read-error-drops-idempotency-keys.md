@@ -25,11 +25,13 @@ So each frame is now added to `receipts-mirror` once its writes are logged. Such
 
 A model that read this mend found that a frame which only the mirror had was put last. A writer sends its keeper only the receipts after the keeper's last, so it could skip newer ones, and it could take them for delivered. Such a frame now takes its place beside its neighbours in the mirror (`ReceiptFrames.fillFrom`). That was shown in unit tests, and not on real processes.
 
+A tester then found on real processes that a `receipts-older` from an earlier build never got a mirror, so one bad sector there still cost keys. A start now makes any mirror that is missing.
+
 A key is gone only if both of its copies are, as after a power cut that is followed by a bad sector among the last half minute's receipts. That is N6's case of a replica without its keys.
 
 ## Test
 
-`ReceiptFileTest.aReadErrorThatPassesCostsNoReceipt`, `norDoesOneBesideAFailedWrite…`, `aSectorThatStaysBad…`, `norDoesAFlippedBit`, `aReceiptThatOnlyTheMirrorHas…` and `KeptReceiptsTest`. The finder's script passes.
+`ReceiptFileTest.aReadErrorThatPassesCostsNoReceipt`, `norDoesOneBesideAFailedWrite…`, `aSectorThatStaysBad…`, `norDoesAFlippedBit`, `norDoesDamageToTheFilesOfABuild…`, `aReceiptThatOnlyTheMirrorHas…` and `KeptReceiptsTest`. The finder's script passes.
 
 ## Cost
 

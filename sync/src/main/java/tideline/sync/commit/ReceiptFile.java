@@ -101,7 +101,30 @@ public final class ReceiptFile {
         held.add(outbox.lastTags());
         // A blind write is saved in the outbox alone.
         boolean mayLackWrites = outbox.isNew() || !outbox.losses().isEmpty();
-        return new ReceiptFile(storage.disk(), tag -> mayLackWrites || held.covers(tag));
+        var file = new ReceiptFile(storage.disk(), tag -> mayLackWrites || held.covers(tag));
+        file.makeMissingMirrors();
+        return file;
+    }
+
+    /** An earlier build made none. Before any write is taken. */
+    synchronized void makeMissingMirrors() {
+        List<String> names = disk.list();
+        if (names.contains(OLDER) && !names.contains(OLDER_MIRROR)) {
+            makeMirror(OLDER_MIRROR, new ReceiptFrames(disk).read(OLDER));
+        }
+        if (names.contains(NEWER) && !names.contains(MIRROR)) {
+            makeMirror(MIRROR, readCurrent());
+        }
+    }
+
+    private void makeMirror(String name, ReceiptFrames found) {
+        try {
+            if (found.isWhole()) {
+                disk.replace(name, framed(found.frames()));
+            }
+        } catch (UncheckedIOException | DiskFullException _) {
+            // The replica can run without it, and the next start tries again.
+        }
     }
 
     /** Oldest first, as far as they can be read, and whether or not their writes were saved. While nothing is written. */

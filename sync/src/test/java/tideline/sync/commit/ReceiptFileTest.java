@@ -121,6 +121,20 @@ class ReceiptFileTest {
     }
 
     @Test
+    void norDoesDamageToTheFilesOfABuildThatMadeNoMirrors() {
+        for (String name : List.of("receipts", "receipts-older")) {
+            fillOneFileAndBeginTheNext();
+            disk.delete("receipts-mirror");
+            disk.delete("receipts-mirror-older");
+            restart();
+            file.makeMissingMirrors();
+            disk.flipBit(name, 0);
+            restart();
+            requireInOrder("with damage in " + name);
+        }
+    }
+
+    @Test
     void norDoesABadSectorAmongRestoredReceipts() {
         begin();
         logged.put("restored", receipt("restored", 1));
