@@ -12,12 +12,13 @@ Found by: a model that tried to break the fixes of N540 and N541, on real proces
 | The same, if the depots' link was reset for under a second. | A peer that was no longer linked was given up at once. | A depot gets the usual 20 s to link again. One that asks again gets the answer that it was owed. |
 | Commands on two depots both copied the same writes, if some train entered a tunnel in mid-upload. | The wait for that train used up the first command's turn. | A turn counts from the end of its gathering. |
 | A command that was repeated every 10 s never ended, beside a train that could not deliver. N540's fix caused this. | Each repeat began the 20 s again. | A repeat joins the open gathering. |
+| A single command never ended beside such a train, if the depots' link was reset every 15 s. The second fix above caused this. | The asked depot dropped its gathering with the link, and began the 20 s again. | A depot's request outlives its link. |
 
-All four fixes are in `Gathering` and `Gatherings`.
+All five fixes are in `Gathering` and `Gatherings`.
 
 ## Tests
 
-`LossBehindALongFrameTest`, `ReissuedOnceTest.andDoThoughAnotherTrainEntersATunnelInTheMiddleOfItsUpload`, and in `LossBeyondTheLinksTest`, `andThoughTheLinkBetweenTheDepotsIsResetMeanwhile` and `aCommandThatIsRepeatedAllTheTimeStillEndsBesideATrainThatCannotDeliver`. Each fails without its fix. Our first test of the long frame did not, because the train sent a snapshot.
+`LossBehindALongFrameTest`, `ReissuedOnceTest.andDoThoughAnotherTrainEntersATunnelInTheMiddleOfItsUpload`, and in `LossBeyondTheLinksTest`, `andThoughTheLinkBetweenTheDepotsIsResetMeanwhile`, `aCommandThatIsRepeatedAllTheTimeStillEndsBesideATrainThatCannotDeliver` and `soDoesOneWhoseLinkKeepsBeingReset`. Each fails without its fix. Our first test of the long frame did not, because the train sent a snapshot.
 
 ## Cost
 

@@ -43,7 +43,7 @@ final class Gathering {
 
     private sealed interface Phase {}
 
-    private record Refilling(Session asker, ClockMap writes, long activeMillis) implements Phase {}
+    private record Refilling(ClockMap writes, long activeMillis) implements Phase {}
 
     private record Asking() implements Phase {}
 
@@ -68,9 +68,10 @@ final class Gathering {
         openedMillis = env.nowMillis();
         loggedAtFirst = env.newest();
         phase = asker != null
+                        && !asker.mayBeUnableToServe()
                         && (setAside.holdWaitingWrites()
                                 || (env.isDepot() && asker.state().withholdsWord()))
-                ? new Refilling(asker, asker.heard().announcement().newest(), env.nowMillis())
+                ? new Refilling(asker.heard().announcement().newest(), env.nowMillis())
                 : new Asking();
     }
 
@@ -100,26 +101,30 @@ final class Gathering {
     /**
      * Returns whether it is over.
      *
+     * @param asker its name, since it may link again. Null at the replica that has the command.
      * @param canBeAsked an earlier release cannot, and is awaited only for what it has announced
      */
-    boolean advance(List<Session> linked, Predicate<Session> canBeAsked, boolean isInstalling) {
-        boolean isFetchingFromDepot = linked.stream().anyMatch(peer -> peer.isDepot() && isDelivering(peer));
-        if (phase instanceof Refilling(Session asker, ClockMap writes, long activeMillis)) {
-            if (env.logged().covers(writes) || asker.mayBeUnableToServe() || hasLostPatience(activeMillis)) {
+    boolean advance(List<Session> linked, @Nullable String asker, Predicate<Session> canBeAsked, boolean isInstalling) {
+        if (phase instanceof Refilling(ClockMap writes, long activeMillis)) {
+            if (env.logged().covers(writes) || hasLostPatience(activeMillis)) {
                 phase = new Asking();
-            } else if (isInstalling || isFetchingFromDepot || isDelivering(asker)) {
-                phase = new Refilling(asker, writes, env.nowMillis());
+            } else if (isInstalling
+                    || linked.stream()
+                            .anyMatch(peer -> (peer.isDepot() || peer.name().equals(asker)) && isDelivering(peer))) {
+                phase = new Refilling(writes, env.nowMillis());
             }
         }
-        if (phase instanceof Asking && ask(linked, canBeAsked, isInstalling, isFetchingFromDepot)) {
+        List<Session> sources =
+                linked.stream().filter(peer -> !peer.name().equals(asker)).toList();
+        if (phase instanceof Asking && ask(sources, canBeAsked, isInstalling)) {
             phase = new Placing(env.nowMillis());
         }
         return phase instanceof Placing(long sinceMillis) && setAside.isDoneAsOf(sinceMillis);
     }
 
     /** Returns whether no peer is awaited any more. */
-    private boolean ask(
-            List<Session> linked, Predicate<Session> canBeAsked, boolean isInstalling, boolean isFetchingFromDepot) {
+    private boolean ask(List<Session> linked, Predicate<Session> canBeAsked, boolean isInstalling) {
+        boolean isFetchingFromDepot = linked.stream().anyMatch(peer -> peer.isDepot() && isDelivering(peer));
         for (Session peer : linked) {
             if (met.add(peer) && (!hasBegun || peer.isDepot() || isAwaited(peer.name()))) {
                 ClockMap announced = peer.heard().announcement().newest();

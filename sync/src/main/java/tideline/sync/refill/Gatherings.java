@@ -4,9 +4,10 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedSet;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import tideline.clock.ClockMap;
 import tideline.sync.host.Environment;
@@ -43,7 +44,9 @@ public final class Gatherings {
     /** The linked peers that understand the request. */
     private final Set<Session> able = new LinkedHashSet<>();
 
-    private final SequencedSet<Long> finished = new LinkedHashSet<>();
+    /** Whether each left writes in a {@code salvage/}. */
+    private final SequencedMap<Long, Boolean> finished = new LinkedHashMap<>();
+
     private final Map<Long, Gathering> open = new LinkedHashMap<>();
 
     /** Who awaits each of those, apart from this replica's own. */
@@ -96,14 +99,13 @@ public final class Gatherings {
         }
         open.entrySet().removeIf(each -> {
             Session asker = askers.get(each.getKey());
-            List<Session> sources =
-                    linked.get().stream().filter(peer -> !peer.equals(asker)).toList();
-            boolean isOver = each.getValue().advance(sources, able::contains, isInstalling.getAsBoolean())
+            String name = asker == null ? null : asker.name();
+            boolean isOver = each.getValue().advance(linked.get(), name, able::contains, isInstalling.getAsBoolean())
                     && !(isTakingTurn
                             && ownId < each.getKey()
                             && (each.getValue().isRecent() || env.nowMillis() < turnEndMillis));
             if (isOver) {
-                noteFinished(each.getKey());
+                noteFinished(each.getKey(), each.getValue().leavesSalvage());
             }
             if (isOver && asker != null) {
                 askers.remove(each.getKey());
@@ -122,9 +124,10 @@ public final class Gatherings {
         able.add(peer);
     }
 
+    /** A depot asks again on its next link, and one that kept losing its links would otherwise never get an answer. */
     void leave(Session peer) {
         able.remove(peer);
-        for (long id : askedBy(peer)) {
+        for (long id : peer.isDepot() ? List.<Long>of() : askedBy(peer::equals)) {
             askers.remove(id);
             open.remove(id);
         }
@@ -138,12 +141,13 @@ public final class Gatherings {
                 asker.link().send(new Gathered(request.id(), ClockMap.EMPTY));
             }
         } else if (open.containsKey(request.id())
-                || askedBy(peer).size() >= (peer.isDepot() ? MOST_FOR_A_DEPOT : MOST_FOR_A_TRAIN)) {
+                || askedBy(each -> each.name().equals(peer.name())).size()
+                        >= (peer.isDepot() ? MOST_FOR_A_DEPOT : MOST_FOR_A_TRAIN)) {
             // A train's writes leave it by its depot, whoever asked first.
             boolean isToOwnDepot = !env.isDepot() && peer.isDepot();
             peer.link().send(new Gathered(request.id(), isToOwnDepot ? env.newest() : ClockMap.EMPTY));
-        } else if (finished.contains(request.id())) {
-            peer.link().send(new Gathered(request.id(), env.newest()));
+        } else if (finished.get(request.id()) instanceof Boolean leftSalvage) {
+            peer.link().send(new Gathered(request.id(), env.newest(), leftSalvage));
         } else {
             askers.put(request.id(), peer);
             open(new Gather(request.id(), request.isFromDepot() && peer.isDepot() && env.isDepot()));
@@ -157,9 +161,9 @@ public final class Gatherings {
         }
     }
 
-    private List<Long> askedBy(Session peer) {
+    private List<Long> askedBy(Predicate<Session> isAsker) {
         return askers.keySet().stream()
-                .filter(id -> peer.equals(askers.get(id)))
+                .filter(id -> isAsker.test(askers.get(id)))
                 .toList();
     }
 
@@ -169,10 +173,10 @@ public final class Gatherings {
         env.changed();
     }
 
-    private void noteFinished(long id) {
-        finished.add(id);
+    private void noteFinished(long id, boolean leftSalvage) {
+        finished.put(id, leftSalvage);
         if (finished.size() > MOST_REMEMBERED) {
-            finished.removeFirst();
+            finished.pollFirstEntry();
         }
     }
 

@@ -89,6 +89,18 @@ class LossBeyondTheLinksTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
+    void soDoesOneWhoseLinkKeepsBeingReset() {
+        other.leaveRoomFor(0);
+        linkTheTrain();
+        fleet.network().flap(depot, other, ofSeconds(15), ofMillis(500));
+
+        depot.acceptLoss();
+        fleet.runFor(ofSeconds(60));
+
+        assertNotEquals(ReplicaState.RESTORING, depot.state());
+    }
+
+    @RepeatedTest(SEEDS)
     void aTrainThatLeavesTheOtherDepotIsGivenUpAndItsWritesAreTakenWhenItReturns() {
         linkTheTrain();
         depot.acceptLoss();
