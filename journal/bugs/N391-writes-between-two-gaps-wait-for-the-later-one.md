@@ -24,7 +24,7 @@ Circles can still form, and an earlier build may have left some. `RescueOrder` t
 
 ## What is left
 
-If the later gap held a write of an unrelated clock, the log may not show which gap that was in. It then counts for the earlier gap, and intact writes can wait for `accept-loss`. That is listed under [W14](W14-salvaged-write-overtakes-what-it-followed.md). The rest of W14 is unchanged, since there nothing names the missing writes at all.
+If the later gap held a write of an unrelated clock, the log may not show which gap that was in. Unless `open-spans` does, it then counts for the earlier gap, and intact writes can wait for `accept-loss`. That is listed under [W14](W14-salvaged-write-overtakes-what-it-followed.md). The rest of W14 is unchanged, since there nothing names the missing writes at all.
 
 ## Cost
 

@@ -2,7 +2,7 @@
 
 Status: partly mended
 
-Scripts: none. `SalvageTest.whereNeitherLogNorOutboxNamesTheGap…` shows the wait that is left, and `theWritesBehindSuchAGapArriveOnceADepotHasFilledIt` is expected to fail.
+Scripts: none. `SalvageTest.whereNeitherLogNorOutboxNamesTheGap…` shows the wait that is left, and `theWritesBehindSuchAGapArriveOnceADepotHasFilledIt` and `norDoesItIfTheTrainHadRestarted…` are expected to fail.
 
 Found by: the owner's list of bugs.
 
@@ -50,3 +50,15 @@ A new message could carry that time, but would help only a fleet in which no wri
 ## Since the outbox
 
 The outbox has each unsettled write with its needs, so it names every gap, and the witnesses and visits above are [gone](../refill.md). `older-log-strands-intact-writes` passed and was deleted. Writes now wait for an operator only if the log, its spans and both copies of the outbox are all damaged.
+
+## Two gaps in one segment
+
+This is what [N391](N391-writes-between-two-gaps-wait-for-the-later-one.md) left. With the outbox lost, a write between two gaps waited for another writer's write in the *second* gap, because nothing was thought to say which gap that had been in.
+
+But `open-spans` has a frame for each commit, and only their sum was used. A block now needs no more than the frames up to its own commit name (`OpenSpans.Account.through`). The frames count only as far as they follow each other with none missing.
+
+`SalvageTest.aWriteBetweenTwoGapsDoesNotWait…` and `SalvagedLogTest.soItIsWhereverTheGapsAre…` failed without that. `noBlockOvertakesAWriteWhateverIsLeftOfTheSpans` guards against the opposite fault, in 300 randomly damaged logs, and 5,000 passed once.
+
+No format changes. A start that rebuilds the outbox goes through a segment's blocks once for each gap, which was not measured.
+
+The wait remains if the segment was full before the damage, or the replica had restarted since the gaps were written, because both begin the file again. Keeping the frames of every segment would be a new format. The expected failure shows the restart.

@@ -1,13 +1,11 @@
 package tideline.log;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.NavigableSet;
 import java.util.TreeMap;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
@@ -32,13 +30,7 @@ final class GapContents {
     /** How many blocks are known to have come before a write. */
     private final Map<Tag, Integer> blocksBefore = new TreeMap<>();
 
-    private final Map<Integer, List<Tag>> byGap = new HashMap<>();
-
-    /**
-     * @param before writes that no gap needs to account for
-     * @param end has all of the segment's writes
-     */
-    GapContents(List<Block> blocks, NavigableSet<Integer> gaps, Lineage lineage, CausalContext before, ClockMap end) {
+    private GapContents(List<Block> blocks, Lineage lineage, CausalContext before, ClockMap end) {
         this.lineage = lineage;
         this.before = before;
         var missing = new MissingWrites(before.copy());
@@ -50,16 +42,25 @@ final class GapContents {
             }
         }
         missing.runEndsUpTo(end).forEach(this::place);
-        blocksBefore.forEach((write, count) -> {
-            if (gaps.ceiling(count) instanceof Integer gap) {
-                byGap.computeIfAbsent(gap, _ -> new ArrayList<>()).add(write);
-            }
-        });
     }
 
-    /** What a gap may have held, besides what the earlier ones may have. */
-    ClockMap of(int gap) {
-        return ClockMap.of(byGap.getOrDefault(gap, List.of()));
+    /**
+     * What a gap and the earlier ones may have held.
+     *
+     * @param before writes that no gap needs to account for
+     * @param end has all of the segment's writes up to the block after that gap. The less it has besides, the less is counted.
+     */
+    static ClockMap upTo(int gap, List<Block> blocks, Lineage lineage, CausalContext before, ClockMap end) {
+        var ended = new CausalContext(lineage, end);
+        int count = blocks.size();
+        while (count > gap + 1 && !ended.covers(blocks.get(count - 1).ranges())) {
+            count--;
+        }
+        return ClockMap.of(new GapContents(blocks.subList(0, count), lineage, before, end)
+                .blocksBefore.entrySet().stream()
+                        .filter(write -> write.getValue() <= gap)
+                        .map(Map.Entry::getKey)
+                        .toList());
     }
 
     /** Without recursion, since a writer may have thousands of clocks. */

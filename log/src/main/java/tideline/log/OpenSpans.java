@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
@@ -34,8 +35,22 @@ final class OpenSpans implements AutoCloseable {
      * What the file says.
      *
      * @param writes these were durable in the log. They are all its writes up to {@code offset} in {@code segment}.
+     * @param commits what each frame adds, in order and with none left out, from the start of that segment to that offset
      */
-    record Account(ClockMap writes, long segment, long offset, boolean wasRefused) {
+    record Account(ClockMap writes, long segment, long offset, List<ClockMap> commits, boolean wasRefused) {
+        /** All the log's writes up to the end of some commit that is no earlier than this block's. Usually that is its own. */
+        Optional<ClockMap> through(Block block) {
+            Tag last = block.ranges().lastTags().getFirst();
+            List<Tag> tags = new ArrayList<>();
+            for (ClockMap commit : commits) {
+                tags.addAll(commit.heads());
+                if (commit.headTick(last.clock()) >= last.tick()) {
+                    return Optional.of(ClockMap.of(tags));
+                }
+            }
+            return Optional.empty();
+        }
+
         /** How much of a segment it accounts for. */
         long bytesOf(long number) {
             return number < segment ? Long.MAX_VALUE : number == segment ? offset : 0;
@@ -59,6 +74,7 @@ final class OpenSpans implements AutoCloseable {
 
     static Account read(Disk disk) {
         Map<Long, Tag> lastTags = new HashMap<>();
+        List<ClockMap> commits = new ArrayList<>();
         long segment = 0;
         long offset = 0;
         try (TolerantFile file = new TolerantFile(disk, NAME)) {
@@ -67,15 +83,20 @@ final class OpenSpans implements AutoCloseable {
                 long number = in.varLong();
                 long from = in.varLong();
                 long until = in.varLong();
-                for (Tag tag : ClockMap.readFrom(in).heads()) {
+                ClockMap writes = ClockMap.readFrom(in);
+                for (Tag tag : writes.heads()) {
                     lastTags.merge(tag.clock(), tag, (one, other) -> one.tick() > other.tick() ? one : other);
                 }
                 if (number > segment ? from == 0 : number == segment && from <= offset && until > offset) {
+                    if (number > segment) {
+                        commits.clear();
+                    }
+                    commits.add(writes);
                     segment = number;
                     offset = until;
                 }
             }
-            return new Account(ClockMap.of(lastTags.values()), segment, offset, file.wasRefused());
+            return new Account(ClockMap.of(lastTags.values()), segment, offset, commits, file.wasRefused());
         }
     }
 

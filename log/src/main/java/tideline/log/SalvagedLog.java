@@ -6,7 +6,6 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
-import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -156,12 +155,11 @@ public final class SalvagedLog {
             List<Block> blocks = piece.remains().blocks();
             before = piece.checkpoint() == null ? before : piece.checkpoint();
             NavigableSet<Integer> gaps = piece.gaps();
-            IntFunction<ClockMap> contents = !gaps.isEmpty() && piece.end() instanceof ClockMap end
-                    ? new GapContents(blocks, gaps, lineage, held, end)::of
-                    : _ -> UNKNOWN;
+            boolean hasSpans = segments.get(index).number() == spans.segment();
             for (int i = 0; i < blocks.size(); i++) {
                 if (gaps.contains(i)) {
-                    before = before.union(contents.apply(i));
+                    ClockMap end = hasSpans ? spans.through(blocks.get(i)).orElse(piece.end()) : piece.end();
+                    before = before.union(end == null ? UNKNOWN : GapContents.upTo(i, blocks, lineage, held, end));
                 }
                 if (!held.covers(blocks.get(i).ranges())) {
                     action.accept(before, blocks.get(i));

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import tideline.clock.CausalContext;
@@ -141,6 +142,61 @@ class SalvagedLogTest {
         });
 
         assertEquals(24, given.size());
+    }
+
+    @Test
+    void soItIsWhereverTheGapsAreAndWhoeverWroteInThem() {
+        byte[] sound = disk.readAll(SEGMENT);
+        for (int first = 0; first < 28; first++) {
+            for (int second = first + 2; second < 30; second++) {
+                disk.replace(SEGMENT, sound);
+                disk.open(SEGMENT).write(offsets.get(first), new byte[16]);
+                disk.open(SEGMENT).write(offsets.get(second), new byte[16]);
+                List<Integer> given = new ArrayList<>();
+
+                new SalvagedLog(disk).forEachUnplaced(history.lineage, history.heldAt(0), (needs, block) -> {
+                    given.add(history.tags(0, 30)
+                            .indexOf(block.writes().getFirst().tag()));
+                    assertEquals(history.mapAt(given.getLast()), ClockMap.EMPTY.join(needs, history.lineage));
+                });
+
+                assertEquals(28, given.size());
+            }
+        }
+    }
+
+    @Test
+    void noBlockOvertakesAWriteWhateverIsLeftOfTheSpans() {
+        for (int seed = 0; seed < 300; seed++) {
+            var random = new Random(seed);
+            var damaged = new MemoryDisk();
+            var writes = new LoggedWrites(seed, 5);
+            Log written = Log.open(damaged, new Lineage(), LIMITS);
+            for (int commit = 0; commit < 40; commit++) {
+                List<Block> blocks = new ArrayList<>();
+                random.ints(1 + random.nextInt(3), 1, 4).forEach(count -> blocks.addAll(writes.next(count)));
+                written.append(blocks, 0);
+                if (random.nextInt(40) == 0) {
+                    written.close();
+                    written = Log.open(damaged, new Lineage(), LIMITS);
+                }
+            }
+            for (int spots = 2 + random.nextInt(4); spots > 0; spots--) {
+                String file = random.nextInt(6) == 0 ? OpenSpans.NAME : SEGMENT;
+                long size = file.equals(SEGMENT) ? written.extent().sizeBytes() : damaged.readAll(file).length;
+                damaged.open(file).write(random.nextLong(size), new byte[24]);
+            }
+            String story = "seed " + seed;
+            List<Tag> tags = writes.tags(0, writes.writes.size());
+            Lineage known = random.nextBoolean() ? writes.lineage : new Lineage();
+
+            new SalvagedLog(damaged).forEachUnplaced(known, writes.heldAt(0), (needs, block) -> {
+                ClockMap earlier =
+                        writes.mapAt(tags.indexOf(block.writes().getFirst().tag()));
+                boolean awaitsUnknown = needs.headTick(0) > 0;
+                assertTrue(awaitsUnknown || new CausalContext(writes.lineage, needs).covers(earlier), story);
+            });
+        }
     }
 
     @Test

@@ -297,6 +297,24 @@ class SalvageTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
+    void aWriteBetweenTwoGapsDoesNotWaitForAnotherWritersInTheSecond() {
+        loseWritesAroundTheWork(() -> {});
+
+        assertNotNull(read(near, "work"), "the intact write waits for an operator");
+        assertNull(read(near, "diversion"));
+        finish();
+    }
+
+    /** A start sums up the spans so far, so they no longer say in which gap a write was. */
+    @ExpectedToFail(bug = "W14", saying = "the intact write waits for an operator")
+    @RepeatedTest(SEEDS)
+    void norDoesItIfTheTrainHadRestartedBeforeTheDamage() {
+        loseWritesAroundTheWork(() -> train.restartWith(train.settings()));
+
+        assertNotNull(read(near, "work"), "the intact write waits for an operator");
+    }
+
+    @RepeatedTest(SEEDS)
     void whereNeitherLogNorOutboxNamesTheGapTheWritesBehindItWaitForAnOperator() {
         fleet.loseOutboxesWithLogs();
         readClosureAndWriteInTunnel();
@@ -382,6 +400,33 @@ class SalvageTest extends Script {
         leaveTunnel = fleet.network().isolate(train);
         rejoin.run();
         save(train, Op.PUT, Merge.KEEP, "work", Field.of("under", "1"));
+    }
+
+    /** The write in the second gap is of a depot that then stays out of reach. */
+    private void loseWritesAroundTheWork(Runnable beforeDamage) {
+        fleet.loseOutboxesWithLogs();
+        Runnable rejoin = fleet.network().separate(train, near);
+        fleet.runFor(ofSeconds(30));
+        closureOffset = train.process().log().extent().sizeBytes();
+        save(near, Op.PUT, Merge.KEEP, "closure", Field.of("line", "1"));
+        fleet.runUntil(() -> read(train, "closure") != null);
+        List.of(near, fleet.at("depot-2")).forEach(depot -> fleet.network().separate(depot, far));
+        fleet.network().block(train, far);
+        save(train, Op.PUT, Merge.KEEP, "work", Field.of("under", "1"));
+        long diversionOffset = train.process().log().extent().sizeBytes();
+        save(far, Op.PUT, Merge.KEEP, "diversion", Field.of("line", "2"));
+        fleet.runUntil(() -> read(train, "diversion") != null);
+        fleet.network().isolate(far);
+        save(train, 1);
+        beforeDamage.run();
+        train.damageLog(log -> {
+            spoilClosure(log);
+            log.open(SEGMENT).write(diversionOffset, new byte[16]);
+        });
+        train.loseStore();
+        train.start();
+        rejoin.run();
+        fleet.runFor(ofSeconds(90));
     }
 
     private void haveScrubMeetTheDamage() {
