@@ -15,6 +15,7 @@ is why any part of a record can be reduced alone: in a fold, in a compaction, or
   ([N2](bugs/N2-write-erases-its-replicas-own-conflict.md)).
 - **One tag for a whole write.** If nothing of a clock's is left in the record up to that tick, the write says so once.
   A put over a put of eight fields carries one tag, not eight, and a clock replacing its own value carries none.
+  A small patch that only sets values names its fields all the same ([W34](bugs/W34-delete-during-a-store-refill-is-undone.md#a-patch-of-another-field)).
 - **By clock, not by writer.** After a restored disk one writer has two concurrent histories, and both must survive. A
   writer's values from *earlier* clocks are like anybody's: they are replaced if they are shown or named ([N2](bugs/N2-write-erases-its-replicas-own-conflict.md)).
 - **A removal carries its remover's tag**, and snapshots trim by that. Trimmed by the removed value's tag, a delete would

@@ -4,7 +4,9 @@ Status: partly mended
 
 Found by: the tester who records histories. The `latest` writes by the tester of the core.
 
-Scripts: `replaced-value-stays-as-a-conflict`
+Scripts: none. `BlindWriteBesideOthersTest` and `AcceptLossTest` each have a case that is expected to fail.
+
+Regression scripts: `replaced-value-stays-as-a-conflict`
 
 ## How it showed
 
@@ -77,7 +79,7 @@ An older release ignores the files, and makes no follow-ups.
 The write cannot say more (attempt 2), and must not be refused (attempt 1). It could be kept from peers until its follow-up, but would then have its only copy on a disk that has just failed, for as long as any former write is away, which promise 4 forbids. [W46](W46-new-write-overtakes-its-writers-earlier-ones.md) tried that, and it also kept the depot `catching-up`.
 Those are all the ways. If the damage has destroyed the only local copy of a value, the replica cannot know that the record had it. So its write is refused, or held back, or sent without naming the value, or sent naming all that it *might* have held, which is attempt 2.
 
-**In doubt, a replaced value stays as a conflict.** The third script shows it, with a peer that sets another field meanwhile. No rule can do better from the record, which is all that a snapshot brings.
+**In doubt, a replaced value stays as a conflict.** The third script showed it, with a peer that sets another field meanwhile, [which is now fixed](#a-patch-of-another-field). No rule can do better from the record, which is all that a snapshot brings.
 Say that it has a value *v*, and a peer's tombstone for all of a third writer's write. If that write set only another field, *v* was shown, and must go. If it also set this one, and the peer's write was a put that had not seen *v*, then *v* was a conflict, and must stay.
 `OwedRemovalsTest.twoPastsThatOweDifferentRemovals…` shows that both leave the same bytes. Removing *v* in such cases is what lost data above, so it stays, where a person sees it and can resolve it.
 
@@ -110,3 +112,17 @@ In general no rule can do better, because nothing says which record the destroye
 That proof does not cover a value that the train held before it made *w*, as in the finder's case. Either *w* or the blind write replaced such a value, so it could go. The needs of the parcel before *w* would show this, if that parcel is still kept, but a freed parcel does not carry them to the replica that admits it. This narrower rule has not been tried.
 
 `AcceptLossTest.aBlindWriteReplacesAnotherWritersValueThoughAnUnrelatedWriteIsGivenUp` shows the conflict, and is expected to fail.
+
+## A patch of another field
+
+This was the most ordinary case that was left: one damaged store, and somebody who sets another field of the record meanwhile. Its script had begun to pass, but only because it [damaged a `MANIFEST` that was no longer in use](../changed-tests/since-7becd0a9-damaged-disks.md).
+
+**Cause.** The proof above takes the record's bytes as given, but the peer chooses them. When a patch replaced the last value that a clock had in a record, it saved room by removing that clock's values in *all* fields. Nothing then showed that it had left the blind write's field alone.
+
+**Fix.** A patch that only sets values now lists the fields in which it replaces one, up to 256 values (`LiveValueIndex.namesFields`). Patches have always used that form when the clock had other values left, so no format or merge rule changes, and `OwedRemovals` is as it was.
+
+**Test.** `BlindWriteBesideOthersTest.settingAnotherFieldLeavesNoConflict` failed without the fix, as did the repaired script.
+
+**Cost.** Such a patch carries its fields' names once more. Until they are reclaimed, the record has a tombstone of about 20 bytes and a name for each of those fields, where it had one for the clock. That was not measured.
+
+**What is left.** The conflict still stays after a put or a delete that had not seen the value, which is the proof's case, and after a patch that an earlier build made. It also stays after a patch that removes a field, and `removingAnotherFieldLeavesNoConflict` is expected to fail. Listing removed fields too was tried, and not kept. A removed field otherwise leaves nothing behind, so a record that serves as a queue would keep a tombstone for each of a day's entries.

@@ -9,3 +9,7 @@ The fix deleted the script `unreadable-footer-at-a-depot-stops-a-refill`, and pu
 Since the store begins a new `MANIFEST` at each change, an earlier one can lie beside the one in use. Scripts that damaged the first file of that name could therefore do no harm at all. That is why `replaced-value-stays-as-a-conflict` (W34) passed while its bug was open.
 
 That script, W46's and C57's now damage the file that `CURRENT` names. W34's also checks that its train is `restoring`.
+
+## W34
+
+`OwedRemovalsTest.twoPastsThatOweDifferentRemovalsLeaveTheSameRecord` proves that some conflicts must stay. Its two pasts ended with a patch and with a put, and the fix tells those apart. Both now end with a put, and the assertion is the same.

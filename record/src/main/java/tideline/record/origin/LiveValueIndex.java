@@ -37,8 +37,8 @@ public final class LiveValueIndex {
     private static final int WRITE_BYTES = 80;
     private static final int CONFLICT_BYTES = 8;
 
-    /** A put lists no more fields than this for the sake of an older claim that the record exists. */
-    private static final int MOST_LISTED_TO_SPARE_A_CLAIM = 256;
+    /** A write lists no more fields than this where one tag could stand for them. */
+    private static final int MOST_LISTED_BY_CHOICE = 256;
 
     /** Sorting the values of a field takes about as long as searching them this often. */
     private static final int MOST_SEARCHES = 32;
@@ -146,7 +146,7 @@ public final class LiveValueIndex {
         UnreadFields removed = edit.op() == Op.PATCH ? null : unread;
         unread = edit.op() == Op.PATCH ? unread : null;
         if (edit.merge() == Merge.KEEP && (!lost.isEmpty() || removed != null)) {
-            addShortestForm(lost, removed, tag, out);
+            addReplaced(lost, removed, namesFields(edit, lost), tag, out);
         }
     }
 
@@ -196,8 +196,8 @@ public final class LiveValueIndex {
     }
 
     private boolean areTooManyToList(List<Loss> lost) {
-        return lost.stream().mapToLong(loss -> loss.tags().size()).sum() > MOST_LISTED_TO_SPARE_A_CLAIM
-                || (unread != null && unread.hasMoreCellsThan(MOST_LISTED_TO_SPARE_A_CLAIM));
+        return lost.stream().mapToLong(loss -> loss.tags().size()).sum() > MOST_LISTED_BY_CHOICE
+                || (unread != null && unread.hasMoreCellsThan(MOST_LISTED_BY_CHOICE));
     }
 
     /**
@@ -211,9 +211,21 @@ public final class LiveValueIndex {
                 losses);
     }
 
-    private void addShortestForm(List<Loss> lost, @Nullable UnreadFields removed, Tag by, Replacements out) {
-        ReplacedValues losses =
-                new ReplacedValues(tag -> unread != null || isSameClock(valueCounts.floorKey(tag), tag), by, out);
+    /**
+     * Whether a write lists its fields even where a clock has nothing left. A tombstone for all fields would not say which of
+     * them it left alone, so {@link OwedRemovals} could not tell what a concurrent blind write had been shown in any of them.
+     * Removed fields are not listed by choice, or a record that serves as a queue would keep a tombstone for each.
+     */
+    private boolean namesFields(Edit edit, List<Loss> lost) {
+        return edit.op() == Op.PATCH
+                && edit.fields().stream().allMatch(field -> field.json() != null)
+                && !areTooManyToList(lost);
+    }
+
+    private void addReplaced(
+            List<Loss> lost, @Nullable UnreadFields removed, boolean namesFields, Tag by, Replacements out) {
+        ReplacedValues losses = new ReplacedValues(
+                tag -> namesFields || unread != null || isSameClock(valueCounts.floorKey(tag), tag), by, out);
         lost.forEach(loss -> loss.tags().forEach(tag -> losses.add(tag, loss.afterTick(), loss.name())));
         if (removed != null) {
             removed.addTo(losses);

@@ -184,7 +184,7 @@ class OwedRemovalsTest {
             Field b = Field.of("b", "1");
             Edit edit = hidesIt ? edit(Op.PATCH, Field.of("a", "2"), b) : edit(Op.PATCH, b);
             Write second = write(edit, RecordState.EMPTY, new Tag(3, 1));
-            Edit later = edit(hidesIt ? Op.PUT : Op.PATCH, Field.of("b", "2"));
+            Edit later = edit(Op.PUT, Field.of("b", "2"));
             Write third = write(later, RecordState.of(second), new Tag(1, 1));
             records.add(stateOf(List.of(first, second, third)));
         }
