@@ -4,7 +4,9 @@ Status: partly mended
 
 Found by: the tester of the operator's tools, and for the third case another tester. The holes in the first mend, by three more.
 
-Scripts: `value-outlives-the-destroyed-write-that-replaced-it`
+Scripts: `value-outlives-the-destroyed-write-that-replaced-it twice`
+
+Regression scripts: `value-outlives-the-destroyed-write-that-replaced-it`
 
 ## How it showed
 
@@ -77,4 +79,16 @@ A bad sector in the log no longer destroys a write. The script now deletes the o
 
 ## Attempt to refute
 
-Another model [reviewed the argument](../checks/refutations.md#l29) that the rest cannot be prevented. It found a design that is still to be tried.
+Another model [reviewed the argument](../checks/refutations.md#l29) that the rest cannot be prevented. It found that a delete could carry the evidence itself, as follows.
+
+## A delete repeats what its own writes had replaced
+
+A delete removes some values of its own clock. It now also names what the writes of those values had replaced (`LiveValueIndex.repeatRemovalsOf`). Its replica has seen and removed all of that already, so with no damage the record ends up the same. If damage destroys the put and spares the delete, the older value still goes. No format changes, and nothing has to be guessed after the damage.
+
+Two cases of `RepeatedRemovalsTest` check that, and failed without the fix. So did the script, which now passes.
+
+**Cost.** Such a delete carries one more tag for each clock that those writes had replaced. A delete also reads its record, where it could use the cache of live values before. Neither was measured.
+
+**Two forms were built first, and not kept.** One kept the replaced tags in that cache, which then remembered tombstones that the record no longer had. The simulator's `CheckedWritePreparer` caught it. The other repeated everything that the running clock had ever replaced in the record. No test of the records failed. But a record does not say which tombstones a delete has repeated already, so where many trains make one record again and a depot deletes it, each delete would list all the trains of the last day. `aRecordThatManyWritersMakeAgain…` guards against that.
+
+**What is left.** The older value still comes back if a later write had replaced all the destroyed write's values before the delete, which the script shows with `twice`. So it does if the replica restarted between the two, if they were in one commit, if the record is over 512 KB, or if the intact write is no delete. `salvage` still names those records.

@@ -13,3 +13,9 @@ That script, W46's and C57's now damage the file that `CURRENT` names. W34's als
 ## W34
 
 `OwedRemovalsTest.twoPastsThatOweDifferentRemovalsLeaveTheSameRecord` proves that some conflicts must stay. Its two pasts ended with a patch and with a put, and the fix tells those apart. Both now end with a put, and the assertion is the same.
+
+## L29
+
+`value-outlives-the-destroyed-write-that-replaced-it` is unchanged, and must now pass. Its new mode `twice` shows what is left, and is expected to fail.
+
+`RecoveryFromDamageTest.butItLeavesAValueThatOnlyADestroyedWriteCouldHaveNamed` expected the bug itself in one of its two records, which came back after its delete. It now demands that this record stays deleted. Its other record must keep its conflict, as before.

@@ -638,8 +638,8 @@ class RecoveryFromDamageTest {
     }
 
     /**
-     * The first write replaced the depot's values, so those that follow it do not name them.
-     * Nor would they, had those been logged and not yet shown.
+     * The first write replaced the depot's values, so a put that follows it does not name them.
+     * Nor would it, had those been logged and not yet shown. A delete names them again.
      */
     @Test
     void butItLeavesAValueThatOnlyADestroyedWriteCouldHaveNamed() throws Exception {
@@ -665,7 +665,7 @@ class RecoveryFromDamageTest {
 
             depot.call("POST", "/v1/batch", printed()).expect(200);
 
-            assertEquals(List.of("{\"a\":2} [0]", "{\"a\":0} []"), valuesIn(depot));
+            assertEquals(List.of("{\"a\":2} [0]"), valuesIn(depot));
         }
     }
 

@@ -19,6 +19,7 @@ import tideline.record.Edit;
 import tideline.record.Field;
 import tideline.record.Merge;
 import tideline.record.Op;
+import tideline.record.entry.EntryScanner;
 import tideline.record.entry.EntrySlice;
 import tideline.record.entry.FieldNumbers;
 import tideline.record.entry.RecordVersion;
@@ -54,6 +55,9 @@ public final class LiveValueIndex {
 
     /** How many values each write has left. */
     private final NavigableMap<Tag, Integer> valueCounts = new TreeMap<>();
+
+    /** Values that are gone already, and that the next delete names all the same. */
+    private List<Tag> repeated = List.of();
 
     private long fieldBytes = FIELD_BYTES;
 
@@ -112,6 +116,24 @@ public final class LiveValueIndex {
         return fieldBytes + (long) WRITE_BYTES * valueCounts.size();
     }
 
+    /**
+     * Has the next delete name again what its clock's standing values have replaced, in case damage destroys their writes and
+     * spares the delete. Those values go with it, so no tombstone is repeated twice.
+     *
+     * @param held what this index has just been made from
+     */
+    void repeatRemovalsOf(long clock, RecordState held) {
+        repeated = new ArrayList<>();
+        byte[] bytes = held.reduced().bytes();
+        for (var entry = new EntryScanner(bytes, 0, bytes.length); entry.next(); ) {
+            if (entry.isTombstone()
+                    && entry.removerClock == clock
+                    && valueCounts.containsKey(new Tag(clock, entry.removerTick))) {
+                repeated.add(new Tag(entry.clock, entry.tick));
+            }
+        }
+    }
+
     /** Takes in an edit, and adds what its write must say that it replaces. */
     void take(Edit edit, Tag tag, Replacements out) {
         Map<EntrySlice, Field> fields = new LinkedHashMap<>();
@@ -119,6 +141,10 @@ public final class LiveValueIndex {
         boolean claimsExistence =
                 edit.op() != Op.DELETE && edit.fields().stream().allMatch(field -> field.json() == null);
         List<Loss> lost = new ArrayList<>();
+        if (edit.op() == Op.DELETE) {
+            noteLoss(repeated, EntrySlice.NONE, lost);
+            repeated = List.of();
+        }
         Set<Tag> resolves = new HashSet<>(edit.resolves());
         boolean isSparing = false;
         for (EntrySlice name : List.copyOf(edit.op() == Op.PATCH ? fields.keySet() : byField.keySet())) {

@@ -80,11 +80,21 @@ public final class RecordEdits {
         return pending.size() > 1 && fields > MAX_FIELDS_AT_ONCE;
     }
 
+    /** Whether they need the record's tombstones, which an index that was made for earlier edits does not have. */
+    public boolean hasDelete() {
+        return pending.stream().anyMatch(each -> each.edit().op() == Op.DELETE);
+    }
+
     /** Of a large record, it reads only the fields that these edits name. */
     public LiveValueIndex liveValuesIn(StoredRecord held) {
-        return held instanceof RecordState state
-                ? new LiveValueIndex(state)
-                : liveValuesIn(LargeRecord.of(held), pending);
+        if (!(held instanceof RecordState state)) {
+            return liveValuesIn(LargeRecord.of(held), pending);
+        }
+        var index = new LiveValueIndex(state);
+        if (hasDelete()) {
+            index.repeatRemovalsOf(pending.getFirst().tag().clock(), state);
+        }
+        return index;
     }
 
     /** Changes the index to be as after these edits. */

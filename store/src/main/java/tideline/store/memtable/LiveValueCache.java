@@ -204,7 +204,7 @@ public final class LiveValueCache {
 
         private Found find(RecordEdits record) {
             Known last = known.get(record.key());
-            if (last != null && view.isWrittenOnlyBy(clock, record.key(), last.step())) {
+            if (last != null && !record.hasDelete() && view.isWrittenOnlyBy(clock, record.key(), last.step())) {
                 work.add(record, 0);
                 return new Found(last.liveValues(), true);
             }
