@@ -2,7 +2,7 @@
 
 Status: partly mended
 
-Scripts: none
+Scripts: none. `MistakenLossTest.anAbsentTrainsDeleteReaches…` is expected to fail.
 
 ## How it showed
 
@@ -43,3 +43,5 @@ If the holder was away during the command, a deleted value shows again until the
 ## Attempt to refute
 
 Another model [reviewed the argument](../checks/refutations.md#n3) that the rest cannot be prevented. It found a design that is still to be tried.
+
+A smaller design has not been built either. Every depot could take on the reissuer's debt, since the marks of a run say whose copies it holds. But only a depot that still has the copies in its log can learn their records. And each depot would then read those records every five seconds for good, and be `restoring` whenever an original returned.

@@ -2,7 +2,7 @@
 
 Status: partly mended
 
-Scripts: none
+Scripts: none. `OnlyCopiesTest.coachOnlyInStore` is expected to fail.
 
 ## How it showed
 

@@ -81,7 +81,7 @@ Each of these gives 503, and none a wrong answer or a lost write.
 - **A snapshot that cannot fit.** Keeping a store that takes over half of its disk **was not built,** since a trial showed that its size does not tell. With a third of the script's records deleted first, the store took the same 60% of the disk, and was refilled with no operator.
   The rule would have kept that one damaged for good, and its log [uncut](L33-log-is-cut-beside-a-damaged-store.md) until writes got 507. A mend needs the peer's estimate of the snapshot, or an install that frees its spool as it goes. Neither was tried.
 - **One in a hundred keys that only sort within a bad block.** A filter is that often wrong. More bits would make it rarer, and only the block itself can rule it out, so no fix is possible short of a second copy of every key.
-- **A table's end that has no copy,** as described below, and a damaged MANIFEST or newest label. Copies of those two were not tried.
+- **A table's end that has no copy,** as described below, and a damaged MANIFEST or newest label. Only `salvage` reads the [copy of the MANIFEST](W55-salvage-of-a-store-ignores-reclaiming.md#a-copy-of-the-list), and a copy of the label was not tried.
   Nor is an end put back while its table cannot be marked as suspect, since damage to its rows could then go unnoticed. In a trial its keys got 503, the status said `store_damaged`, and the next start that could make the mark restored it.
 
 ## Cost

@@ -4,7 +4,7 @@ Status: partly mended
 
 Found by: the tester of the operator's tools.
 
-Scripts: `salvaged-line-imported-on-two-replicas-is-saved-twice`
+Scripts: `salvaged-line-imported-on-two-replicas-is-saved-twice`, `imported-copy-outlives-an-absent-peers-delete`
 
 ## How it showed
 
@@ -75,4 +75,6 @@ An operator who prints writes and gives them up must import them: the replica no
 
 Since [N270](N270-salvaged-writes-are-saved-beside-their-reissued-copies.md), an import skips what any replica is known to have reissued, and what this replica has imported before. So a print from a copy of the folder no longer saves values twice.
 
-Only the importing replica knows of an import, and its `accept-loss --force` does not consult that note. So a value is still saved twice if two replicas import it, or if it stays parked after its import and is then reissued by force. A copy also still outlives an absent peer's delete of its original. The script shows the first case. The unreleased work closed the first case with copies that name their originals, which takes a new stored format and a feature level, and was not ported.
+Only the importing replica knows of an import, and its `accept-loss --force` does not consult that note. So a value is still saved twice if two replicas import it, or if it stays parked after its import and is then reissued by force. A copy also still outlives an absent peer's delete of its original. The scripts show the first case and the last. The unreleased work closed the first case with copies that name their originals, which takes a new stored format and a feature level, and was not ported.
+
+The importing replica could instead remove a copy once a client's tombstone reaches its original. That was thought through, and not built, because it can lose a write. The importer's own removal of the original names that clock and tick. A later tombstone for a later write of the same clock takes its place, and then looks like a delete of the original, so a round that is repeated after a restart would erase the only value left.
