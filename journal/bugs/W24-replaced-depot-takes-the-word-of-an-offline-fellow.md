@@ -106,4 +106,4 @@ A stand-in entry now says whether its train has linked with a depot, in the fiel
 `RollCallTest.evenIfThatTrainSpeaksVersion6` failed without that. On real processes with trains of 0.3.0, the wiped depot waited for the absent train and then showed the write, beside an upgraded depot and beside one of 0.3.0.
 
 A roll call therefore waits for absent old trains too. Builds between 0.3.0 and this one do not answer for their old trains, so a train that has moved to one of those is waited for until it moves again, or one of the two is upgraded.
-An old train is still not asked by a wiped train, or if no upgraded member in reach has recorded it. That includes every old train of a fleet's only depot, unless an upgraded train brings the roster back.
+An old train is still not asked by a wiped train, or if no upgraded member in reach has recorded it. A depot of d8a37b6d drops the field, and beside only that one the wiped depot still answered 404 on real processes. It also includes every old train of a fleet's only depot, unless an upgraded train brings the roster back.
