@@ -89,10 +89,7 @@ public final class InputChecks {
     private static Set<String> entityTags(String list) {
         String[] parts = list.split(",", Limit.ENTITY_TAGS.max() + 1);
         Limit.ENTITY_TAGS.require(parts.length);
-        return Arrays.stream(parts)
-                .map(String::strip)
-                .map(EntityTag::asGiven)
-                .collect(toUnmodifiableSet());
+        return Arrays.stream(parts).map(String::strip).map(EntityTag::asGiven).collect(toUnmodifiableSet());
     }
 
     /** JSON can escape half of a surrogate pair, which has no form in UTF-8. */
