@@ -75,10 +75,15 @@ class Model:
         self.must = must
         self.requests = defaultdict(list)  # by request: the tries that were saved, or may have been
         self.polls = defaultdict(list)  # by disk: the newest maps that it gave
+        self.damaged, disks = {}, {}  # by disk: when it was first damaged
         for e in events:
+            if e["kind"] == "start":
+                disks[e["node"]] = disk_of(e)
+            if e["kind"] == "damaged":
+                self.damaged.setdefault(disks[e["node"]], e["t1"])
             if e["kind"] == "write" and e["status"] in (0, 200, 202, 500):
                 self.requests[e["request"]].append(e)
-            if e["kind"] == "clocks" and e["status"] == 200:
+            if e["kind"] == "clocks" and e["status"] == 200 and not self.is_refilling(e):
                 self.polls[disk_of(e)].append((e["t0"], e["t1"], dict(map(split, e["got"]["newest"]))))
         for polls in self.polls.values():
             polls.sort(key=lambda p: p[0])
@@ -104,6 +109,10 @@ class Model:
             self.ticks[w.clock][w.tick] = w
         for w in sorted([*self.tagged.values(), *untagged], key=lambda w: w.t0):
             self.on[w.key].append(w)
+
+    def is_refilling(self, e):
+        """Whether its replica said `restoring` after damage. Its map may then lack writes that it held before."""
+        return e["state"] == "restoring" and self.damaged.get(disk_of(e), NEVER) < e["t1"]
 
     def name(self, tag, line, t, tries=None):
         """Takes note that this write had this tag by time t."""
@@ -151,7 +160,15 @@ class Model:
         """A newest map names only each writer's last clocks, which stand for its earlier ones."""
         if clock in heads and heads[clock] >= tick:
             return True
-        return any(c != clock and writer(c) == writer(clock) and self.born.get(c, NEVER) > self.born.get(clock, 0) for c in heads)
+        return any(c != clock and writer(c) == writer(clock) and self.may_be_later(c, clock) for c in heads)
+
+    def may_be_later(self, clock, other):
+        """Only feeds show a clock of removals, so it may be first seen after a later clock has answered a write."""
+        if self.born.get(clock, NEVER) > self.born.get(other, 0):
+            return True
+        first = self.ticks[other].get(1)
+        is_removals = first and not first.t0
+        return is_removals and any(order.get(first.tag, NEVER) < order.get(f"{clock}:1", -1) for order in self.place.values())
 
     def may_hold(self, disk, w, t):
         if w.t0 > t:

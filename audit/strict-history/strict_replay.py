@@ -134,10 +134,10 @@ class Replay:
             self.must("D21 D48 not current in a tunnel", not self.cut_off(e["node"], e["t0"] - 12, e["t1"]), *where(e))
         if e["kind"] == "status":
             self.check_status(e, own)
-        elif e["kind"] == "clocks":
-            self.check_map(e, own)
-        else:
+        elif e["kind"] != "clocks":
             self.check_records(e)
+        elif not self.m.is_refilling(e):
+            self.check_map(e, own)
 
     def check_status(self, e, own):
         if e["got"]["unsent_writes"] == 0:
