@@ -14,17 +14,13 @@ On d8a37b6d about one seed in 370 failed. From 7becd0a9 on, under the stricter a
 | dee485f8 | `--seed 296627714291` | A train is `current` only 71 s after healing. It queues for 32 s, because its depot's 50 kB/s are in use. A socket window of 256 bytes, 100 ms of latency and reads of 100 bytes then allow it one block each 100 ms. We found no fault in the product, and left the seed's limits as they are. |
 | before 8c4efa05, on a commit that was not kept | `--revocations --seed 208716785368` | A reverted train's roll call stays open in a mixed fleet. It looks like N440, which was not confirmed. |
 | 2f05fb32 | one of 400 with `--revocations`, from 955271056104 | The failure was not recorded. All 400 passed when they were run again on that commit. |
-| 7becd0a9 | `--damage --seed 712792770260` | After `accept-loss`, a depot's shown map lacks six writes that could still be had. N540's fix does not clear it. They may have been parked at a depot that was still refilling. |
-| 4be347c4 | `--damage --seed 965850052918` | The same audit fails, for 360 writes. It was not traced. |
-| 7becd0a9 | `--damage --seed 917236562790` | A train denies writes that it once held. They reached the depots after those had answered its roll call, apparently from one of two live clones of another train. |
+| 7becd0a9 | `--damage --seed 917236562790` | A train denies writes that it once held, because one of two live copies of its neighbour answered its roll call for the other ([N632](bugs/N632-one-copy-of-a-train-answers-for-the-other.md)). |
 | 7becd0a9 | `--damage --seed 123570102203` | A train's snapshot, with reads of 100 bytes on a shared 50 kB/s, ends 61 s after healing. It was begun again once, and we did not find why. |
 | 7becd0a9 | `--seed 737134026480` | The fleet misses the minute under load, and converges afterwards. It was not traced. |
-| 7becd0a9 | `--seed 361562434389` | All stay `restoring` with equal data, after a founder at link version 6 was cloned. |
-| 7becd0a9 | `--damage --seed 120326816771` | Two trains, one of them cloned, never get a snapshot, and roll calls stay open. It was not traced. |
-| 4be347c4 | `--damage --seed 740603534137` | A depot claims a write that was never in a log. It was not traced. |
-| 501eec97 | `--seed 954645070126` | The roll calls of a cloned train and two of its neighbours stay open, with equal data. It was not traced. |
-| 501eec97 | `--seed 954645070184` | In a mixed fleet, a train that was cloned and twice wiped stops `restoring` without own writes that a neighbour has. It was not traced. |
-| 85136255 | `--damage --seed 780935548226` | A depot drops a parked parcel of 137 writes. It was not traced. |
+| 7becd0a9 | `--seed 361562434389` | The only depot that was ever level is cloned. Each copy then learns that it lacks the other's writes, so no sound replica is left and all stay `restoring`, with equal data. That needs `accept-loss`, which no operator ran in this seed. It has no scripted test. |
+| 7becd0a9 | `--damage --seed 120326816771` | A depot installs a snapshot, and six trains of a yard then take theirs one after another, 7 s apart. Each stays the others' fetcher for the 6 s in which it puts its snapshot off, probably while it looks for a delta at other depots. The clone plays no part. Two scripts did not reproduce that wait, so a change to `FetcherFitness` that makes such a train give way was not kept. |
+| 501eec97 | `--seed 954645070126` | Three trains' roll calls wait for a dead copy of a depot, whose entry only trains have. Depots do not believe trains about depots, so the living copy never outbids it. No fix was tried, and it has no scripted test. |
+| 689e44a3 | `--seed 881918846909` | Both copies of a cloned depot stay `restoring`. Their roll calls wait for a thief that once linked with another depot at version 6. It was not traced. |
 
 ## Causes in the product
 
@@ -33,6 +29,9 @@ On d8a37b6d about one seed in 370 failed. From 7becd0a9 on, under the stricter a
 | 810040364924, `--revocations` 261 | d8a37b6d | Replicas differed because each `accept-loss` copied the same parked writes again ([N4](bugs/N4-reissued-writes-are-copied-again.md)). The cloned depot in the first was a wrong lead. |
 | 839532930109, `--damage` 440040241302 | d8a37b6d | A roll call beside two copies of a depot never ended ([N81](bugs/N81-roll-call-beside-two-copies-of-a-depot-never-ends.md)). |
 | `--damage` 985861833989 | a5873f37 | `accept-loss` gave up writes that were on their way to another depot ([N540](bugs/N540-accept-loss-gives-up-writes-beyond-its-links.md)). We had called that a lost write, but they do arrive later. |
+| `--damage` 780935548226 | 85136255 | The same cause, and no lost write. The depot replaced 137 parked writes by copies, while their originals were two links away. With N540's fix, and its new flag left off the wire, the seed has the same history up to the command, and passes. |
+| `--damage` 712792770260 | 7becd0a9 | `accept-loss` gave up writes in a distant depot's `salvage/` ([N630](bugs/N630-accept-loss-gives-up-writes-in-salvage.md)). |
+| 954645070184 | 501eec97 | Beside a depot of version 6, a wait for own writes ended with a neighbour's link ([N631](bugs/N631-wait-for-own-writes-ends-with-a-neighbours-link.md)). |
 | `--damage` 548313950462 | 9fdf3145 | Eight commands at once each copied the same writes ([N541](bugs/N541-simultaneous-accept-loss-commands-copy-the-same-writes.md)). |
 | 710000002664 | d8a37b6d | A write waited for a second after a restart ([N89](bugs/N89-write-waits-a-second-after-a-refill.md)). |
 | `--damage` 388497623113 | a32b9f68 | A blind write was not counted as unsent ([N83](bugs/N83-blind-write-is-not-counted-as-unsent.md)). |
@@ -89,6 +88,8 @@ N84 to N87 and N95 came from running the scripted tests of the unreleased work, 
 | `--damage` 730000001404 | d8a37b6d | The seed depended on the size of the heap ([N80](bugs/N80-seed-depends-on-the-size-of-the-heap.md)). | `ReplayTest` |
 | `--damage` 278104096788 | f3137286 | A write that was given up, and came back, had to be readable as soon as it was logged. | `OutboxAuditTest` |
 | `--damage` 52 | f3137286 | It never ended. N4 was the first guess, and was only half of it: under load the operator chose the first replica with any parked write, and never reached the one that was stuck. | `OperatorTest` |
+| `--damage` 740603534137 | 4be347c4 | A commit that a power cut interrupted was seen only by a start that also lost power, so the ledger never heard of it. | `LossAuditTest` |
+| `--damage` 965850052918 | 4be347c4 | Such a commit hid what a set-aside log needs, so 360 writes behind a real loss seemed recoverable. | `LossAuditTest` |
 | `--revocations` 935927391092 | 7e6941a9 | A revert waited for an answer from a process that another fault had killed. | `RevertTest` |
 
 A seed now fails after 30 simulated minutes, or ten minutes of its own thread's processor time (`SeedLimit`). The operator runs `accept-loss` only for a loss that the simulator can prove, and once for each loss at a replica.

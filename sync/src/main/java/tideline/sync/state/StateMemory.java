@@ -284,6 +284,9 @@ public final class StateMemory {
             }
         }
         backlogs.review(isHeard);
+        if (!env.isDepot() && !own.followsRetirement()) {
+            around.linked().stream().filter(peer -> !peer.isDepot()).forEach(this::dateOwnWritesAt);
+        }
         joining.review(around, ownWrites.all());
         // A train's target lapses with that train's next edition, so a roll call must be able to take over by then.
         if (!own.isJoining()) {
@@ -326,6 +329,20 @@ public final class StateMemory {
                 && !backlogs.isEmpty()
                 && !roster.isRetired(ofOwnWrites.holder())
                 && roster.listingOf(ofOwnWrites.holder()).givenUpAt() <= ofOwnWrites.sequence();
+    }
+
+    /**
+     * A neighbour names the writes before it says which edition of its entry is the present one. That edition would end the
+     * target along with the link, and a depot of the previous release may have ended the roll call by then.
+     */
+    private void dateOwnWritesAt(LinkedPeer neighbour) {
+        for (Target target : ownWrites.all()) {
+            if (target.holder().equals(neighbour.name())
+                    && neighbour.state().isDated()
+                    && target.sequence() < neighbour.state().sequence()) {
+                ownWrites.replace(targetOf(neighbour, target.writes()));
+            }
+        }
     }
 
     private boolean hasEnded(AwaitedRun awaited) {
