@@ -39,6 +39,6 @@ that only that train could meet, trains stayed at the empty depot, and if its na
 - A name or contact that no reachable member has recorded is not asked. Waiting for unanswered addresses caught some of those cases, at the price of C39, and that is given up.
 - An answer that waits for its writes is kept in memory. If the only replica that has it restarts, the contact must link again.
 - A stolen train can answer for another train, and can add 256 made-up trains on each link, which a wiped depot then waits for until they are retired. Entries and answers are not signed.
-- A fleet with members of release 0.3.0 is as it was under that release, or a little weaker: `PreviousMembers` answers for those who are in reach, by the view of the fleet and a wait of 2.5 s. A depot also answers for its own old trains. A wiped train asks an old train only while it is linked.
+- A fleet with members of release 0.3.0 is as it was under that release, or a little weaker: `PreviousMembers` answers for those who are in reach, by the view of the fleet and a wait of 2.5 s. An old train is asked only while it is linked.
 - A contact that holds a parcel whose needs are destroyed holds up a roll call until `accept-loss` frees that parcel.
 - Clones share a name, and so one target. Each outbids the other once in a run, or they would hold roll calls for ever.

@@ -98,12 +98,12 @@ Each depot's entry names the addresses at which it has found one, so the address
 The cost is one numbered field in a roster entry, and a wait for a mistyped address ([C39](C39-dead-address-keeps-all-depots-restoring.md)). An entry of d8a37b6d names no addresses, so its successor waits for all that are silent.
 What is left is a newcomer that the lost depot does not list, or that has taken over an address at which it had met another member.
 
-## Trains of 0.3.0
+## An attempt that was undone: absent trains of 0.3.0
 
-Such a train cannot answer a roll call, and was waited for only while it was linked. So during an upgrade a wiped depot denied a confirmed write that an absent old train held, with no partition between depots at all.
+A roll call asks a train of 0.3.0 only while it is linked, so a wiped depot can deny a write that an absent one holds. [This patch](../attempts/W24-absent-old-trains.patch) had a depot's call wait for such trains, and their depots answer for them. It mended the plain case on real processes, and brought three faults:
 
-A stand-in entry now says whether its train has linked with a depot, in the field that already means that a depot asks it. An upgraded depot answers for its own old train once it holds what that train has announced since the call. For the trains of an old depot it goes by the view of the fleet, as it did before.
-`RollCallTest.evenIfThatTrainSpeaksVersion6` failed without that. On real processes with trains of 0.3.0, the wiped depot waited for the absent train and then showed the write, beside an upgraded depot and beside one of 0.3.0.
+- A thief that linked once at version 6, under a made-up name, kept every later call open. That failed 10 of 2,000 plain seeds, such as 201737832959 on 689e44a3.
+- A call never ended if the train had moved to a depot of an earlier build, and the advised retirement was refused.
+- The wrong answer stayed if another replica had listed the train first, since `PreviousMembers.copy` never marks an existing stand-in.
 
-A roll call therefore waits for absent old trains too. Builds between 0.3.0 and this one do not answer for their old trains, so a train that has moved to one of those is waited for until it moves again, or one of the two is upgraded.
-An old train is still not asked by a wiped train, or if no upgraded member in reach has recorded it. A depot of d8a37b6d drops the field, and beside only that one the wiped depot still answered 404 on real processes. It also includes every old train of a fleet's only depot, unless an upgraded train brings the roster back.
+We undid it, since depots that refuse reads without end were the commoner harm. A next attempt must bound which names count, and let an earlier depot's fleet view answer.

@@ -112,7 +112,7 @@ final class MetadataOfVersion4 {
 
     private void addDepot(String name, String certificate) {
         if (Clock.isWriterName(name) && !name.equals(UNNAMED_DEPOT)) {
-            roster.add(Listing.of(name, Member.standIn(name, Role.DEPOT, 0, 0, certificate, false)));
+            roster.add(Listing.of(name, Member.standIn(name, Role.DEPOT, 0, 0, certificate)));
         }
     }
 

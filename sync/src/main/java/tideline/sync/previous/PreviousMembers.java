@@ -65,10 +65,10 @@ public final class PreviousMembers {
                 memory.own().noteNameIsKnown();
             }
         }
-        if (links.isEmpty()) {
-            calledMillis.clear();
-        } else {
+        if (hasOldDepot) {
             answerCalls();
+        } else {
+            calledMillis.clear();
         }
     }
 
@@ -79,12 +79,11 @@ public final class PreviousMembers {
         long run = session.isDepot() && env.isDepot() ? session.link().instance() : 0;
         boolean isListed = roster.disksOf(session.name()).stream()
                 .filter(disk -> !needsNewLabel(disk, session))
-                .filter(disk -> !disk.isStandIn() || disk.mayMeetAny() || !isOwnTrain(session))
                 .anyMatch(disk -> disk.role() == session.link().role() && (run == 0 || disk.run() == run));
         if (!isListed) {
             long sequence =
                     Math.max(listing.sequence() + 1, env.isDepot() ? env.loop().wallMillis() : 0);
-            list(listing, session.link().role(), sequence, run, session.certificate(), isOwnTrain(session));
+            list(listing, session.link().role(), sequence, run, session.certificate());
         }
     }
 
@@ -94,7 +93,7 @@ public final class PreviousMembers {
 
     void hearOfDepot(String name) {
         if (!roster.knows(name) && !name.equals(env.name())) {
-            list(roster.listingOf(name), Role.DEPOT, 0, 0, "", false);
+            list(roster.listingOf(name), Role.DEPOT, 0, 0, "");
         }
     }
 
@@ -158,20 +157,19 @@ public final class PreviousMembers {
                 roster.retire(sighting.name(), env.loop().wallMillis() - (env.nowMillis() - sighting.heardMillis()));
             }
         } else if (!roster.knows(sighting.name()) || (isOld && listing.isRetired() && seen.isLinked())) {
-            Role role = sighting.build().role();
-            list(listing, role, listing.sequence() + 1, 0, "", role == Role.TRAIN);
+            list(listing, sighting.build().role(), listing.sequence() + 1, 0, "");
         }
     }
 
-    private void list(Listing listing, Role role, long sequence, long run, String certificate, boolean usesDepot) {
+    private void list(Listing listing, Role role, long sequence, long run, String certificate) {
         String name = listing.name();
         long bounded = Math.min(sequence, Member.MOST);
-        roster.merge(Listing.of(name, Member.standIn(name, role, bounded, run, certificate, usesDepot)));
+        roster.merge(Listing.of(name, Member.standIn(name, role, bounded, run, certificate)));
     }
 
     /**
-     * Once this replica holds all that an old depot or its own old train has announced since a call, that is its answer. If
-     * the depot is not behind, it also answers for all who are linked beyond it and are not uploading. A train has no view of the fleet,
+     * Once this replica holds all that an old depot has announced since a call, that is the depot's answer. If it is not
+     * behind, it also answers for all who are linked beyond it and are not uploading. A train has no view of the fleet,
      * and takes its word for everybody, as version 6 does.
      */
     private void answerCalls() {
@@ -184,9 +182,6 @@ public final class PreviousMembers {
                         .filter(each -> each.isDepot() && each.heardMillis() >= sinceMillis && isLevelWith(each))
                         .toList();
                 depots.forEach(depot -> answer(call, depot.name()));
-                links.stream()
-                        .filter(each -> isOwnTrain(each) && hasDelivered(each, sinceMillis))
-                        .forEach(train -> answer(call, train.name()));
                 if (depots.stream().anyMatch(this::speaksForOthers)) {
                     answerForOthers(caller, call, depots);
                 }
@@ -208,16 +203,6 @@ public final class PreviousMembers {
                 && depots.stream().anyMatch(depot -> depot.state().hasGivenWord())) {
             memory.own().endRestoring();
         }
-    }
-
-    private boolean isOwnTrain(Session peer) {
-        return env.isDepot() && !peer.isDepot();
-    }
-
-    private static boolean hasDelivered(Session train, long sinceMillis) {
-        return train.heardMillis() >= sinceMillis
-                && train.heard().hasDeliveredAny()
-                && train.heard().hasDeliveredAsOf(sinceMillis);
     }
 
     private boolean isLevelWith(Session depot) {

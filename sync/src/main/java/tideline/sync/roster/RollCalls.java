@@ -175,10 +175,11 @@ public final class RollCalls {
                 missing.add(name);
             }
             for (Member contact : roster.latestDiskOf(name).stream().toList()) {
+                // A train of a release without a roster cannot answer. It is waited for only while it is linked.
                 if (taken.contains(new Answer(call, contact.disk(), true))
                         || hasSuccessorAnswered(name, contact, call)
                         || isAnsweredFor(name, call)
-                        || isExcused(contact, caller)) {
+                        || (contact.isStandIn() && !contact.isDepot())) {
                     continue;
                 }
                 if (!contact.isCalling() || !taken.contains(new Answer(call, contact.disk(), false))) {
@@ -188,13 +189,6 @@ public final class RollCalls {
                 }
             }
         }
-    }
-
-    /** A train of a release without a roster cannot answer. A depot answers for it, but only to a depot's call. */
-    private boolean isExcused(Member contact, String caller) {
-        return contact.isStandIn()
-                && !contact.isDepot()
-                && !(contact.mayMeetAny() && isDepotIn(roster.listingOf(caller)));
     }
 
     /** A disk that died before it was level may seem the latest, if its successor never heard of it and has a slow clock. */

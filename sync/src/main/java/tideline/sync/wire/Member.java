@@ -29,7 +29,6 @@ import tideline.sync.model.Role;
  * @param metAddresses for a depot, the peers' addresses at which this disk or an earlier one has found a member
  * @param mayMeetAny whether this is a depot, or a train that lists one. An address may lead to any depot, so all such
  *     trains and depots answer each other's roll calls. It is false in earlier releases, which go by contacts alone.
- *     A stand-in has it if it is for a train that has linked with a depot. Depots answer for such a train.
  */
 public record Member(
         Role role,
@@ -53,8 +52,7 @@ public record Member(
     private static final int LONGEST_CERTIFICATE = 256;
 
     /** The entry that others write for a member which runs a release without a roster. */
-    public static Member standIn(
-            String name, Role role, long sequence, long run, String certificate, boolean mayMeetAny) {
+    public static Member standIn(String name, Role role, long sequence, long run, String certificate) {
         return new Member(
                 role,
                 standInDisk(name),
@@ -68,7 +66,7 @@ public record Member(
                 certificate,
                 List.of(),
                 List.of(),
-                mayMeetAny);
+                false);
     }
 
     public static long standInDisk(String name) {

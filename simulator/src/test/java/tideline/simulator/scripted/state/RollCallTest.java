@@ -42,6 +42,7 @@ class RollCallTest extends StateScript {
         assertEquals(1, fleet.milestones().of(Milestone.ROLL_CALL_CHECKED));
     }
 
+    @ExpectedToFail(bug = "W24", saying = "expected: <restoring> but was: <current>")
     @RepeatedTest(SEEDS)
     void evenIfThatTrainSpeaksVersion6() {
         Machine lost = addDepots(2).getFirst();
