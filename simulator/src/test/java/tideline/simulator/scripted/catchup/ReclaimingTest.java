@@ -27,6 +27,7 @@ import tideline.simulator.world.Socket;
 import tideline.sync.model.CatchUpMode;
 import tideline.sync.model.ReplicaEvent;
 import tideline.sync.model.ReplicaState;
+import tideline.sync.model.TransferPlan;
 import tideline.sync.wire.Message;
 
 /** Who may drop tombstones and when, and what becomes of a replica that has missed some. */
@@ -195,6 +196,33 @@ class ReclaimingTest extends Script {
         fleet.runUntil(() -> snapshotsInstalled() > 0);
 
         assertTrue(chunks[0] < 1.4 * RECORDS, chunks[0] + " chunks");
+        finish();
+    }
+
+    /** A join compares the snapshot with the store, and this value is only among what is staged. */
+    @RepeatedTest(SEEDS)
+    void soIsOneWhoseFirstPassStagedAValueThatIsReclaimedBeforeItsSecond() {
+        beginSlowSnapshot();
+        runUntilReceived(train, RECORDS - 20, Message.Chunk.class::isInstance);
+        depot.kill();
+        depot.start();
+        for (int record = 0; record < 40; record++) {
+            save(depot, Op.PUT, KEEP, "tail" + record, Field.of("v", "1"));
+        }
+        runUntilReceived(
+                train,
+                1,
+                message -> message instanceof Message.PlanChosen(var _, var plan) && plan == TransferPlan.TAIL);
+        Runnable exit = fleet.network().isolate(train);
+        save(depot, Op.DELETE, KEEP, "r0");
+        fleet.runFor(BEYOND_RETENTION.multipliedBy(2));
+        assertEquals(0, snapshotsInstalled());
+
+        exit.run();
+        fleet.runUntil(() -> snapshotsInstalled() > 0);
+
+        assertNull(read(train, "r0"));
+        assertEquals(1, fleet.milestones().of(Milestone.TRANSFER_STALE));
         finish();
     }
 
