@@ -123,8 +123,9 @@ final class WireTap {
     /** From now on, whether this run of the peer may have been rightly reported as back without its writes. */
     private static BooleanSupplier mayHaveLapsed(Fleet fleet, Machine peer) {
         SimulatedProcess run = peer.isUp() ? peer.process() : null;
-        int disksLost = peer.disksLost();
-        return () -> run == null || fleet.isCloned(peer.toString()) || (run.hasEnded() && peer.disksLost() > disksLost);
+        int causes = peer.causesToLapse();
+        return () ->
+                run == null || fleet.isCloned(peer.toString()) || (run.hasEnded() && peer.causesToLapse() > causes);
     }
 
     private void checkVerdict(Verdict verdict) {
