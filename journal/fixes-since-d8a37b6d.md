@@ -70,4 +70,4 @@ These were read or seen once, and not reproduced.
 - N419's five seconds begin again on each link, so a depot whose link never lasts so long may never begin a snapshot.
 - Seen once: after the authority had changed, a train that was parted from its neighbour had its writes held back.
 - `RecordWrites.batch` gives every tag the first one's clock, which is wrong for a retry if `accept-loss` can split a batch across clocks.
-- A run of `bin/plant-bugs` on 4be347c4 was stopped after 33 of its 46 bugs. Its 1,000 seeds missed `reclaim-join-in-second-pass`, and the other 32 were caught.
+- A run of `bin/plant-bugs` on 4be347c4 was stopped after 33 of its 46 bugs. Its 1,000 seeds missed `reclaim-join-in-second-pass`, and the other 32 were caught. `ReclaimingTest` now catches that one.

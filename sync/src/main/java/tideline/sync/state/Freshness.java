@@ -43,7 +43,8 @@ final class Freshness {
     void list(Surroundings around, List<Pending> waits) {
         listIsolation(around, waits);
         if (env.isDepot() && !depots.heard().equals(heardDepots)) {
-            if (!depots.heard().containsAll(heardDepots)) {
+            if (!depots.heard().containsAll(heardDepots)
+                    || around.depots().stream().anyMatch(this::endsSilence)) {
                 relayedFromMillis = env.nowMillis() + Heartbeat.INTERVAL_MILLIS;
             }
             heardDepots = depots.heard();
@@ -112,6 +113,13 @@ final class Freshness {
         }
         lags.sort(Comparator.comparingInt(lag -> lag.told().hops()));
         return lags;
+    }
+
+    /** What held up its heartbeats may have held up this depot's news of a lost link too. */
+    private boolean endsSilence(LinkedPeer depot) {
+        return depots.heard().contains(depot.name())
+                && !heardDepots.contains(depot.name())
+                && depot.heard().wasLastSentBefore(relayedFromMillis);
     }
 
     private void listIsolation(Surroundings around, List<Pending> waits) {

@@ -318,9 +318,13 @@ public final class PeerAnnouncements {
         return heartbeat != null && sentMillis > millis;
     }
 
+    boolean wasLastSentBefore(long millis) {
+        return heartbeat != null && sentMillis < millis;
+    }
+
     /** Whether the last heartbeat left before then, and said that the peer was catching up. */
     boolean wasLastBehindBefore(long millis) {
-        return sentMillis < millis
+        return wasLastSentBefore(millis)
                 && status() instanceof PeerStatus status
                 && status.state() == ReplicaState.CATCHING_UP;
     }
