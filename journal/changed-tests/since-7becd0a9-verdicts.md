@@ -1,6 +1,6 @@
 # Verdicts on the checks changed since 7becd0a9
 
-A model that wrote none of the changes judged them, up to 78021782. It judged by reading, except where a row says that it ran something.
+A model that wrote none of the changes judged them, up to a0dd15d9. It judged by reading, except where a row says that it ran something.
 
 ## The four audits, against d8a37b6d
 
@@ -43,6 +43,7 @@ A model that wrote none of the changes judged them, up to 78021782. It judged by
 | `OwedRemovalsTest.aFeedNeverShows…` | As exact, for the new rule | The case is newer than 7becd0a9, and follows 0ba22e73. |
 | The strict history's `star` | As strict | Its two neighbours now list each other, and so link. |
 | The strict history's judge, after damage (cbd0cf20) | **Looser.** The old one was wrong. | A refilling replica's map rightly shrinks (B16). Its reads, and its first map in another state, are checked as before. The excuse covers any later `restoring` of a disk that was once damaged, and could end with the refill. Clocks of removals are ordered by a feed's evidence. |
+| `RollCallTest.evenIfThatTrainSpeaksVersion6`, `EarlierBuild` | **Expected to fail,** as W24 is open | The case came with a fix that a0dd15d9 undid. Its steps and its demand are unchanged. |
 | Five cases that were expected to fail (N320, N418, N421, N471, N480) | Stricter | They must now pass, with the same steps. |
 | `BlindWritesTest`, `StolenKeyTest`, `StolenTrainTest`, `RefusedSectorIT`, `OutboxFilesTest`, `LossAuditTest`, the clients' cut exports | As strict | Steps moved into helpers, or follow new signatures and headers. No assertion was cut. |
 
