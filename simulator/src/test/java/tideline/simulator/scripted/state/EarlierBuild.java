@@ -31,16 +31,22 @@ record EarlierBuild(String name) implements VirtualNetwork.Rewriter {
                         sent.awaitsOthers(),
                         sent.yourCertificate()));
             case Listings(var listings) ->
-                frameOf(new Listings(listings.stream().map(EarlierBuild::stripped).toList()));
-            case Unmet(var sent, _) ->
-                frameOf(new Unmet(new Target(sent.holder(), sent.sequence(), 0, sent.certificate(), sent.writes())));
+                frameOf(new Listings(
+                        listings.stream().map(EarlierBuild::stripped).toList()));
+            case Unmet sent -> frameOf(new Unmet(stripped(sent.target())));
             default -> frame;
         };
     }
 
+    private static Target stripped(Target target) {
+        return new Target(target.holder(), target.sequence(), 0, target.certificate(), target.writes());
+    }
+
     private static Listing stripped(Listing listing) {
         return new Listing(
-                listing.name(), listing.disks().stream().map(EarlierBuild::stripped).toList(), listing.retiredAt());
+                listing.name(),
+                listing.disks().stream().map(EarlierBuild::stripped).toList(),
+                listing.retiredAt());
     }
 
     private static Member stripped(Member disk) {
