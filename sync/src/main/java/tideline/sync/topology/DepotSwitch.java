@@ -51,10 +51,7 @@ final class DepotSwitch {
     }
 
     void lookBeyond(Session depot) {
-        if ((env.nowMillis() >= stayUntilMillis
-                        || isStuck(depot)
-                        || !depot.state().isLevel())
-                && enquiries.isEmpty()) {
+        if ((env.nowMillis() >= stayUntilMillis || isStuck(depot) || depot.isRestoring()) && enquiries.isEmpty()) {
             enquire(depot);
         }
     }

@@ -414,6 +414,27 @@ class RollCallTest extends StateScript {
     }
 
     @RepeatedTest(SEEDS)
+    void andMovesAgainAtOnceIfATunnelSendsItBack() {
+        Machine depot = addDepots(2).getFirst();
+        Machine train = fleet.addTrain("train-1", "depot-1", "depot-2");
+        Machine absent = fleet.addTrain("train-2", "depot-1");
+        settle();
+        fleet.network().isolate(absent);
+        Runnable reach = fleet.network().separate(train, fleet.at("depot-2"));
+        wipe(depot);
+        fleet.runFor(ofSeconds(30));
+        reach.run();
+        become(CURRENT, train);
+
+        Runnable reachAgain = fleet.network().separate(train, fleet.at("depot-2"));
+        fleet.runFor(ofSeconds(12));
+        become(CATCHING_UP, train);
+        reachAgain.run();
+
+        assertTrue(fleet.timeline().runUntil(() -> train.state() == CURRENT, 20_000), fleet::toString);
+    }
+
+    @RepeatedTest(SEEDS)
     void aRollCallThatAPassingTrainStartedEndsWithTheNewsOfTheRetirement() {
         letAPassingTrainStartARollCallBefore(_ -> {});
     }
