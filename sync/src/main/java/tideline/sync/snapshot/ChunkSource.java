@@ -27,6 +27,11 @@ interface ChunkSource {
 
     void abandon();
 
+    /** If so, it takes no room on the disk. */
+    default boolean isOnHeap() {
+        return false;
+    }
+
     /** Whether a lane is at work on it, so that it may not yet be deleted. */
     boolean isBusy();
 

@@ -10,6 +10,7 @@ import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import tideline.base.budget.HeapShare;
 import tideline.base.disk.Disk;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
@@ -55,6 +56,11 @@ public final class SnapshotPool {
     /** A spool leaves writes half of the room that it finds, or this much. */
     private static final long MOST_KEPT_FREE_BYTES = 256 << 20;
 
+    /** With less room than for such a spool, so many at a time are kept on the heap, each of so many reads' worth. */
+    private static final int MOST_ON_HEAP = 2;
+
+    private static final int READS_ON_HEAP = 16;
+
     /** A stream that needs a snapshot. */
     interface Taker {
         Peer peer();
@@ -77,7 +83,7 @@ public final class SnapshotPool {
         void begin(ServedSnapshot snapshot);
     }
 
-    private record Opened(SnapshotReader reader, Disk.File file, long freeBytes) {}
+    private record Opened(SnapshotReader reader, Spool spool) {}
     /** How often in a row a peer has had to begin again at one key. */
     private record Restarts(byte[] key, int count) {}
 
@@ -111,7 +117,8 @@ public final class SnapshotPool {
         for (ServedSnapshot snapshot : List.copyOf(snapshots.reversed())) {
             // One that the log has left behind is finished for its takers, who can then share the next. Cut short, each
             // would need two scans of its own: one for the keys that it lacks, and one to bring the others level.
-            if (diskIsFull || (!snapshot.isUseful() && !snapshot.isBeingTaken())) {
+            boolean isOnHeap = snapshot.chunks().isOnHeap();
+            if ((diskIsFull && !isOnHeap) || ((isOnHeap || !snapshot.isUseful()) && !snapshot.isBeingTaken())) {
                 snapshot.chunks().abandon();
             }
             // One that is abandoned does not wait for its takers to leave, since a taker whose disk hangs never does.
@@ -131,9 +138,9 @@ public final class SnapshotPool {
         match();
     }
 
-    /** Whether there are none, so that they take no room on the disk. */
+    /** Whether none takes room on the disk. */
     public boolean isEmpty() {
-        return snapshots.isEmpty() && deleting == 0;
+        return snapshots.stream().allMatch(snapshot -> snapshot.chunks().isOnHeap()) && deleting == 0;
     }
 
     /** Whether a peer is taking one, or is between two of one transfer. */
@@ -272,13 +279,18 @@ public final class SnapshotPool {
                 fromKey.length == 0 ? ClockMap.EMPTY : takers.getFirst().hints().knownClocks();
         long id = env.host().random().nextLong();
         String fileName = SpooledChunks.FILE_PREFIX + Long.toHexString(id);
-        env.offloadRetryable(Lane.BULK, MAKING, () -> open(fileName, base, fromKey, knownClocks), opened -> {
+        boolean mayUseHeap = snapshots.stream()
+                        .filter(snapshot -> snapshot.chunks().isOnHeap())
+                        .count()
+                < MOST_ON_HEAP;
+        boolean isFull = diskIsFull;
+        Supplier<Spool> spools = () -> openSpool(fileName, mayUseHeap, isFull);
+        env.offloadRetryable(Lane.BULK, MAKING, () -> open(spools, base, fromKey, knownClocks), opened -> {
             starting = false;
-            if (opened.orElse(null) instanceof Opened(var reader, var file, long freeBytes)) {
-                long keepFreeBytes = Math.min(freeBytes / 2, MOST_KEPT_FREE_BYTES);
+            if (opened.orElse(null) instanceof Opened(var reader, var spool)) {
                 env.report(new ReplicaEvent.ScanBegun(takers.getFirst().peer().name()));
                 var scope = new ServedSnapshot.Scope(reader.base(), reader.map(), fromKey);
-                add(id, scope, new SpooledChunks(env, reader, fileName, file, keepFreeBytes), takers);
+                add(id, scope, new SpooledChunks(env, reader, spool), takers);
                 match();
             }
         });
@@ -291,17 +303,25 @@ public final class SnapshotPool {
         takers.stream().filter(taker -> made.suits(taker.held())).forEach(taker -> give(made, taker));
     }
 
-    private Opened open(String fileName, ClockMap base, byte[] fromKey, ClockMap knownClocks) {
+    private Opened open(Supplier<Spool> spools, ClockMap base, byte[] fromKey, ClockMap knownClocks) {
         SnapshotReader reader = env.store().readSnapshot(base, fromKey, knownClocks);
         try {
-            return new Opened(
-                    reader,
-                    env.storage().disk().open(fileName),
-                    env.storage().disk().usableBytes());
+            return new Opened(reader, spools.get());
         } catch (RuntimeException failure) {
             reader.close();
             throw failure;
         }
+    }
+
+    /** The heap is the share of prepared snapshots, of which none is made on such a disk. */
+    private Spool openSpool(String fileName, boolean mayUseHeap, boolean isFull) {
+        Disk disk = env.storage().disk();
+        long roomBytes = disk.usableBytes() / 2;
+        long heapBytes =
+                Math.min((long) READS_ON_HEAP * env.tuning().readBytes(), HeapShare.PREPARING.bytes() / MOST_ON_HEAP);
+        return mayUseHeap && (isFull || roomBytes < heapBytes)
+                ? new Spool.OnHeap(heapBytes)
+                : new Spool.OnDisk(disk, fileName, disk.open(fileName), Math.min(roomBytes, MOST_KEPT_FREE_BYTES));
     }
 
     /** One that goes on from the middle of the keys is like no other, and those that need it whole go by themselves. */

@@ -7,44 +7,32 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.Checksums;
-import tideline.base.disk.Disk;
 import tideline.store.api.SnapshotChunk;
 import tideline.store.api.SnapshotReader;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
 
 /**
- * The chunks of a snapshot that is made on demand, spooled to a file so that it is made once for any number of trains.
- * Chunks can be sent while later ones are being made. The file does not outlive the process.
+ * The chunks of a snapshot that is made on demand, spooled so that it is made once for any number of trains.
+ * Chunks can be sent while later ones are being made. The spool does not outlive the process.
  */
 final class SpooledChunks implements ChunkSource {
     static final String FILE_PREFIX = "snapshot-";
-
-    /** Left to itself, the kernel writes out gigabytes at once, and the log's next fsync waits behind them. */
-    private static final long SYNC_EVERY_BYTES = 32 << 20;
 
     private record Place(long offset, int length, int checksum, byte @Nullable [] completeBefore) {}
 
     private record Step(Phase phase, @Nullable Place spooled) {}
 
     private final Environment env;
-    private final String fileName;
-    private final Disk.File file;
-    private final long keepFreeBytes;
+    private final Spool spool;
     private final List<Place> places = new ArrayList<>();
     private Phase phase = Phase.MAKING;
     private int jobs;
 
-    /**
-     * Takes over the reader and the file.
-     *
-     * @param keepFreeBytes it is cut short once the disk has less room than this
-     */
-    SpooledChunks(Environment env, SnapshotReader reader, String fileName, Disk.File file, long keepFreeBytes) {
-        this.keepFreeBytes = keepFreeBytes;
+    /** Takes over the reader and the spool. It is cut short once the spool is full. */
+    SpooledChunks(Environment env, SnapshotReader reader, Spool spool) {
         this.env = env;
-        this.fileName = fileName;
-        this.file = file;
+        this.spool = spool;
         makeNext(reader, 0);
     }
 
@@ -82,23 +70,24 @@ final class SpooledChunks implements ChunkSource {
     }
 
     @Override
+    public boolean isOnHeap() {
+        return spool instanceof Spool.OnHeap;
+    }
+
+    @Override
     public boolean isBusy() {
         return jobs > 0;
     }
 
     @Override
     public void delete(Runnable then) {
-        Runnable delete = () -> {
-            file.close();
-            env.storage().disk().delete(fileName);
-        };
-        env.runRetryable(Lane.UPKEEP, "deleting a snapshot", delete, _ -> then.run());
+        env.runRetryable(Lane.UPKEEP, "deleting a snapshot", spool::delete, _ -> then.run());
     }
 
     /** The receiver would refuse a bad chunk too, but would then be given the same one again. */
     private Optional<SnapshotChunk> tryRead(Place place) {
         try {
-            return Optional.of(file.read(place.offset(), place.length()))
+            return Optional.of(spool.read(place.offset(), place.length()))
                     .filter(bytes -> Checksums.of(bytes, 0, bytes.length) == place.checksum())
                     .map(bytes -> new SnapshotChunk(bytes, place.completeBefore()));
         } catch (UncheckedIOException _) {
@@ -124,16 +113,13 @@ final class SpooledChunks implements ChunkSource {
     }
 
     private Step spool(SnapshotReader reader, long offset, boolean wanted, boolean mayBeCut) {
-        if (mayBeCut && env.storage().disk().usableBytes() < keepFreeBytes) {
+        if (mayBeCut && spool.isFull(offset)) {
             reader.close();
             return new Step(Phase.CUT_SHORT, null);
         }
         try {
             if (wanted && reader.nextChunk() instanceof SnapshotChunk(var bytes, var completeBefore)) {
-                file.write(offset, bytes);
-                if (offset % SYNC_EVERY_BYTES + bytes.length >= SYNC_EVERY_BYTES) {
-                    file.sync();
-                }
+                spool.write(offset, bytes);
                 return new Step(
                         Phase.MAKING,
                         new Place(offset, bytes.length, Checksums.of(bytes, 0, bytes.length), completeBefore));
