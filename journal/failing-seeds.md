@@ -20,7 +20,6 @@ On d8a37b6d about one seed in 370 failed. From 7becd0a9 on, under the stricter a
 | 7becd0a9 | `--seed 361562434389` | The only depot that was ever level is cloned. Each copy then learns that it lacks the other's writes, so no sound replica is left and all stay `restoring`, with equal data. That needs `accept-loss`, which no operator ran in this seed. It has no scripted test. |
 | 7becd0a9 | `--damage --seed 120326816771` | A depot installs a snapshot, and six trains of a yard then take theirs one after another, 7 s apart. Each stays the others' fetcher for the 6 s in which it puts its snapshot off, probably while it looks for a delta at other depots. The clone plays no part. Two scripts did not reproduce that wait, so a change to `FetcherFitness` that makes such a train give way was not kept. |
 | 501eec97 | `--seed 954645070126` | Three trains' roll calls wait for a dead copy of a depot, whose entry only trains have. Depots do not believe trains about depots, so the living copy never outbids it. No fix was tried, and it has no scripted test. |
-| 689e44a3 | `--seed 881918846909` | Both copies of a cloned depot stay `restoring`. Their roll calls wait for a thief that once linked with another depot at version 6. It was not traced. |
 
 ## Causes in the product
 
@@ -32,6 +31,7 @@ On d8a37b6d about one seed in 370 failed. From 7becd0a9 on, under the stricter a
 | `--damage` 780935548226 | 85136255 | The same cause, and no lost write. The depot replaced 137 parked writes by copies, while their originals were two links away. With N540's fix, and its new flag left off the wire, the seed has the same history up to the command, and passes. |
 | `--damage` 712792770260 | 7becd0a9 | `accept-loss` gave up writes in a distant depot's `salvage/` ([N630](bugs/N630-accept-loss-gives-up-writes-in-salvage.md)). |
 | 954645070184 | 501eec97 | Beside a depot of version 6, a wait for own writes ended with a neighbour's link ([N631](bugs/N631-wait-for-own-writes-ends-with-a-neighbours-link.md)). |
+| 881918846909, 201737832959 | 689e44a3 | Roll calls waited for a thief's made-up name. A fix of [W24](bugs/W24-replaced-depot-takes-the-word-of-an-offline-fellow.md) caused that, and was undone. |
 | `--damage` 548313950462 | 9fdf3145 | Eight commands at once each copied the same writes ([N541](bugs/N541-simultaneous-accept-loss-commands-copy-the-same-writes.md)). |
 | 710000002664 | d8a37b6d | A write waited for a second after a restart ([N89](bugs/N89-write-waits-a-second-after-a-refill.md)). |
 | `--damage` 388497623113 | a32b9f68 | A blind write was not counted as unsent ([N83](bugs/N83-blind-write-is-not-counted-as-unsent.md)). |

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.RepeatedTest;
 import tideline.record.Field;
 import tideline.record.Merge;
 import tideline.record.Op;
+import tideline.simulator.scripted.ExpectedToFail;
 import tideline.simulator.scripted.Script;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
@@ -98,6 +99,20 @@ class LossBeyondTheLinksTest extends Script {
         fleet.runFor(ofSeconds(60));
 
         assertNotEquals(ReplicaState.RESTORING, depot.state());
+    }
+
+    @RepeatedTest(SEEDS)
+    @ExpectedToFail(bug = "N628", saying = "it denies a write that is on its way")
+    void andThoughTheOtherDepotRestartsAndItsTrainLinksSecondsLater() {
+        fleet.network().setRoute(other, train, NetworkRoute.slow(1));
+        linkTheTrain();
+        depot.acceptLoss();
+        other.kill();
+        Runnable relink = fleet.network().isolate(train);
+        other.start();
+        fleet.runFor(ofSeconds(5));
+        relink.run();
+        assertNothingIsGivenUp();
     }
 
     @RepeatedTest(SEEDS)

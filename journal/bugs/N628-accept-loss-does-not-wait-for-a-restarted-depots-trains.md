@@ -1,0 +1,23 @@
+# N628. `accept-loss` does not wait for a restarted depot's trains
+
+Status: open
+
+Found by: a model that tried to break N622's fix, on real processes with TLS.
+
+## How it showed
+
+A train was uploading the only copies of some writes to the second depot, and `accept-loss` on the first was waiting for them. The second depot restarted. The first then said `current`, and answered 404 for those writes for 15 s, until they arrived. None was lost.
+
+The tester also saw a delay. In a mixed fleet, a depot that held everything stayed `restoring` until another depot had been refilled from one of an earlier build.
+
+## Cause
+
+The restarted depot is asked afresh before its train has linked again, and so answers at once. For the delay, a depot awaits all that an earlier build has announced, although the asker holds it.
+
+## What is left to try
+
+A depot that has just started could hold its answer for 20 s. That would slow every command that follows a restart, which is when most are given. We had no time left to test it, so no fix was tried.
+
+## Test
+
+`LossBeyondTheLinksTest.andThoughTheOtherDepotRestartsAndItsTrainLinksSecondsLater` is expected to fail. The delay has no test.
