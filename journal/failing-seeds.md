@@ -20,6 +20,7 @@ On d8a37b6d about one seed in 370 failed. From 7becd0a9 on, under the stricter a
 | 7becd0a9 | `--seed 361562434389` | The only depot that was ever level is cloned. Each copy then learns that it lacks the other's writes, so no sound replica is left and all stay `restoring`, with equal data. That needs `accept-loss`, which no operator ran in this seed. It has no scripted test. |
 | 7becd0a9 | `--damage --seed 120326816771` | A depot installs a snapshot, and six trains of a yard then take theirs one after another, 7 s apart. Each stays the others' fetcher for the 6 s in which it puts its snapshot off, probably while it looks for a delta at other depots. The clone plays no part. Two scripts did not reproduce that wait, so a change to `FetcherFitness` that makes such a train give way was not kept. |
 | 501eec97 | `--seed 954645070126` | Three trains' roll calls wait for a dead copy of a depot, whose entry only trains have. Depots do not believe trains about depots, so the living copy never outbids it. No fix was tried, and it has no scripted test. |
+| 9be41f55 | `--seed 383861077875` | Two trains stay `restoring`. Their roll calls wait for three depots, each of which has 107 parked writes. It was not traced. |
 
 ## Causes in the product
 
@@ -178,3 +179,12 @@ The record of the sweeps from dee485f8 to bdba4b5a was lost with its machine. In
 | b65fab1e | 1,000 | 0 |
 
 A longer sweep of b65fab1e then passed all of its 15,500 seeds. Only 7becd0a9 has run 10,000 seeds of each kind.
+
+The later sweeps went in the same batches.
+
+| commits | runs | failed |
+|---|---|---|
+| dcc0adca to 9c7e0320 | 10,500 | 0 |
+| fb7e626b to 78021782, with the fix of W24 that was undone | 6,000 | 10 |
+| a0dd15d9 and 9448a870 | 7,500 | 0 |
+| 9be41f55 | 8,000 | 1 |

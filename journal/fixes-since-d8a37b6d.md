@@ -68,7 +68,7 @@ One storm of each at `--scale 0.1` ran on an overloaded machine. The medians of 
 - The new tests of N1, N5 and N33, the first ones of N2 and N10, and the Java ones of N120, N121 and N123, were not run against the code without their fixes. The finders' scripts failed before and pass now.
 - Testers only read the fixes of N49, N73, N90, N145, N146, N220 to N222, N301, N305, N310 to N312, N320 and N321. None has looked at those of N323 to N325, N390 to N392, N440 or N460.
 - C10, the alerts' rules and N392's outlines have no test in CI.
-- What is left of N5, N60, N480, N624 and N626, N628's wait beside an earlier build, and N2's growth of clocks, have no test that is expected to fail. Nor have the seeds that still fail.
+- What is left of N5, N60, N480, N624 and N626, N628's delay, and N2's growth of clocks, have no test that is expected to fail. Nor have the seeds that still fail.
 - No tester has run the fixes of N463, N470, N520, N600, N611 or N631. The fixes of N64 and N631 met earlier builds only as the simulator imitates them.
 - No fix was tried in code for what is left of N3, W33, W55, N72, W2, N31, N281, N341, N628 and N632, or for N94, N110, N246, N344, C26 and C54.
 - The wider faults are not among CI's fresh seeds.
@@ -91,4 +91,5 @@ These were read or seen once, and not reproduced.
 - Three times of three: a restored depot that loses its outbox while it is still `restoring` shows feature level 0, until a train links and `accept-loss` runs. We did not trace it.
 - On 6e63d86b, the second seed of `ReplacementTest.writesThatAnEmptyDepotTookWhileCutOffHoldOthersUpOnlyWhileTheyCross` failed: a depot was still `catching-up` two seconds after the writes began to cross. Later changes shifted the seed, which proves nothing, and we did not trace it.
 - Seen once: a retry was saved twice a second after its keeper had linked. The two seconds of `ReceiptWait` may run out before the question is sent.
+- While two slow takers hold N626's spools, a third gets no snapshot from a full depot.
 - The Java client's `digest` may give up after 60 s on a large store.

@@ -12,7 +12,7 @@ The tester also saw a delay. In a mixed fleet, a depot that held everything stay
 
 ## Cause
 
-The restarted depot is asked afresh before its train has linked again, and so answers at once. For the delay, a depot awaits all that an earlier build has announced, although the asker holds it.
+The restarted depot is asked afresh before its train has linked again, and so answers at once. For the delay, a depot awaits all that an earlier build has announced, although the asker holds it. Since N630 the command waits for any depot that is being filled, so a later tester saw the delay among upgraded depots too.
 
 ## What is left to try
 

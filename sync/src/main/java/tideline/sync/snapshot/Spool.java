@@ -1,8 +1,9 @@
 package tideline.sync.snapshot;
 
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.ConcurrentHashMap;
 import tideline.base.disk.Disk;
 
 /** Where the bytes of {@link SpooledChunks} wait for their takers. Each call may block. Chunks are read while others are added. */
@@ -49,7 +50,7 @@ sealed interface Spool {
     /** For a full disk, whose outbox may be unable to shrink until another depot has had a snapshot. */
     record OnHeap(Map<Long, byte[]> byOffset, long mostBytes) implements Spool {
         OnHeap(long mostBytes) {
-            this(new ConcurrentHashMap<>(), mostBytes);
+            this(Collections.synchronizedMap(new HashMap<>()), mostBytes);
         }
 
         @Override
