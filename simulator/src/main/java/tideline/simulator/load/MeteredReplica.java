@@ -1,0 +1,256 @@
+package tideline.simulator.load;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Function;
+import tideline.base.bytes.ByteReader;
+import tideline.base.bytes.ByteWriter;
+import tideline.base.disk.Disk;
+import tideline.clock.ClockMap;
+import tideline.clock.Lineage;
+import tideline.log.Log;
+import tideline.log.LogLimits;
+import tideline.log.outbox.Outbox;
+import tideline.sync.Replica;
+import tideline.sync.host.Host;
+import tideline.sync.host.Processors;
+import tideline.sync.host.Revocations;
+import tideline.sync.host.Signatures;
+import tideline.sync.host.Storage;
+import tideline.sync.metadata.ReplicaMetadata;
+import tideline.sync.metadata.SavedForks;
+import tideline.sync.metadata.SavedState;
+import tideline.sync.model.ReplicaEvent;
+import tideline.sync.model.ReplicaSettings;
+import tideline.sync.model.Role;
+import tideline.sync.model.SyncTuning;
+import tideline.sync.wire.Listing;
+import tideline.sync.wire.Member;
+import tideline.sync.wire.Membership;
+import tideline.testkit.MemoryDisk;
+
+/** One replica: the shipped protocol, log and outbox, on a {@link MeteredLoop}. */
+@SuppressWarnings("NullAway")
+final class MeteredReplica implements Processors, Signatures {
+    /** The delay of every link. Nodes cannot affect each other sooner, so each runs this long by itself. */
+    static final long LATENCY_MICROS = 10_000;
+
+    record Letter(MeteredReplica to, long atMicros, Runnable arrival) {}
+
+    final String name;
+    final Role role;
+    final String certificate;
+    final MeteredLoop loop = new MeteredLoop();
+    final MapOnlyStore store = new MapOnlyStore();
+    final List<Letter> letters = new ArrayList<>();
+    final Replica replica;
+
+    /** Messages and bytes, by the frame's first byte, or for a tagged message its first three. */
+    final Map<Integer, long[]> sent = new TreeMap<>();
+
+    long savedBytes;
+    long saves;
+    long linksLost;
+
+    /** @param roster has this replica's own entry, so it starts as a member of a fleet that was founded earlier */
+    MeteredReplica(
+            String name,
+            Role role,
+            List<String> peers,
+            List<Listing> roster,
+            Function<String, MeteredReplica> at,
+            long seed) {
+        this.name = name;
+        this.role = role;
+        var lineage = new Lineage();
+        var limits = LogLimits.of(Duration.ofHours(6).toMillis(), 1L << 36);
+        var files = new MemoryDisk();
+        Disk disk = new CountingDisk(files);
+        Log log = Log.open(disk, lineage, limits);
+        metadataOf(name, peers, roster).save(files);
+        Outbox outbox = Outbox.open(new MemoryDisk(), lineage, limits.segmentBytes());
+        var settings =
+                new ReplicaSettings(name, role, name, peers, "railway").withTuning(SyncTuning.DEFAULT.withScrubRate(0));
+        var host = new Host(
+                loop,
+                this,
+                4L << 30,
+                (address, listener) -> new MeteredConnection(this, at.apply(address), listener),
+                Revocations.NONE,
+                () -> this,
+                new SplittableRandom(seed),
+                event -> linksLost += event instanceof ReplicaEvent.LinkDown ? 1 : 0);
+        replica = Replica.open(settings, host, new Storage(disk, lineage, log, outbox, store, List.of()));
+        certificate = certificateOf(name);
+        loop.schedule(new SplittableRandom(seed).nextInt(500), replica::start);
+    }
+
+    private static ReplicaMetadata metadataOf(String name, List<String> peers, List<Listing> roster) {
+        Member own = roster.stream()
+                .filter(each -> each.name().equals(name))
+                .findFirst()
+                .orElseThrow()
+                .disks()
+                .getFirst();
+        var state = new SavedState(
+                new SavedState.OwnDisk(own, List.of(), false, 0),
+                SavedState.Losses.NONE,
+                roster,
+                List.of(),
+                List.of(),
+                List.of(),
+                false);
+        return new ReplicaMetadata(
+                new Membership(Membership.Stage.COMMITTED, "railway", List.of()),
+                peers.stream()
+                        .map(peer -> new ReplicaMetadata.Contact(peer, peer))
+                        .toList(),
+                ClockMap.EMPTY,
+                List.of(),
+                ClockMap.EMPTY,
+                "",
+                state,
+                SavedForks.NONE);
+    }
+
+    static Listing listingOf(String name, Role role, List<String> peers) {
+        boolean isDepot = role == Role.DEPOT;
+        List<String> sorted = peers.stream().sorted().toList();
+        return Listing.of(
+                name,
+                new Member(
+                        role,
+                        name.hashCode() * 0x9e3779b97f4a7c15L,
+                        1,
+                        MeteredLoop.EPOCH_MILLIS - 1,
+                        0,
+                        true,
+                        false,
+                        false,
+                        2,
+                        certificateOf(name),
+                        isDepot ? List.of() : sorted,
+                        isDepot ? sorted : List.of(),
+                        true));
+    }
+
+    static String certificateOf(String name) {
+        return "%032x CN=Tideline authority".formatted(name.hashCode() * 0x9e3779b97f4a7c15L);
+    }
+
+    void post(MeteredReplica to, Runnable arrival) {
+        letters.add(new Letter(to, loop.nowMicros() + LATENCY_MICROS, arrival));
+    }
+
+    void count(byte[] frame) {
+        int kind = frame[0] == '#' ? frame[0] | frame[1] << 8 | frame[2] << 16 : frame[0];
+        long[] counts = sent.computeIfAbsent(kind, _ -> new long[2]);
+        counts[0]++;
+        counts[1] += frame.length;
+    }
+
+    /** The stand-in writers need two parts that a replica does not hand out. */
+    <T> T part(String field, Class<T> type) {
+        try {
+            var found = Replica.class.getDeclaredField(field);
+            found.setAccessible(true);
+            return type.cast(found.get(replica));
+        } catch (ReflectiveOperationException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    @Override
+    public int count() {
+        return 4;
+    }
+
+    @Override
+    public long usedMillis() {
+        return 0;
+    }
+
+    @Override
+    public Signer self() {
+        return new Signer(name, role);
+    }
+
+    @Override
+    public Signature sign(byte[] statement) {
+        return new Signature(new ByteWriter().string(name).string(role.name()).toBytes(), new byte[64]);
+    }
+
+    @Override
+    public boolean isFromAuthority(byte[] certificate) {
+        return true;
+    }
+
+    @Override
+    public Signer verify(byte[] statement, Signature signature) {
+        var in = new ByteReader(signature.certificate());
+        return new Signer(in.string(), Role.valueOf(in.string()));
+    }
+
+    private final class CountingDisk implements Disk {
+        private final Disk disk;
+
+        CountingDisk(Disk disk) {
+            this.disk = disk;
+        }
+
+        /** Such a file is read only at a start, and there is no restart here. So it is counted and dropped. */
+        @Override
+        public void replace(String file, byte[] contents) {
+            if (file.startsWith("memo") || file.startsWith("roster")) {
+                saves++;
+                savedBytes += contents.length;
+            } else {
+                disk.replace(file, contents);
+            }
+        }
+
+        @Override
+        public File open(String file) {
+            return disk.open(file);
+        }
+
+        @Override
+        public File openToRead(String file) {
+            return disk.openToRead(file);
+        }
+
+        @Override
+        public List<String> list() {
+            return disk.list();
+        }
+
+        @Override
+        public void rename(String from, String to) {
+            disk.rename(from, to);
+        }
+
+        @Override
+        public void delete(String file) {
+            disk.delete(file);
+        }
+
+        @Override
+        public void syncFolder() {
+            disk.syncFolder();
+        }
+
+        @Override
+        public long usableBytes() {
+            return disk.usableBytes();
+        }
+
+        @Override
+        public int sectorBytes() {
+            return disk.sectorBytes();
+        }
+    }
+}
