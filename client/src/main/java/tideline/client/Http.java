@@ -198,6 +198,9 @@ final class Http implements AutoCloseable {
         // A proxy may have passed a write on before it failed, and its 404 or its empty 200 says nothing of any record.
         if (!response.containsHeader("Tideline-State")) {
             request.cancel();
+            if (response.getCode() == 413) {
+                throw new Refused(413, "a proxy refused a request of this size. In nginx, raise client_max_body_size");
+            }
             throw noAnswer("something other than a replica answered, with HTTP " + response.getCode());
         }
         // The library takes the end of a connection for the end of the headers, and then of a body with no length.

@@ -49,12 +49,24 @@ final class ImportBatches {
     }
 
     private record Batch(List<Edit> edits, List<String> salvaged, List<Origin> origins) {
-        Batch before(Origin end) {
-            int count = origins.indexOf(end);
+        Batch part(int start, int end) {
             return new Batch(
-                    edits.stream().limit(count).toList(),
-                    salvaged.stream().limit(count).toList(),
-                    origins.subList(0, count));
+                    edits.stream().limit(end).skip(start).toList(),
+                    salvaged.stream().limit(end).skip(start).toList(),
+                    origins.subList(start, end));
+        }
+
+        /** Where to cut it in two: between records if it has several, so that each is still saved at one instant. */
+        int middle() {
+            int half = origins.size() / 2;
+            int start = origins.indexOf(origins.get(half));
+            int end = origins.lastIndexOf(origins.get(half)) + 1;
+            return start > 0 ? start : end < origins.size() ? end : half;
+        }
+
+        long bytes() {
+            return edits.stream().mapToLong(ImportBatches::lineBytes).sum()
+                    + salvaged.stream().mapToLong(ImportBatches::lineBytes).sum();
         }
     }
 
@@ -78,6 +90,9 @@ final class ImportBatches {
     private CompletableFuture<?> sending = CompletableFuture.completedFuture(true);
     private boolean isStopped;
     private volatile Progress progress;
+
+    /** It falls when a batch proves too large, as it may for a proxy. */
+    private volatile long usualBatchBytes = USUAL_BATCH_BYTES;
 
     // The sending thread changes these. Read them only once it has been waited for.
     private long writes;
@@ -110,7 +125,7 @@ final class ImportBatches {
         List<Edit> parts = edit.split();
         long[] partBytes = parts.stream().mapToLong(ImportBatches::lineBytes).toArray();
         // Before the first part, so that a record is saved at one instant if any batch can hold it.
-        if (!salvaged.isEmpty() || batchBytes + LongStream.of(partBytes).sum() > USUAL_BATCH_BYTES) {
+        if (!salvaged.isEmpty() || batchBytes + LongStream.of(partBytes).sum() > usualBatchBytes) {
             sendThrough(origin.number() - 1);
         }
         for (int i = 0; i < parts.size(); i++) {
@@ -132,10 +147,10 @@ final class ImportBatches {
         List<List<String>> fields = names.stream()
                 .map(name -> List.of(edit.collection(), edit.id(), name))
                 .toList();
-        long bytes = text.getBytes(UTF_8).length + 1L;
+        long bytes = lineBytes(text);
         if (!edits.isEmpty()
                 || salvaged.size() == BATCH_LINES
-                || batchBytes + bytes > USUAL_BATCH_BYTES
+                || batchBytes + bytes > usualBatchBytes
                 || fields.stream().anyMatch(salvagedFields::contains)) {
             sendThrough(origin.number() - 1);
         }
@@ -199,8 +214,21 @@ final class ImportBatches {
             if (refused.status() != 500) {
                 progress = before;
             }
-            throw new BatchRefusedException(saveUpToBlamed(String.valueOf(refused.getMessage()), batch), refused);
+            String refusal = String.valueOf(refused.getMessage());
+            if (refused.status() != 413
+                    || batch.origins().size() == 1
+                    || BLAME.matcher(refusal).lookingAt()) {
+                throw new BatchRefusedException(saveUpToBlamed(refusal, batch), refused);
+            }
+            saveInHalves(batch, number);
         }
+    }
+
+    private void saveInHalves(Batch batch, long number) {
+        usualBatchBytes = Math.min(usualBatchBytes, batch.bytes() / 2);
+        int middle = batch.middle();
+        save(batch.part(0, middle), batch.origins().get(middle).number() - 1);
+        save(batch.part(middle, batch.origins().size()), number);
     }
 
     /** Saves the lines before the one that a refusal names, if it names one. Returns it with its place in the input. */
@@ -212,11 +240,15 @@ final class ImportBatches {
                     .formatted(origins.getFirst().place(), origins.getLast().place(), refusal);
         }
         Origin blamed = origins.get(Integer.parseInt(blame.group(1)) - 1);
-        save(batch.before(blamed), blamed.number() - 1);
+        save(batch.part(0, origins.indexOf(blamed)), blamed.number() - 1);
         return blamed.place() + ": " + refusal.substring(blame.end());
     }
 
     private static long lineBytes(Edit edit) {
-        return Json.of(edit).toString().getBytes(UTF_8).length + 1L;
+        return lineBytes(Json.of(edit).toString());
+    }
+
+    private static long lineBytes(String line) {
+        return line.getBytes(UTF_8).length + 1L;
     }
 }

@@ -16,9 +16,9 @@ final class CsvRecords implements RecordSource {
     private final Map<String, Typed> columns = new LinkedHashMap<>();
 
     /** @param notes is told what was decided */
-    CsvRecords(ImportFile file, List<String> textColumns, @Nullable DecimalMark given, List<String> notes)
+    CsvRecords(CsvTable table, List<String> textColumns, @Nullable DecimalMark given, List<String> notes)
             throws IOException {
-        table = new CsvTable(file);
+        this.table = table;
         for (String name : textColumns) {
             if (!table.names().contains(name)) {
                 throw new IllegalArgumentException("--text names '" + name + "', but the columns are " + table.names());

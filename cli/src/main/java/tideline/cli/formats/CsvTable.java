@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The header and the rows of a file of RFC 4180, whose separator is a comma, a semicolon, a tab or a bar. */
 final class CsvTable {
@@ -20,23 +21,34 @@ final class CsvTable {
     private static final List<Character> SEPARATORS = List.of('\t', ';', '|', ',');
 
     /** @param isPadded whether a space follows each separator */
-    private record Dialect(char separator, boolean isPadded) {}
+    private record Dialect(char separator, boolean isPadded, Quotes quotes) {
+        Dialect withQuotesAsText() {
+            return new Dialect(separator, isPadded, Quotes.TEXT);
+        }
+    }
+
+    private interface Reading<T> {
+        T of(CsvReader<CsvRecord> rows) throws IOException;
+    }
 
     private final ImportFile file;
     private final Dialect dialect;
     private final long headerLine;
     private final List<String> names;
+    private boolean areQuotesSettled;
 
-    CsvTable(ImportFile file) throws IOException {
+    /** @param quotes null to take them as enclosing cells, unless the file makes sense in the other way too */
+    CsvTable(ImportFile file, @Nullable Quotes quotes) throws IOException {
         this.file = file;
-        dialect = bestDialect();
-        List<CsvRecord> first = new ArrayList<>();
-        read(dialect, 1, first::add);
-        if (first.isEmpty()) {
-            throw new IllegalArgumentException(file.name() + " is empty. A CSV file starts with its columns' names");
-        }
-        headerLine = first.getFirst().getStartingLineNumber();
-        names = namesIn(first.getFirst());
+        areQuotesSettled = quotes != null;
+        dialect = bestDialect(quotes == null ? Quotes.ENCLOSE : quotes);
+        CsvRecord header = read(
+                        dialect,
+                        rows -> rows.stream().filter(row -> !isFiller(row)).findFirst())
+                .orElseThrow(() -> new IllegalArgumentException(
+                        file.name() + " is empty. A CSV file starts with its columns' names"));
+        headerLine = header.getStartingLineNumber();
+        names = namesIn(header);
     }
 
     char separator() {
@@ -55,22 +67,30 @@ final class CsvTable {
 
     /** Each row has a cell for each column that has a name. */
     void forEachRow(Consumer<CsvRecord> visit) throws IOException {
-        read(dialect, Long.MAX_VALUE, row -> {
-            if (row.getStartingLineNumber() > headerLine) {
-                check(row);
-                visit.accept(row);
+        read(dialect, rows -> {
+            for (CsvRecord row : rows) {
+                if (!areQuotesSettled && spansLines(row)) {
+                    refuseIfAmbiguous(row);
+                    areQuotesSettled = true;
+                }
+                if (row.getStartingLineNumber() > headerLine && !isFiller(row)) {
+                    check(row);
+                    visit.accept(row);
+                }
             }
+            return true;
         });
     }
 
-    private Dialect bestDialect() throws IOException {
-        var best = new Dialect(',', false);
+    private Dialect bestDialect(Quotes quotes) throws IOException {
+        var best = new Dialect(',', false, quotes);
         long bestFit = 0;
         for (char separator : SEPARATORS) {
             var candidate = new Dialect(
                     separator,
-                    sample(new Dialect(separator, false), 1).stream()
-                            .anyMatch(header -> isPadded(header, String.valueOf(separator))));
+                    sample(new Dialect(separator, false, quotes), 1).stream()
+                            .anyMatch(header -> isPadded(header, String.valueOf(separator))),
+                    quotes);
             long fit = fitOf(sample(candidate, SAMPLE_ROWS).stream()
                     .map(CsvRecord::getFieldCount)
                     .toList());
@@ -104,25 +124,32 @@ final class CsvTable {
     private List<CsvRecord> sample(Dialect candidate, int mostRows) throws IOException {
         List<CsvRecord> rows = new ArrayList<>();
         try {
-            read(candidate, mostRows, rows::add);
+            read(
+                    candidate,
+                    all -> all.stream()
+                            .filter(row -> !isFiller(row))
+                            .limit(mostRows)
+                            .allMatch(rows::add));
         } catch (IllegalArgumentException _) {
             // With the wrong separator, quotes stand in impossible places. With the right one this is met again.
         }
         return rows;
     }
 
-    private void read(Dialect as, long mostRows, Consumer<CsvRecord> visit) throws IOException {
+    private <T> T read(Dialect as, Reading<T> reading) throws IOException {
         try (CsvReader<CsvRecord> rows = CsvReader.builder()
                 .fieldSeparator(as.separator())
+                .quoteCharacter(as.quotes().mark)
                 .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
                 .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
                 .allowUnclosedQuote(false)
                 .trimWhitespacesAroundQuotes(as.isPadded())
                 .ofCsvRecord(file.text())) {
-            rows.stream().filter(row -> !isFiller(row)).limit(mostRows).forEach(visit);
+            return reading.of(rows);
         } catch (CsvParseException e) {
             String cause = e.getCause() instanceof CsvParseException inner ? ": " + inner.getMessage() : "";
-            throw new IllegalArgumentException("bad CSV. " + e.getMessage() + cause, e);
+            String advice = areQuotesSettled ? "" : ". If quotation marks are part of its text, give --quotes text";
+            throw new IllegalArgumentException("bad CSV. " + e.getMessage() + cause + advice, e);
         } catch (UncheckedIOException e) {
             throw e.getCause();
         }
@@ -153,23 +180,50 @@ final class CsvTable {
         return found;
     }
 
+    /** In a file that never quotes, two ditto marks or inch marks would turn the rows between them into one cell. */
+    private void refuseIfAmbiguous(CsvRecord row) throws IOException {
+        if (read(
+                dialect.withQuotesAsText(),
+                rows -> rows.stream().allMatch(each -> isFiller(each) || fitsHeader(each)))) {
+            throw new IllegalArgumentException(
+                    ("line %d has a quotation mark that a later line closes, but each line could also be a row of its own."
+                                    + " Give --quotes enclose if the marks enclose one cell, or --quotes text if they are part of the text")
+                            .formatted(row.getStartingLineNumber()));
+        }
+    }
+
+    private static boolean spansLines(CsvRecord row) {
+        return row.getFields().stream().anyMatch(cell -> cell.indexOf('\n') >= 0 || cell.indexOf('\r') >= 0);
+    }
+
     private void check(CsvRecord row) {
         long line = row.getStartingLineNumber();
+        if (!fitsHeader(row)) {
+            throw new IllegalArgumentException(
+                    "line %d has %d cells, but line %d names %d columns. The first line must be the header, and a cell with '%s' in it needs quotes"
+                            .formatted(line, row.getFieldCount(), headerLine, named().count(), separator()));
+        }
         boolean isHeader = names.size() > 1;
+        for (int i = 0; isHeader && i < names.size(); i++) {
+            isHeader = names.get(i).isEmpty()
+                    || names.get(i).equals(row.getField(i).strip());
+        }
+        if (isHeader) {
+            throw new IllegalArgumentException("line " + line + " repeats the header. Remove it");
+        }
+    }
+
+    /** Whether there is a cell for each column that has a name, and nothing in any other cell. */
+    private boolean fitsHeader(CsvRecord row) {
         for (int i = 0; i < Math.max(names.size(), row.getFieldCount()); i++) {
             boolean isNamed = i < names.size() && !names.get(i).isEmpty();
             if (isNamed
                     ? i >= row.getFieldCount()
                     : i < row.getFieldCount() && !row.getField(i).isBlank()) {
-                throw new IllegalArgumentException(
-                        "line %d has %d cells, but line %d names %d columns. The first line must be the header, and a cell with '%s' in it needs quotes"
-                                .formatted(line, row.getFieldCount(), headerLine, named().count(), separator()));
+                return false;
             }
-            isHeader &= !isNamed || names.get(i).equals(row.getField(i).strip());
         }
-        if (isHeader) {
-            throw new IllegalArgumentException("line " + line + " repeats the header. Remove it");
-        }
+        return true;
     }
 
     private Stream<String> named() {

@@ -42,12 +42,18 @@ public final class FormatOptions {
             description = "point or comma, for a CSV file whose numbers could be read in either way.")
     private @Nullable String decimal;
 
+    @Option(
+            names = "--quotes",
+            paramLabel = "MEANING",
+            description = "enclose or text, for a CSV file whose quotation marks could be read in either way.")
+    private @Nullable Quotes quotes;
+
     /** Null if the input is Tideline's own lines, which name their collections and ids. */
     @Nullable
     RecordSource sourceOf(ImportFile file, List<String> notes) throws IOException {
         String named = format != null ? format : formatByName(file);
         if (collection == null && !"bson".equals(named)) {
-            if (named != null || idField != null || numbered || decimal != null || !textColumns.isEmpty()) {
+            if (named != null || idField != null || numbered || hasCsvFlags()) {
                 throw new IllegalArgumentException("give the collection for these records, with --collection NAME");
             }
             return null;
@@ -57,15 +63,24 @@ public final class FormatOptions {
         }
         file.makeRepeatable();
         String chosen = named != null ? named : looksLikeJson(file) ? "json" : "csv";
-        if (!chosen.equals("csv") && (decimal != null || !textColumns.isEmpty())) {
-            throw new IllegalArgumentException("--text and --decimal are only for CSV");
+        if (!chosen.equals("csv") && hasCsvFlags()) {
+            throw new IllegalArgumentException("--text, --decimal and --quotes are only for CSV");
         }
         return switch (chosen) {
-            case "csv" -> new CsvRecords(file, textColumns, decimal == null ? null : DecimalMark.named(decimal), notes);
+            case "csv" ->
+                new CsvRecords(
+                        new CsvTable(file, quotes),
+                        textColumns,
+                        decimal == null ? null : DecimalMark.named(decimal),
+                        notes);
             case "json" -> new JsonRecords(file, format != null);
             case "bson" -> new MongoDump(file, notes);
             default -> throw new IllegalArgumentException("--format is csv, json or bson, and not '" + chosen + "'");
         };
+    }
+
+    private boolean hasCsvFlags() {
+        return decimal != null || quotes != null || !textColumns.isEmpty();
     }
 
     private static @Nullable String formatByName(ImportFile file) throws IOException {

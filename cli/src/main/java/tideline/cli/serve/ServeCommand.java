@@ -1,5 +1,6 @@
 package tideline.cli.serve;
 
+import java.io.PrintStream;
 import java.nio.file.Path;
 import java.security.Security;
 import java.time.Duration;
@@ -255,7 +256,20 @@ public final class ServeCommand implements Callable<Integer> {
         HangUps.ignore();
         // A name that failed to resolve in a tunnel must be tried again the moment the link is back.
         Security.setProperty("networkaddress.cache.negative.ttl", "0");
-        var supervisor = new Supervisor(config);
+        PrintStream standardError = System.err;
+        var queuedLog = new QueuedLog(standardError);
+        System.setErr(new PrintStream(queuedLog, false, standardError.charset()));
+        try {
+            serve(new Supervisor(config), queuedLog);
+        } finally {
+            queuedLog.drain();
+            System.setErr(standardError);
+        }
+        return 1;
+    }
+
+    /** Ends the process, and never returns. */
+    private void serve(Supervisor supervisor, QueuedLog queuedLog) {
         Server server = supervisor.server();
         Logger log = LoggerFactory.getLogger(Server.class);
         log.info("started Tideline {}", ReleaseVersion.CURRENT);
@@ -264,21 +278,25 @@ public final class ServeCommand implements Callable<Integer> {
             log.info("stopping");
             supervisor.close();
             log.info("stopped");
+            queuedLog.drain();
             // Being asked to stop is no failure, whatever status the JVM gives to a signal.
             runtime.halt(0);
         }));
         try {
             Address listening = server.listenAddress();
-            System.out.println("ready name=" + name + " http=" + server.httpAddress()
-                    + (listening == null ? "" : " listen=" + listening));
+            String ready = "ready name=" + name + " http=" + server.httpAddress()
+                    + (listening == null ? "" : " listen=" + listening);
+            queuedLog.drain();
+            // Standard output may be as full as the log, and this thread must watch for failures.
+            Thread.ofPlatform().daemon().name("ready").start(() -> System.out.println(ready));
             log.error("stopping at once; all that was acknowledged is in the log", supervisor.awaitFailure());
         } catch (RuntimeException | Error failure) {
             log.error("stopping at once; all that was acknowledged is in the log", failure);
         } finally {
+            queuedLog.drain();
             // Any other way out would run the hook, which reports a stop that was asked for.
             runtime.halt(1);
         }
-        return 1;
     }
 
     public Config config() {

@@ -10,6 +10,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,6 +41,46 @@ class ImportCommandTest {
         } finally {
             replica.stop(0);
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, 0, 3000", "60000, 2, 1000"})
+    void batchesShrinkToWhatAProxyTakes(int bytesOfLine1001, int exitCode, int savedLines, @TempDir Path folder)
+            throws Exception {
+        List<String> ids = IntStream.range(0, 3000).mapToObj(n -> "A" + n).toList();
+        Path file = Files.write(
+                folder.resolve("export.ndjson"),
+                ids.stream()
+                        .map(id -> "{\"collection\":\"c\",\"id\":\"%s\",\"body\":{\"a\":\"%s\"}}"
+                                .formatted(id, "x".repeat(id.equals("A1000") ? bytesOfLine1001 : 100)))
+                        .toList());
+        List<String> saved = new CopyOnWriteArrayList<>();
+        var proxy = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", call -> {
+            String batch = new String(call.getRequestBody().readAllBytes(), UTF_8);
+            if (batch.length() > 50_000) {
+                call.sendResponseHeaders(413, -1);
+            } else {
+                saved.addAll(Pattern.compile("A\\d+")
+                        .matcher(batch)
+                        .results()
+                        .map(MatchResult::group)
+                        .toList());
+                call.getResponseHeaders().set("Tideline-State", "current");
+                call.sendResponseHeaders(200, 0);
+                call.getResponseBody().write("{\"tags\":[]}".getBytes(UTF_8));
+            }
+            call.close();
+        });
+        proxy.start();
+        try {
+            String[] args = {
+                "import", "--url", "127.0.0.1:" + proxy.getAddress().getPort(), file.toString()
+            };
+            assertEquals(exitCode, TidelineCommand.commandLine(args).execute(args));
+        } finally {
+            proxy.stop(0);
+        }
+        assertEquals(ids.subList(0, savedLines), saved);
     }
 
     @Test

@@ -65,6 +65,9 @@ class CheckedRecordsTest {
             a~x;y~z~'p;q'                       |                 | {'a':'x;y'} {'a':'z'} {'a':'p;q'}
             a,b, 'c'~1, x,                      |                 | {'a':1,'b':' x'}
             a,b~1, x                            |                 | {'a':1,'b':' x'}
+            a\tb~1\t'~2\t'~3\t'x' y            | --quotes=TEXT    | {'a':1,'b':'\\''} {'a':2,'b':'\\''} {'a':3,'b':'\\'x\\' y'}
+            a,b~1,'x~y, z'                      | --quotes=ENCLOSE | {'a':1,'b':'x\\ny, z'}
+            a,b~1,'x~y, z'~2,'p, q'             |                 | {'a':1,'b':'x\\ny, z'} {'a':2,'b':'p, q'}
             , a ,~0,x,                          |                 | {'index':0,'a':'x'}
             """)
     void aCsvColumnGetsOneTypeThatChangesNoValue(String text, String flag, String bodies) throws IOException {
@@ -108,6 +111,11 @@ class CheckedRecordsTest {
             f.tsv  | id\ta\tkm~1\t1,2\t12.345      | the column 'km' has '12.345' on line 2
             f.csv  | id;a;km~1;1,2;12.345          | the column 'km' has '12.345' on line 2
             f.tsv  | id\tv\tkm~1\t1.2\t12,345      | the column 'km' has '12,345' on line 2
+            f.tsv  | id\ta~1\tworn~2\t'~~3\t'~4\tx   | line 3 has a quotation mark that a later line closes
+            f.csv  | id;a;b~1;'see;x~2;gap 5';y    | Give --quotes enclose if the marks enclose one cell, or --quotes text
+            f.csv  | id~1~'~'~2                    | line 3 has a quotation mark
+            f.tsv  | id\t'~1\t'~2\tx                | line 1 has a quotation mark
+            f.tsv  | id\ta~1\t'worn' rail           | give --quotes text
             f.csv  | Defects~id;a~1;x              | The first line must be the header
             f.csv  | id,a~1,x~2                    | line 3 has 1 cells, but line 1 names 2 columns
             f.csv  | Defects~id,a~1,x              | line 2 has 2 cells, but line 1 names 1 columns

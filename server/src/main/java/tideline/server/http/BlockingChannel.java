@@ -8,6 +8,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.nio.AbstractNioChannel;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
@@ -152,16 +153,7 @@ final class BlockingChannel extends ChannelInboundHandlerAdapter {
     }
 
     void send(Object message) throws IOException {
-        long start = System.nanoTime();
-        while (!sentBefore.awaitUninterruptibly(ALARM_MILLIS)) {
-            Duration patience = permits.areWanted() ? PATIENCE_WHILE_OTHERS_WAIT : PATIENCE;
-            if (System.nanoTime() - start > patience.toNanos()) {
-                throw new IOException("the client has stopped reading");
-            }
-        }
-        if (sentBefore.cause() != null) {
-            throw new IOException("the client has gone", sentBefore.cause());
-        }
+        awaitWritten(sentBefore);
         if (message instanceof LastHttpContent) {
             servingSinceNanos = NOT_SERVING;
         }
@@ -169,6 +161,30 @@ final class BlockingChannel extends ChannelInboundHandlerAdapter {
         sent = channel.writeAndFlush(message);
         if (message instanceof LastHttpContent && isUnfinished) {
             sent.addListener(written -> setUnfinished(!written.isSuccess()));
+        }
+    }
+
+    /** Waits until the kernel has all that was sent. Closing then loses nothing, however slowly the client reads. */
+    void awaitSent() throws IOException {
+        awaitWritten(sentBefore);
+        awaitWritten(sent);
+    }
+
+    private void awaitWritten(ChannelFuture written) throws IOException {
+        long start = System.nanoTime();
+        while (!written.awaitUninterruptibly(ALARM_MILLIS)) {
+            boolean othersWait = permits.areWanted();
+            if (System.nanoTime() - start > (othersWait ? PATIENCE_WHILE_OTHERS_WAIT : PATIENCE).toNanos()) {
+                throw new IOException("the client has stopped reading");
+            }
+            // Linux calls a socket writable only once a third of its buffer is free, which a steady reader may take
+            // minutes to achieve. A write succeeds as soon as any of it is free.
+            if (!othersWait && channel.unsafe() instanceof AbstractNioChannel.NioUnsafe socket) {
+                channel.eventLoop().execute(socket::forceFlush);
+            }
+        }
+        if (written.cause() != null) {
+            throw new IOException("the client has gone", written.cause());
         }
     }
 

@@ -67,6 +67,7 @@ final class HttpConnection implements Runnable {
             while (more) {
                 more = serveNext();
             }
+            wire.awaitSent();
         } catch (IOException | Problem e) {
             LOG.debug("dropped {}: {}", channel.remoteAddress(), e.toString());
         } finally {

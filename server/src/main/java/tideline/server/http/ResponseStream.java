@@ -76,6 +76,8 @@ final class ResponseStream extends OutputStream {
     void finish() throws IOException {
         if (started) {
             wire.send(new DefaultLastHttpContent(pending));
+            // Or the connection would count as idle, and could be closed with the end still in its queue.
+            wire.awaitSent();
         } else {
             response.headers().setInt("Content-Length", pending.readableBytes());
             sendWhole();

@@ -61,6 +61,9 @@ class HttpServiceTest implements Handler {
             if (path.equals("page")) {
                 out.write(new byte[ByteSpool.PIECE_BYTES - 100]);
             }
+            if (path.equals("two-chunks")) {
+                out.write(new byte[2 * ByteSpool.PIECE_BYTES - 100]);
+            }
             if (path.equals("long")) {
                 out.write(new byte[1 << 22]);
             }
@@ -295,6 +298,46 @@ class HttpServiceTest implements Handler {
         assertTrue(streamed.get() < 32 << 20, streamed + " bytes were taken");
         stalled.close();
         eventually("its thread ends", () -> service.connectionCount() == 0);
+    }
+
+    @Test
+    void aReaderThatTakesFarLessThanTheSocketHoldsIsSeenToRead() throws Exception {
+        var slow = new Socket();
+        clients.add(slow);
+        slow.setReceiveBufferSize(16 << 10);
+        slow.connect(port.localAddress());
+        slow.getOutputStream().write(put("endless", 0, 0).getBytes(ISO_8859_1));
+        eventually("the answer stops growing", () -> {
+            long before = streamed.get();
+            Thread.sleep(1500);
+            return before > 0 && before == streamed.get();
+        });
+        long stalledAt = streamed.get();
+
+        slow.getInputStream().skipNBytes(stalledAt / 8);
+
+        eventually("the answer goes on", () -> streamed.get() > stalledAt);
+    }
+
+    @Test
+    void aConnectionIsNotIdleWhileTheEndOfALongAnswerIsUnsent() throws Exception {
+        port = sockets.bind(TestServer.ANY_PORT, channel -> {
+            channel.config().setOption(ChannelOption.SO_SNDBUF, 1);
+            service.serve(channel);
+        });
+        port.config().setAutoRead(true);
+        var slow = new Socket();
+        clients.add(slow);
+        slow.setReceiveBufferSize(4 << 10);
+        slow.connect(port.localAddress());
+        slow.getOutputStream().write(put("two-chunks", 0, 0).getBytes(ISO_8859_1));
+        assertEquals('H', slow.getInputStream().read());
+
+        for (int i = 0; i < 3 * MAX_CONNECTIONS; i++) {
+            assertEquals('H', send(put("newcomer", 0, 0)).getInputStream().read());
+        }
+
+        assertTrue(finish(slow).endsWith("0\r\n\r\n"));
     }
 
     @Test
