@@ -55,6 +55,6 @@ class MongoDbAnswersTest {
     private static Document withField(String json) {
         List<Field> body = json.isEmpty() ? List.of() : List.of(Field.of("t", json));
         return new RecordDocument(
-                new Merged(new Key("c", "1"), new Tag(1, 1), 0, body, List.of()), Set.of("t"), () -> {});
+                new Merged(new Key("c", "1"), new Tag(1, 1), 0, null, body, List.of()), Set.of("t"), () -> {});
     }
 }

@@ -130,7 +130,9 @@ class NumberedPathsTest {
     private static Document document(Query query, String json, Runnable onLook) {
         List<Field> body = List.of(Field.of("a", new String(bytes(json), UTF_8)));
         return new RecordDocument(
-                new Merged(new Key("defects", "D1"), new Tag(1, 1), 0, body, List.of()), query.fieldsRead(), onLook);
+                new Merged(new Key("defects", "D1"), new Tag(1, 1), 0, null, body, List.of()),
+                query.fieldsRead(),
+                onLook);
     }
 
     private static byte[] bytes(String json) {

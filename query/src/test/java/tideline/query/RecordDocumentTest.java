@@ -49,6 +49,6 @@ class RecordDocumentTest {
     }
 
     private static Merged record(List<Field> body) {
-        return new Merged(new Key("c", "1"), new Tag(1, 1), 0, body, List.of());
+        return new Merged(new Key("c", "1"), new Tag(1, 1), 0, null, body, List.of());
     }
 }

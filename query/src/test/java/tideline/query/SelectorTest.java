@@ -108,6 +108,6 @@ class SelectorTest {
                 .map(field -> field.replace('\'', '"').split("=", 2))
                 .map(parts -> Field.of(parts[0], parts[1]))
                 .toList();
-        return new Merged(new Key("defects", id), new Tag(1, 1), 0, body, List.of());
+        return new Merged(new Key("defects", id), new Tag(1, 1), 0, null, body, List.of());
     }
 }

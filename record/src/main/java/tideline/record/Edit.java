@@ -12,6 +12,7 @@ import tideline.clock.Tag;
  * @param salvaged null unless it is the copy of a stranded write
  * @param cannotSpare whether it replaces even its clock's conflicting values in the fields that it sets, because some
  *     member could not read a {@linkplain Write#isSparing sparing} write
+ * @param author the user who asks, or null for an anonymous token
  */
 public record Edit(
         Op op,
@@ -21,7 +22,8 @@ public record Edit(
         List<Tag> resolves,
         Precondition precondition,
         @Nullable Salvaged salvaged,
-        boolean cannotSpare) {
+        boolean cannotSpare,
+        @Nullable String author) {
     public Edit(
             Op op,
             Merge merge,
@@ -30,7 +32,7 @@ public record Edit(
             List<Tag> resolves,
             Precondition precondition,
             @Nullable Salvaged salvaged) {
-        this(op, merge, key, fields, resolves, precondition, salvaged, false);
+        this(op, merge, key, fields, resolves, precondition, salvaged, false, null);
     }
 
     public Edit(Op op, Merge merge, Key key, List<Field> fields, List<Tag> resolves, Precondition precondition) {
@@ -46,7 +48,11 @@ public record Edit(
     }
 
     public Edit withoutSparing() {
-        return new Edit(op, merge, key, fields, resolves, precondition, salvaged, true);
+        return new Edit(op, merge, key, fields, resolves, precondition, salvaged, true, author);
+    }
+
+    public Edit withAuthor(@Nullable String user) {
+        return new Edit(op, merge, key, fields, resolves, precondition, salvaged, cannotSpare, user);
     }
 
     /** Roughly. */

@@ -10,6 +10,9 @@ public record Key(String collection, String id) {
     public static final int MAX_COLLECTION_BYTES = 64;
     public static final int MAX_ID_BYTES = 256;
 
+    /** Holds the users and roles. It is no {@linkplain #isCollection name that a client can give}. */
+    public static final String USERS = "_users";
+
     /** The order of scans and exports: by collection, and then by the bytes of the id. */
     public static final Comparator<Key> ORDER = Comparator.comparing(Key::collection)
             .thenComparing(key -> key.id().getBytes(UTF_8), Arrays::compareUnsigned);
@@ -23,6 +26,11 @@ public record Key(String collection, String id) {
             }
         }
         return !name.isEmpty() && name.length() <= MAX_COLLECTION_BYTES && isLetter(name.charAt(0));
+    }
+
+    /** Whether a log or a store may have a collection of this name. */
+    public static boolean isStoredCollection(String name) {
+        return isCollection(name) || name.equals(USERS);
     }
 
     private static boolean isLetter(int c) {

@@ -1,6 +1,7 @@
 package tideline.record;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tideline.clock.Tag;
 
 /**
@@ -9,13 +10,22 @@ import tideline.clock.Tag;
  *
  * @param tag that of the newest write visible in it
  * @param stamp of that write
+ * @param author of that write, unless it was anonymous
  * @param body in order of name, with no tombstones
  * @param conflicts the concurrent values that lost to those in the body, in order of field and then of falling stamp
  */
-public record Merged(Key key, Tag tag, long stamp, List<Field> body, List<Conflict> conflicts) {
+public record Merged(
+        Key key, Tag tag, long stamp, @Nullable String author, List<Field> body, List<Conflict> conflicts) {
     /**
-     * A value that lost, with the tag and stamp of its write and of the write whose value is shown in that field. Only
+     * A value that lost, with the tag, stamp and author of its write and of the write whose value is shown there. Only
      * the first two parts may go into an export, an ETag or any other hash, since older releases know no more.
      */
-    public record Conflict(Field field, Tag tag, long stamp, Tag winnerTag, long winnerStamp) {}
+    public record Conflict(
+            Field field,
+            Tag tag,
+            long stamp,
+            @Nullable String author,
+            Tag winnerTag,
+            long winnerStamp,
+            @Nullable String winnerAuthor) {}
 }

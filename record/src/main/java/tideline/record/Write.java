@@ -2,6 +2,7 @@ package tideline.record;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tideline.clock.Tag;
 
 /**
@@ -9,6 +10,7 @@ import tideline.clock.Tag;
  *
  * @param isSparing whether its clock's earlier values stay unless it names them. Any other write replaces those in the
  *     fields that it sets. A {@code keep} write is sparing if such a value has lost a conflict, and was not resolved.
+ * @param author the user who made it, or null for an anonymous token. Every copy of a write must keep it
  */
 public record Write(
         Tag tag,
@@ -18,13 +20,19 @@ public record Write(
         Key key,
         List<Field> fields,
         List<Replaced> replaces,
-        boolean isSparing) {
+        boolean isSparing,
+        @Nullable String author) {
+    /** A write that is anonymous and not sparing. To copy a write, use one of the other methods. */
     public Write(Tag tag, long stamp, Op op, Merge merge, Key key, List<Field> fields, List<Replaced> replaces) {
-        this(tag, stamp, op, merge, key, fields, replaces, false);
+        this(tag, stamp, op, merge, key, fields, replaces, false, null);
     }
 
     public Write withTag(Tag other) {
-        return new Write(other, stamp, op, merge, key, fields, replaces, isSparing);
+        return new Write(other, stamp, op, merge, key, fields, replaces, isSparing, author);
+    }
+
+    public Write withReplaces(List<Replaced> other) {
+        return new Write(tag, stamp, op, merge, key, fields, other, isSparing, author);
     }
 
     /** For a write that repeats the edit of the tick before, and so must replace that write's values. */
@@ -37,7 +45,7 @@ public record Write(
                 new Tag(tag.clock(), tag.tick() - 1),
                 true,
                 fields.stream().map(Field::name).toList()));
-        return new Write(tag, stamp, op, merge, key, fields, more, true);
+        return withReplaces(more);
     }
 
     /** Roughly. */

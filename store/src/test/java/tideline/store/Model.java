@@ -70,7 +70,8 @@ final class Model {
             Event winner = events.get(rivals.getFirst().tag());
             for (Value loser : rivals.subList(1, rivals.size())) {
                 long stamp = events.get(loser.tag()).stamp();
-                conflicts.add(new Merged.Conflict(loser.field(), loser.tag(), stamp, winner.tag(), winner.stamp()));
+                conflicts.add(new Merged.Conflict(
+                        loser.field(), loser.tag(), stamp, null, winner.tag(), winner.stamp(), null));
             }
         }
         return values.isEmpty()
@@ -79,6 +80,7 @@ final class Model {
                         key,
                         values.getFirst().tag(),
                         events.get(values.getFirst().tag()).stamp(),
+                        null,
                         body,
                         conflicts);
     }

@@ -92,6 +92,7 @@ public final class TestReplica implements AutoCloseable {
                         record.key(),
                         record.tag(),
                         record.stamp(),
+                        record.author(),
                         List.copyOf(record.body()),
                         List.copyOf(record.conflicts()));
     }

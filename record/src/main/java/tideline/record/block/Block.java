@@ -16,6 +16,7 @@ import tideline.base.bytes.MalformedException;
 import tideline.clock.ClockMap;
 import tideline.clock.Stamps;
 import tideline.clock.TickRanges;
+import tideline.record.Key;
 import tideline.record.Write;
 import tideline.record.column.BitPacker;
 import tideline.record.column.BitUnpacker;
@@ -82,7 +83,8 @@ public final class Block {
     static Block encode(DecodedBlock decoded) {
         long rawBytes = decoded.rawBytes();
         MalformedException.unless(rawBytes <= MAX_BYTES, "a write is too large for a block");
-        BlockHeader header = new BlockHeader((int) rawBytes, decoded.highestStamp(), decoded.tags.ranges);
+        BlockHeader header =
+                new BlockHeader((int) rawBytes, decoded.highestStamp(), decoded.tags.ranges, decoded.lastUserChanges());
         ByteWriter out = new ByteWriter(256 + 20 * decoded.size());
         try (BitPacker packer = new BitPacker(out)) {
             header.writeTo(packer);
@@ -116,6 +118,11 @@ public final class Block {
 
     public long highestStamp() {
         return header.highestStamp();
+    }
+
+    /** The last of each clock's writes to {@link Key#USERS}. Decoding fails if the header has not told the truth. */
+    public ClockMap lastUserChanges() {
+        return header.lastUserChanges();
     }
 
     /** The highest tick that its writes replace of each clock. Unknown for a block that was parsed and never decoded. */
@@ -210,6 +217,8 @@ public final class Block {
             DecodedBlock decoded = BlockBody.read(header, unpacker);
             MalformedException.unless(decoded.rawBytes() == rawBytes(), "size does not match the header");
             MalformedException.unless(decoded.highestStamp() == highestStamp(), "stamps do not match the header");
+            MalformedException.unless(
+                    decoded.lastUserChanges().equals(lastUserChanges()), "changes to users do not match the header");
             if (lastReplaced == null) {
                 lastReplaced = decoded.replacements.lastTags();
             }

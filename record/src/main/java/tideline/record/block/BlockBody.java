@@ -8,7 +8,9 @@ import tideline.base.bytes.MalformedException;
 import tideline.clock.Stamps;
 import tideline.record.Key;
 import tideline.record.Op;
+import tideline.record.UserName;
 import tideline.record.block.BlockLayout.Column;
+import tideline.record.column.AuthorColumn;
 import tideline.record.column.BitPacker;
 import tideline.record.column.BitUnpacker;
 import tideline.record.column.IdColumn;
@@ -60,7 +62,11 @@ final class BlockBody {
         for (int row = 0; row < tags.size(); row++) {
             readRow(row, columnsOfShape[layout.shapeOfRow[row]], layout, reader, offsets);
         }
-        return new DecodedBlock(tags, stamps, layout, replacements, reader.text, offsets);
+        var decoded = new DecodedBlock(tags, stamps, layout, replacements, reader.text, offsets);
+        if (layout.shapes.stream().anyMatch(WriteShape::hasAuthor)) {
+            checkAuthors(decoded);
+        }
+        return decoded;
     }
 
     private static void writeColumns(DecodedBlock decoded, BitPacker packer, ByteWriter literals) {
@@ -76,6 +82,8 @@ final class BlockBody {
         for (Column column : layout.columns) {
             if (column.holdsIds) {
                 IdColumnWriter.write(cells[column.number], writer);
+            } else if (column.holdsAuthors) {
+                AuthorColumn.write(cells[column.number], writer);
             } else {
                 writer.write(cells[column.number]);
             }
@@ -109,8 +117,7 @@ final class BlockBody {
     private static TextColumn[][] openColumns(BlockLayout layout, TextReader reader) {
         TextColumn[] opened = new TextColumn[layout.columns.size()];
         for (Column column : layout.columns) {
-            opened[column.number] =
-                    column.holdsIds ? IdColumn.open(column.size, reader) : reader.open(column.size, ValueKind.JSON);
+            opened[column.number] = open(column, reader);
         }
         TextColumn[][] ofShape = new TextColumn[layout.shapes.size()][];
         for (int shape = 0; shape < ofShape.length; shape++) {
@@ -119,6 +126,13 @@ final class BlockBody {
             Arrays.setAll(ofShape[shape], cell -> opened[columns[cell].number]);
         }
         return ofShape;
+    }
+
+    private static TextColumn open(Column column, TextReader reader) {
+        if (column.holdsIds) {
+            return IdColumn.open(column.size, reader);
+        }
+        return column.holdsAuthors ? AuthorColumn.open(column.size, reader) : reader.open(column.size, ValueKind.JSON);
     }
 
     private static void readRow(int row, TextColumn[] columns, BlockLayout layout, TextReader reader, int[] offsets) {
@@ -134,5 +148,14 @@ final class BlockBody {
             }
         }
         MalformedException.unless(offsets[first + 1] - offsets[first] <= Key.MAX_ID_BYTES, "id is too long");
+    }
+
+    private static void checkAuthors(DecodedBlock decoded) {
+        for (int row = 0; row < decoded.size(); row++) {
+            MalformedException.unless(
+                    !decoded.shape(row).hasAuthor()
+                            || UserName.isLegal(decoded.text(), decoded.authorOffset(row), decoded.authorLength(row)),
+                    "illegal author");
+        }
     }
 }

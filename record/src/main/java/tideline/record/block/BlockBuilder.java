@@ -16,6 +16,7 @@ import tideline.record.Field;
 import tideline.record.Key;
 import tideline.record.Op;
 import tideline.record.Replaced;
+import tideline.record.UserName;
 import tideline.record.Write;
 import tideline.record.column.TextSlices;
 import tideline.record.column.ValueSyntax;
@@ -89,6 +90,10 @@ final class BlockBuilder {
             boolean legal = json == null ? write.op() == Op.PATCH : ValueSyntax.isJson(text, start, json.length);
             MalformedException.unless(legal, "illegal value");
         }
+        if (write.author() instanceof String author) {
+            MalformedException.unless(UserName.isLegal(author), "illegal author");
+            addCell(FieldNameLists.utf8(author));
+        }
         return true;
     }
 
@@ -144,7 +149,8 @@ final class BlockBuilder {
     private static long rawBytesOf(Write write) {
         long total = (long) DecodedBlock.ROW_BYTES
                 + write.key().collection().length()
-                + write.key().id().length();
+                + write.key().id().length()
+                + (write.author() instanceof String author ? DecodedBlock.FIELD_BYTES + author.length() : 0);
         for (Field field : write.fields()) {
             total += DecodedBlock.FIELD_BYTES
                     + field.name().length()

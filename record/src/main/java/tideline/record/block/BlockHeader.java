@@ -3,14 +3,22 @@ package tideline.record.block;
 import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.MalformedException;
 import tideline.clock.Clock;
+import tideline.clock.ClockMap;
 import tideline.clock.TickRanges;
 import tideline.record.column.BitPacker;
 import tideline.record.column.BitUnpacker;
 import tideline.record.column.NumberReader;
 
-/** All that the log and the protocol need to know of a block. */
-record BlockHeader(int rawBytes, long highestStamp, TickRanges ranges) {
+/**
+ * All that the log and the protocol need to know of a block.
+ *
+ * @param lastUserChanges see {@link Block#lastUserChanges}
+ */
+record BlockHeader(int rawBytes, long highestStamp, TickRanges ranges, ClockMap lastUserChanges) {
     private static final int VERSION = 6;
+
+    /** Of a block that changes users, whose header ends with {@link #lastUserChanges}. */
+    private static final int VERSION_WITH_USERS = 7;
 
     void writeTo(BitPacker packer) {
         // Clock ids are random, so the gaps between them in order are all there is to save.
@@ -24,18 +32,30 @@ record BlockHeader(int rawBytes, long highestStamp, TickRanges ranges) {
                 gaps[i - 1] = ranges.clock(i) - ranges.clock(i - 1);
             }
         }
-        packer.out.oneByte(VERSION).varLong(rawBytes).fixedLong(highestStamp);
+        boolean changesUsers = !lastUserChanges.isEmpty();
+        packer.out
+                .oneByte(changesUsers ? VERSION_WITH_USERS : VERSION)
+                .varLong(rawBytes)
+                .fixedLong(highestStamp);
         packer.out.varLong(gaps.length).fixedLong(ranges.clock(0));
         packer.numbers(gaps);
         packer.numbers(firstTicks);
         packer.numbers(lengths);
         packer.out.list(ranges.openings(), Clock::writeTo);
+        if (changesUsers) {
+            lastUserChanges.writeTo(packer.out);
+        }
     }
 
     static BlockHeader readFrom(BitUnpacker unpacker) {
         ByteReader in = unpacker.in;
-        MalformedException.unless(in.oneByte() == VERSION, "unknown block version");
-        return new BlockHeader((int) in.upTo(Block.MAX_BYTES), in.fixedLong(), readSpans(unpacker));
+        int version = in.oneByte();
+        MalformedException.unless(version == VERSION || version == VERSION_WITH_USERS, "unknown block version");
+        return new BlockHeader(
+                (int) in.upTo(Block.MAX_BYTES),
+                in.fixedLong(),
+                readSpans(unpacker),
+                version == VERSION ? ClockMap.EMPTY : ClockMap.readFrom(in));
     }
 
     private static TickRanges readSpans(BitUnpacker unpacker) {

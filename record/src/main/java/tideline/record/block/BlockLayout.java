@@ -9,20 +9,26 @@ import tideline.base.bytes.MalformedException;
 
 /**
  * The rows' shapes, and what follows from them: where each row's cells are, and which column each belongs to. A
- * collection's ids are a column, and so is each of its fields, whatever shapes it occurs in.
+ * collection's ids are a column, and so is each of its fields, whatever shapes it occurs in. All the authors are one column.
  */
 final class BlockLayout {
     /** @param field null for the ids */
     private record Heading(String collection, @Nullable String field) {}
 
+    private static final Heading AUTHORS = new Heading("", "");
+
     static final class Column {
         final int number;
+
         final boolean holdsIds;
+        final boolean holdsAuthors;
         int size;
 
-        private Column(int number, boolean holdsIds) {
+        private Column(int number, Heading heading) {
             this.number = number;
-            this.holdsIds = holdsIds;
+
+            this.holdsIds = heading.field() == null;
+            this.holdsAuthors = heading.equals(AUTHORS);
         }
     }
 
@@ -81,11 +87,15 @@ final class BlockLayout {
     }
 
     private Column[] columnsOf(WriteShape shape, Map<Heading, Column> byHeading) {
-        Column[] found = new Column[1 + shape.names().size()];
+        int fields = shape.names().size();
+        Column[] found = new Column[1 + fields + (shape.hasAuthor() ? 1 : 0)];
         for (int cell = 0; cell < found.length; cell++) {
-            String field = cell == 0 ? null : shape.names().get(cell - 1);
-            found[cell] = byHeading.computeIfAbsent(new Heading(shape.collection(), field), _ -> {
-                columns.add(new Column(columns.size(), field == null));
+            Heading heading = cell > fields
+                    ? AUTHORS
+                    : new Heading(
+                            shape.collection(), cell == 0 ? null : shape.names().get(cell - 1));
+            found[cell] = byHeading.computeIfAbsent(heading, _ -> {
+                columns.add(new Column(columns.size(), heading));
                 return columns.getLast();
             });
         }

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
+import tideline.clock.ClockMap;
 import tideline.clock.Tag;
 import tideline.record.Field;
 import tideline.record.Key;
@@ -14,7 +16,7 @@ import tideline.record.Write;
  * The writes of one block, decoded into a few flat arrays, so that a bulk reader allocates nothing for each.
  *
  * <p>Immutable. A <i>row</i> is a write's place in log order, and rows may be read in any order. Its <i>cells</i> are
- * its id and then its values, and all cells lie end to end in {@link #text}.
+ * its id, its values and its author if it has one, and all cells lie end to end in {@link #text}.
  */
 public final class DecodedBlock {
     /** Roughly what each part takes in memory, for {@link Block#rawBytes}. Part of the format. */
@@ -96,6 +98,15 @@ public final class DecodedBlock {
         return lengthOf(firstCells[row] + 1 + field);
     }
 
+    public int authorOffset(int row) {
+        return offsets[firstCells[row + 1] - 1];
+    }
+
+    /** Only for a row whose shape {@linkplain WriteShape#hasAuthor has one}. */
+    public int authorLength(int row) {
+        return lengthOf(firstCells[row + 1] - 1);
+    }
+
     public List<Replaced> replaced(int row) {
         return replacements.of(row);
     }
@@ -115,8 +126,17 @@ public final class DecodedBlock {
         }
         Key key = new Key(shape.collection(), new String(text(), idOffset(row), idLength(row), UTF_8));
         Tag tag = new Tag(clock(row), tick(row));
+        String author = shape.hasAuthor() ? new String(text(), authorOffset(row), authorLength(row), UTF_8) : null;
         return new Write(
-                tag, stamps[row], shape.op(), shape.merge(), key, List.of(fields), replaced(row), shape.isSparing());
+                tag,
+                stamps[row],
+                shape.op(),
+                shape.merge(),
+                key,
+                List.of(fields),
+                replaced(row),
+                shape.isSparing(),
+                author);
     }
 
     long highestStamp() {
@@ -125,6 +145,16 @@ public final class DecodedBlock {
             highest = Math.max(highest, stamps[row]);
         }
         return highest;
+    }
+
+    ClockMap lastUserChanges() {
+        if (shapes().stream().noneMatch(shape -> shape.collection().equals(Key.USERS))) {
+            return ClockMap.EMPTY;
+        }
+        return ClockMap.of(IntStream.range(0, size())
+                .filter(row -> shape(row).collection().equals(Key.USERS))
+                .mapToObj(row -> new Tag(clock(row), tick(row)))
+                .toList());
     }
 
     int textBytes() {

@@ -34,7 +34,15 @@ public record FittedWrites(List<Write> writes, List<Tag> tags) {
                 Tag tag = new Tag(write.tag().clock(), given.getFirst().tag().tick() + writes.size());
                 long stamp = Stamps.plus(write.stamp(), writes.size() - tags.size());
                 var copy = new Write(
-                        tag, stamp, write.op(), write.merge(), write.key(), write.fields(), share, write.isSparing());
+                        tag,
+                        stamp,
+                        write.op(),
+                        write.merge(),
+                        write.key(),
+                        write.fields(),
+                        share,
+                        write.isSparing(),
+                        write.author());
                 writes.add(writes.size() == firstCopy ? copy : copy.asRepeat());
             }
             tags.add(writes.getLast().tag());

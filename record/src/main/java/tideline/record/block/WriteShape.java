@@ -13,13 +13,18 @@ import tideline.record.Write;
  * What a write has in common with many others. A block lists each of its shapes once, and so needs no schema.
  *
  * @param names those of the write's fields, in the order in which it gave them
+ * @param hasAuthor whether the write has one more cell after its values, with the name of its user
  */
-public record WriteShape(String collection, Op op, Merge merge, List<String> names, boolean isSparing) {
+public record WriteShape(
+        String collection, Op op, Merge merge, List<String> names, boolean isSparing, boolean hasAuthor) {
     /** In place of the merge, for a {@code keep} write that is sparing. */
     private static final int SPARING_CODE = 2;
 
+    /** Added to that code, so that anonymous writes take no more room for it. */
+    private static final int HAS_AUTHOR = 4;
+
     public WriteShape(String collection, Op op, Merge merge, List<String> names) {
-        this(collection, op, merge, names, false);
+        this(collection, op, merge, names, false, false);
     }
 
     static WriteShape of(Write write) {
@@ -28,7 +33,8 @@ public record WriteShape(String collection, Op op, Merge merge, List<String> nam
                 write.op(),
                 write.merge(),
                 write.fields().stream().map(Field::name).toList(),
-                write.isSparing());
+                write.isSparing(),
+                write.author() != null);
     }
 
     boolean describes(Write write) {
@@ -36,6 +42,7 @@ public record WriteShape(String collection, Op op, Merge merge, List<String> nam
         if (op != write.op()
                 || merge != write.merge()
                 || isSparing != write.isSparing()
+                || hasAuthor != (write.author() != null)
                 || names.size() != fields.size()) {
             return false;
         }
@@ -49,11 +56,14 @@ public record WriteShape(String collection, Op op, Merge merge, List<String> nam
 
     /** What a write of this shape adds to {@link Block#rawBytes}, apart from its text and what it replaces. */
     long rawBytes() {
-        return DecodedBlock.ROW_BYTES + collection.length() + FieldNameLists.rawBytes(names);
+        return DecodedBlock.ROW_BYTES
+                + collection.length()
+                + FieldNameLists.rawBytes(names)
+                + (hasAuthor ? DecodedBlock.FIELD_BYTES : 0);
     }
 
     void check() {
-        MalformedException.unless(Key.isCollection(collection), "illegal collection name");
+        MalformedException.unless(Key.isStoredCollection(collection), "illegal collection name");
         MalformedException.unless(op != Op.DELETE || names.isEmpty(), "a delete carries fields");
         MalformedException.unless(!isSparing || merge == Merge.KEEP, "a latest write is sparing");
         MalformedException.unless(new HashSet<>(names).size() == names.size(), "a field is named twice");
@@ -61,16 +71,20 @@ public record WriteShape(String collection, Op op, Merge merge, List<String> nam
 
     void writeTo(FieldNameLists.Writer writer) {
         writer.write(collection);
-        writer.out.oneByte(op.ordinal()).oneByte(isSparing ? SPARING_CODE : merge.ordinal());
+        int code = isSparing ? SPARING_CODE : merge.ordinal();
+        writer.out.oneByte(op.ordinal()).oneByte(hasAuthor ? code + HAS_AUTHOR : code);
         writer.write(names);
     }
 
     static WriteShape readFrom(FieldNameLists names) {
         String collection = names.read();
         Op op = Op.values()[(int) names.in.upTo(Op.values().length - 1)];
-        int code = (int) names.in.upTo(SPARING_CODE);
+        int rule = (int) names.in.upTo(HAS_AUTHOR + SPARING_CODE);
+        int code = rule % HAS_AUTHOR;
+        MalformedException.unless(code <= SPARING_CODE, "unknown merge rule");
         Merge merge = code == SPARING_CODE ? Merge.KEEP : Merge.values()[code];
-        WriteShape shape = new WriteShape(collection, op, merge, names.readList(), code == SPARING_CODE);
+        WriteShape shape =
+                new WriteShape(collection, op, merge, names.readList(), code == SPARING_CODE, rule >= HAS_AUTHOR);
         shape.check();
         return shape;
     }

@@ -17,6 +17,9 @@ public final class EntryScanner {
     public long removerTick;
     public long afterTick;
 
+    /** Where a version's author starts. It ends at {@link #namesFrom}, so the two are equal in an anonymous version. */
+    public int authorFrom;
+
     /** A tombstone's names are its one field, and it has no values. */
     public int namesFrom;
 
@@ -33,11 +36,12 @@ public final class EntryScanner {
             return false;
         }
         from = in.position();
-        kind = in.oneByte();
+        int storedKind = in.oneByte();
+        kind = storedKind & ~RecordVersion.HAS_AUTHOR;
         if (isTombstone()) {
             readTombstone();
         } else {
-            readVersion();
+            readVersion(storedKind != kind);
         }
         end = in.position();
         return true;
@@ -45,7 +49,13 @@ public final class EntryScanner {
 
     /** Shares the bytes. Not for a tombstone. */
     public RecordVersion version() {
-        return new RecordVersion(kind, stamp, clock, tick, names(), new EntrySlice(bytes, valuesFrom, end));
+        EntrySlice author = hasAuthor() ? new EntrySlice(bytes, authorFrom, namesFrom) : EntrySlice.NONE;
+        return new RecordVersion(kind, stamp, clock, tick, author, names(), new EntrySlice(bytes, valuesFrom, end));
+    }
+
+    /** Not for a tombstone. */
+    public boolean hasAuthor() {
+        return authorFrom < namesFrom;
     }
 
     /** Shares the bytes. Only for a tombstone. */
@@ -71,12 +81,16 @@ public final class EntryScanner {
         return new EntrySlice(bytes, namesFrom, valuesFrom);
     }
 
-    private void readVersion() {
+    private void readVersion(boolean hasAuthor) {
         stamp = in.fixedLong();
         clock = in.fixedLong();
         tick = in.varLong();
         int namesSize = (int) in.varLong();
         int valuesSize = (int) in.varLong();
+        authorFrom = in.position();
+        if (hasAuthor) {
+            EntrySlice.skip(in);
+        }
         namesFrom = in.skip(namesSize);
         valuesFrom = in.skip(valuesSize);
     }

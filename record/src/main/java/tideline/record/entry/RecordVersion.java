@@ -1,16 +1,22 @@
 package tideline.record.entry;
 
+import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.ByteWriter;
 import tideline.clock.Tag;
+import tideline.record.Field;
+import tideline.record.Merged.Conflict;
 
 /**
  * What is left of the fields that one write set. Sorts highest stamp first.
  *
- * <pre>kind (1) | stamp (8) | clock (8) | tick | size of names | size of values | names | values</pre>
+ * <pre>kind (1) | stamp (8) | clock (8) | tick | size of names | size of values | [author] | names | values</pre>
  *
  * Names lie together so that two writes to the same fields are recognised by one comparison.
+ *
+ * @param author the user's name, or none, which takes no bytes
  */
-public record RecordVersion(int kind, long stamp, long clock, long tick, EntrySlice names, EntrySlice values)
+public record RecordVersion(
+        int kind, long stamp, long clock, long tick, EntrySlice author, EntrySlice names, EntrySlice values)
         implements RecordEntry, Comparable<RecordVersion> {
     public static final int KEEP = 0;
 
@@ -22,6 +28,9 @@ public record RecordVersion(int kind, long stamp, long clock, long tick, EntrySl
 
     /** A {@code keep} write that leaves the earlier values of its own clock in place. Kinds 3 to 5 are not versions. */
     public static final int SPARING = 6;
+
+    /** Added to the kind, where that is stored, if an author follows the sizes. */
+    public static final int HAS_AUTHOR = 8;
 
     /** The value of a claim that the record exists. */
     public static final EntrySlice EXISTS = EntrySlice.of("true");
@@ -49,13 +58,17 @@ public record RecordVersion(int kind, long stamp, long clock, long tick, EntrySl
     }
 
     public void writeTo(ByteWriter out) {
-        writeHead(kind, stamp, clock, tick, names.size(), values.size(), out);
+        boolean hasAuthor = !author.isNone();
+        writeHead(hasAuthor ? kind | HAS_AUTHOR : kind, stamp, clock, tick, names.size(), values.size(), out);
+        if (hasAuthor) {
+            author.writeTo(out);
+        }
         names.writeTo(out);
         values.writeTo(out);
     }
 
     public RecordVersion with(EntrySlice otherNames, EntrySlice otherValues) {
-        return new RecordVersion(kind, stamp, clock, tick, otherNames, otherValues);
+        return new RecordVersion(kind, stamp, clock, tick, author, otherNames, otherValues);
     }
 
     /** False only if it makes no claim that the record exists. A claim comes last, and its name is one zero byte. */
@@ -66,6 +79,15 @@ public record RecordVersion(int kind, long stamp, long clock, long tick, EntrySl
     /** A {@code latest} value that is removed leaves its name, which goes on hiding older ones. */
     public long countValues() {
         return values.parts().stream().filter(value -> !value.isNone()).count();
+    }
+
+    public @Nullable String authorName() {
+        return author.isNone() ? null : author.text();
+    }
+
+    /** One of its values, as a conflict with the version that is shown in that field. */
+    public Conflict losingTo(RecordVersion winner, Field value) {
+        return new Conflict(value, tag(), stamp, authorName(), winner.tag(), winner.stamp, winner.authorName());
     }
 
     public Tag tag() {

@@ -107,17 +107,20 @@ public final class EntryStream {
         return tombstone;
     }
 
-    private RecordVersion readVersion(int kind, SourceReader reader) {
+    private RecordVersion readVersion(int storedKind, SourceReader reader) {
         long stamp = reader.fixedLong();
         long clock = reader.fixedLong();
         long tick = reader.varLong();
         int namesSize = (int) reader.varLong();
         long valuesSize = reader.varLong();
+        int kind = storedKind & ~RecordVersion.HAS_AUTHOR;
+        EntrySlice author = kind == storedKind ? EntrySlice.NONE : reader.slice();
         byte[] names = reader.raw(namesSize);
         entryEnd = reader.position() + valuesSize;
         for (int at = 0; at < namesSize; at = EntrySlice.endOf(names, at)) {
             nextNumber++;
         }
-        return new RecordVersion(kind, stamp, clock, tick, new EntrySlice(names, 0, namesSize), EntrySlice.NONE);
+        return new RecordVersion(
+                kind, stamp, clock, tick, author, new EntrySlice(names, 0, namesSize), EntrySlice.NONE);
     }
 }

@@ -22,6 +22,7 @@ public record StoredCell(
         int size,
         byte @Nullable [] kept) {
     private static final int OBJECT_BYTES = 112;
+    private static final int SLICE_BYTES = 56;
 
     boolean hasValue() {
         return size >= 0;
@@ -37,6 +38,8 @@ public record StoredCell(
     }
 
     int heapBytes() {
-        return OBJECT_BYTES + (kept == null ? 0 : kept.length);
+        int authorBytes =
+                head.author().isNone() ? 0 : SLICE_BYTES + head.author().size();
+        return OBJECT_BYTES + authorBytes + (kept == null ? 0 : kept.length);
     }
 }

@@ -78,6 +78,7 @@ final class StreamedValues<T> implements Iterator<T> {
                 key,
                 newest.tag(),
                 newest.stamp(),
+                newest.authorName(),
                 new StreamedList<>(fields, () -> body(passes.get())),
                 new StreamedList<>(conflicts, () -> conflicts(passes.get())));
     }
@@ -90,8 +91,7 @@ final class StreamedValues<T> implements Iterator<T> {
         return new StreamedValues<>(
                 fields,
                 values -> values.subList(1, values.size()),
-                (field, loser, winner) ->
-                        new Conflict(field, loser.tag(), loser.stamp(), winner.tag(), winner.stamp()));
+                (field, loser, winner) -> loser.losingTo(winner, field));
     }
 
     @Override

@@ -13,12 +13,13 @@ public final class BlockEntries {
     private final List<Layout> layouts;
 
     /** What the versions of one shape share, provided that they set every field they name. */
-    private record Layout(int kind, int fields, byte[] names) {
+    private record Layout(int storedKind, int fields, byte[] names) {
         static Layout of(WriteShape shape) {
             ByteWriter names = new ByteWriter();
             shape.names().forEach(name -> EntrySlice.of(name).writeTo(names));
             return new Layout(
-                    Entries.kindOf(shape.op(), shape.merge(), shape.isSparing()),
+                    Entries.kindOf(shape.op(), shape.merge(), shape.isSparing())
+                            | (shape.hasAuthor() ? RecordVersion.HAS_AUTHOR : 0),
                     shape.names().size(),
                     names.toBytes());
         }
@@ -38,7 +39,11 @@ public final class BlockEntries {
         }
         long clock = decoded.clock(row);
         long tick = decoded.tick(row);
-        RecordVersion.writeHead(layout.kind(), decoded.stamp(row), clock, tick, layout.names().length, valuesSize, out);
+        RecordVersion.writeHead(
+                layout.storedKind(), decoded.stamp(row), clock, tick, layout.names().length, valuesSize, out);
+        if ((layout.storedKind() & RecordVersion.HAS_AUTHOR) != 0) {
+            EntrySlice.write(decoded.text(), decoded.authorOffset(row), decoded.authorLength(row), out);
+        }
         out.raw(layout.names());
         for (int field = 0; field < layout.fields(); field++) {
             EntrySlice.write(decoded.text(), decoded.valueOffset(row, field), decoded.valueLength(row, field), out);

@@ -60,7 +60,13 @@ public final class Entries {
         int kind = kindOf(write.op(), write.merge(), write.isSparing() && setsValue);
         Tag tag = write.tag();
         if (names.size() > 0 || kind == RecordVersion.LATEST_WHOLE) {
-            RecordVersion.writeHead(kind, write.stamp(), tag.clock(), tag.tick(), names.size(), values.size(), out);
+            String author = write.author();
+            int storedKind = author == null ? kind : kind | RecordVersion.HAS_AUTHOR;
+            RecordVersion.writeHead(
+                    storedKind, write.stamp(), tag.clock(), tag.tick(), names.size(), values.size(), out);
+            if (author != null) {
+                EntrySlice.write(author.getBytes(UTF_8), out);
+            }
             out.raw(names.buffer(), 0, names.size()).raw(values.buffer(), 0, values.size());
         }
         appendTombstones(tag.clock(), tag.tick(), write.replaces(), out);

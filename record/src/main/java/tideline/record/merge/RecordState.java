@@ -107,8 +107,7 @@ public record RecordState(byte[] bytes) implements StoredRecord {
 
     private record Shown(Field field, RecordVersion version, List<Conflict> losers) {
         void addLoser(byte[] json, RecordVersion loser) {
-            losers.add(new Conflict(
-                    new Field(field.name(), json), loser.tag(), loser.stamp(), version.tag(), version.stamp()));
+            losers.add(loser.losingTo(version, new Field(field.name(), json)));
         }
     }
 
@@ -126,7 +125,7 @@ public record RecordState(byte[] bytes) implements StoredRecord {
             body.add(each.field());
             conflicts.addAll(each.losers());
         }
-        return new Merged(key, newest.tag(), newest.stamp(), body, conflicts);
+        return new Merged(key, newest.tag(), newest.stamp(), newest.authorName(), body, conflicts);
     }
 
     @Override

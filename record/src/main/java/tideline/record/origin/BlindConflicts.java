@@ -46,7 +46,8 @@ public final class BlindConflicts {
                         write.key(),
                         write.fields(),
                         write.replaces(),
-                        true)
+                        true,
+                        write.author())
                 : write;
     }
 

@@ -83,6 +83,15 @@ public final class RebuiltWrites {
         }
         Op op = version.kind() == RecordVersion.LATEST_WHOLE ? Op.PUT : Op.PATCH;
         Merge merge = version.isKeep() ? Merge.KEEP : Merge.LATEST;
-        return new Write(tag, version.stamp(), op, merge, key, fields, parts.replaces, version.isSparing());
+        return new Write(
+                tag,
+                version.stamp(),
+                op,
+                merge,
+                key,
+                fields,
+                parts.replaces,
+                version.isSparing(),
+                version.authorName());
     }
 }

@@ -145,7 +145,8 @@ public final class RecordEdits {
     }
 
     static Write writeOf(Edit edit, Tag tag, long stamp, List<Replaced> replaces, boolean isSparing) {
-        return new Write(tag, stamp, edit.op(), edit.merge(), edit.key(), edit.fields(), replaces, isSparing);
+        return new Write(
+                tag, stamp, edit.op(), edit.merge(), edit.key(), edit.fields(), replaces, isSparing, edit.author());
     }
 
     private void take(List<Pending> part, LiveValueIndex liveValues) {

@@ -66,15 +66,7 @@ public final class Reissue {
         for (Replaced entry : original.replaces()) {
             runsOf(entry.tag()).flatMap(run -> run.copiesOf(entry).stream()).forEach(replaces::add);
         }
-        return new Write(
-                tag,
-                original.stamp(),
-                original.op(),
-                original.merge(),
-                original.key(),
-                original.fields(),
-                replaces,
-                original.isSparing());
+        return original.withTag(tag).withReplaces(replaces);
     }
 
     /** A write to the original's record that changes nothing, as long as its clock has no earlier value there. */

@@ -54,7 +54,8 @@ public final class SalvagedCopies {
             long stamp = Stamps.isReserved(original.stamp())
                     ? Math.min(original.stamp(), Stamps.next(highestStamp, Long.MAX_VALUE))
                     : original.stamp();
-            writes.add(new Write(tag, stamp, edit.op(), edit.merge(), edit.key(), edit.fields(), replaces));
+            writes.add(new Write(
+                    tag, stamp, edit.op(), edit.merge(), edit.key(), edit.fields(), replaces, false, edit.author()));
         }
         return writes;
     }
@@ -83,7 +84,7 @@ public final class SalvagedCopies {
                 original.after(),
                 original.onlyRemoves(),
                 original.isSparing());
-        return new Edit(edit.op(), edit.merge(), edit.key(), edit.fields(), widened);
+        return new Edit(edit.op(), edit.merge(), edit.key(), edit.fields(), widened).withAuthor(edit.author());
     }
 
     /**

@@ -73,12 +73,23 @@ public record WriteRemains(Write write, @Nullable RecordVersion left, List<Recor
                     write.key(),
                     fields,
                     replaces,
-                    write.isSparing());
+                    write.isSparing(),
+                    write.author());
         } else if (isWhole
                 || record.stream().noneMatch(version -> cellsOf(version).containsValue(true))) {
-            return new Write(tag, write.stamp(), Op.DELETE, write.merge(), write.key(), List.of(), replaces);
+            return new Write(
+                    tag,
+                    write.stamp(),
+                    Op.DELETE,
+                    write.merge(),
+                    write.key(),
+                    List.of(),
+                    replaces,
+                    false,
+                    write.author());
         }
-        return new Write(tag, write.stamp(), Op.PATCH, write.merge(), write.key(), fields, replaces);
+        return new Write(
+                tag, write.stamp(), Op.PATCH, write.merge(), write.key(), fields, replaces, false, write.author());
     }
 
     /** A claim that the record exists can be removed only with all the earlier values of its clock. */

@@ -3,6 +3,7 @@ package tideline.record.page;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.stream.Stream;
 import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
 import tideline.base.bytes.MalformedException;
@@ -14,12 +15,18 @@ import tideline.record.entry.Tombstone;
  * What many of a page's entries have in common. Tombstones that follow one another and differ only in their field count
  * as one entry there, with all of those fields for its names.
  *
+ * @param kind as it is stored, with {@link RecordVersion#HAS_AUTHOR}
  * @param afterTick that of a span, and otherwise 0
  */
 record EntryShape(int kind, long afterTick, EntrySlice names) {
+    /** Heads the column of authors. It is not UTF-8, and so is no field's name. */
+    static final EntrySlice AUTHORS = new EntrySlice(new byte[] {2, (byte) 0xff}, 0, 2);
+
     static EntryShape readFrom(ByteReader in) {
         int kind = (int) in.upTo(Byte.MAX_VALUE);
-        MalformedException.unless(RecordVersion.isKind(kind) || Tombstone.isKind(kind), "unknown kind of entry");
+        MalformedException.unless(
+                RecordVersion.isKind(kind & ~RecordVersion.HAS_AUTHOR) || Tombstone.isKind(kind),
+                "unknown kind of entry");
         long afterTick = kind == Tombstone.SPAN_KIND ? in.upTo(ByteReader.MAX_TICK) : 0;
         byte[] bytes = in.sized();
         EntrySlice names = new EntrySlice(bytes, 0, bytes.length);
@@ -46,8 +53,18 @@ record EntryShape(int kind, long afterTick, EntrySlice names) {
                 && Arrays.equals(names.bytes(), names.from(), names.to(), bytes, namesFrom, namesTo);
     }
 
-    List<EntrySlice> namesOfValues() {
-        return isTombstone() ? List.of() : names.parts();
+    /** Of the columns in which such an entry has a cell. The author comes first. */
+    List<EntrySlice> headings() {
+        if (isTombstone()) {
+            return List.of();
+        }
+        return hasAuthor()
+                ? Stream.concat(Stream.of(AUTHORS), names.parts().stream()).toList()
+                : names.parts();
+    }
+
+    boolean hasAuthor() {
+        return (kind & RecordVersion.HAS_AUTHOR) != 0;
     }
 
     boolean isTombstone() {

@@ -113,17 +113,20 @@ public final class PageReader {
     }
 
     private void appendVersion(EntryShape shape, List<TextColumn> columns, ByteWriter out) {
-        TagColumns own = tags[TagColumns.partOf(shape.kind())];
+        TagColumns own = tags[TagColumns.partOf(shape.kind() & ~RecordVersion.HAS_AUTHOR)];
         own.takeStamped();
         MalformedException.unless(own.stamp >= 0 && own.stamp <= context.highestStamp(), "illegal stamp");
         int valuesSize = values.next(own.clock, own.stamp, columns);
         count(valuesSize);
+        int authors = shape.hasAuthor() ? 1 : 0;
+        valuesSize -= shape.hasAuthor() ? values.authorSize() : 0;
         long clock = claimedClock(own);
         if (context.wants(clock, own.tick)) {
             RecordVersion.writeHead(
                     shape.kind(), own.stamp, clock, own.tick, shape.names().size(), valuesSize, out);
+            values.writeTo(0, authors, out);
             shape.names().writeTo(out);
-            values.writeTo(out);
+            values.writeTo(authors, columns.size(), out);
         }
     }
 

@@ -11,6 +11,7 @@ import tideline.base.bytes.ByteWriter;
 import tideline.record.column.ColumnWriter;
 import tideline.record.entry.EntryScanner;
 import tideline.record.entry.EntrySlice;
+import tideline.record.entry.RecordVersion;
 import tideline.record.entry.Tombstone;
 
 /**
@@ -87,9 +88,11 @@ public final class PageWriter {
     private boolean addVersion(EntryScanner version) {
         int clock = clocks.numberOf(version.clock);
         tags[TagColumns.partOf(version.kind)].putStamped(clock, version.tick, version.stamp);
-        Group group = groupOf(version.kind, 0, version.bytes, version.namesFrom, version.valuesFrom);
+        int storedKind = version.hasAuthor() ? version.kind | RecordVersion.HAS_AUTHOR : version.kind;
+        Group group = groupOf(storedKind, 0, version.bytes, version.namesFrom, version.valuesFrom);
         shapeNumbers.addLong(group.number());
         int valuesFrom = text.size();
+        text.raw(version.bytes, version.authorFrom, version.namesFrom - version.authorFrom);
         text.raw(version.bytes, version.valuesFrom, version.end - version.valuesFrom);
         values.add(
                 clock,

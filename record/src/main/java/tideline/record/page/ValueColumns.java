@@ -22,7 +22,7 @@ final class ValueColumns {
     private final Map<EntrySlice, Column> byName = new LinkedHashMap<>();
 
     List<Column> columnsOf(EntryShape shape) {
-        return shape.namesOfValues().stream()
+        return shape.headings().stream()
                 .map(name -> byName.computeIfAbsent(name, _ -> new Column(new LongArrayList(), new LongArrayList())))
                 .toList();
     }

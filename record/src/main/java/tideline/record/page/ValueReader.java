@@ -5,7 +5,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import tideline.base.bytes.ByteWriter;
+import tideline.base.bytes.MalformedException;
 import tideline.clock.Stamps;
+import tideline.record.UserName;
 import tideline.record.column.ColumnReader;
 import tideline.record.column.TextColumn;
 import tideline.record.entry.EntrySlice;
@@ -16,31 +18,32 @@ final class ValueReader {
     private final ColumnReader in;
     private final Map<EntrySlice, TextColumn> byName = new HashMap<>();
     private long[] values = {};
-    private int valueCount;
+
     private int version;
 
     /** @param uses how many entries have each shape */
     ValueReader(ColumnReader in, List<EntryShape> shapes, int[] uses, int clockCount) {
         Map<EntrySlice, Integer> counts = new LinkedHashMap<>();
         for (int shape = 0; shape < uses.length; shape++) {
-            for (EntrySlice name : shapes.get(shape).namesOfValues()) {
+            for (EntrySlice name : shapes.get(shape).headings()) {
                 counts.merge(name, uses[shape], Integer::sum);
             }
         }
         text = in.text();
         this.in = in;
         in.origins(clockCount);
-        counts.forEach((name, count) -> byName.put(name, in.values(count)));
+        counts.forEach((name, count) ->
+                byName.put(name, name.equals(EntryShape.AUTHORS) ? in.texts(count) : in.values(count)));
     }
 
     List<TextColumn> columnsOf(EntryShape shape) {
-        return shape.namesOfValues().stream().map(byName::get).toList();
+        return shape.headings().stream().map(byName::get).toList();
     }
 
-    /** Makes the next version's values, and returns how many bytes {@link #writeTo} will write. */
+    /** Makes the next version's values, and returns how many bytes they take in an entry. */
     int next(int clock, long stamp, List<TextColumn> columns) {
         in.startRow(clock, Stamps.millis(stamp));
-        valueCount = columns.size();
+        int valueCount = columns.size();
         values = valueCount > values.length ? new long[valueCount] : values;
         int size = 0;
         for (int i = 0; i < valueCount; i++) {
@@ -51,8 +54,16 @@ final class ValueReader {
         return size;
     }
 
-    void writeTo(ByteWriter out) {
-        for (int i = 0; i < valueCount; i++) {
+    /** Checks the first of those values, which is an author, and returns how many of the bytes it takes. */
+    int authorSize() {
+        int length = ColumnReader.length(values[0]);
+        MalformedException.unless(UserName.isLegal(text, ColumnReader.offset(values[0]), length), "illegal author");
+        return EntrySlice.sizeOf(length);
+    }
+
+    /** @param to exclusive */
+    void writeTo(int from, int to, ByteWriter out) {
+        for (int i = from; i < to; i++) {
             if (ColumnReader.length(values[i]) == 0) {
                 EntrySlice.NONE.writeTo(out);
             } else {

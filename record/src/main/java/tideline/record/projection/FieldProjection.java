@@ -136,7 +136,8 @@ public final class FieldProjection {
                 valuesSize += layout.places[i] == 0 ? 0 : end - value;
             }
             RecordVersion.writeHead(
-                    entry.kind, entry.stamp, entry.clock, entry.tick, layout.keptNames.length, valuesSize, out);
+                    bytes[entry.from], entry.stamp, entry.clock, entry.tick, layout.keptNames.length, valuesSize, out);
+            out.raw(bytes, entry.authorFrom, entry.namesFrom - entry.authorFrom);
             out.raw(layout.keptNames);
             for (int i = 0, value = entry.valuesFrom, end; i < layout.places.length; i++, value = end) {
                 end = EntrySlice.endOf(bytes, value);

@@ -18,8 +18,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.MethodSource;
 import tideline.base.bytes.ByteWriter;
 import tideline.base.bytes.MalformedException;
+import tideline.clock.Clock;
+import tideline.clock.ClockMap;
+import tideline.clock.Lineage;
+import tideline.clock.Tag;
 import tideline.clock.TickRanges;
 import tideline.record.Field;
+import tideline.record.Key;
 import tideline.record.Merge;
 import tideline.record.Op;
 import tideline.record.Write;
@@ -95,9 +100,37 @@ class HostileBlockTest {
         });
     }
 
+    @Test
+    void aHeaderCannotHideAChangeToUsers() {
+        var lineage = new Lineage();
+        lineage.add(new Clock(1, "depot-1", List.of()));
+        List<Write> writes = IntStream.rangeClosed(1, 3)
+                .mapToObj(tick -> new Write(
+                        new Tag(1, tick),
+                        tick,
+                        Op.PATCH,
+                        Merge.LATEST,
+                        new Key(tick < 3 ? Key.USERS : "notes", "ann"),
+                        List.of(),
+                        List.of()))
+                .toList();
+        Block honest = Block.parse(Blocks.encode(writes, lineage).getFirst().bytes());
+        honest.verify();
+        assertEquals(List.of(new Tag(1, 2)), honest.lastUserChanges().heads());
+
+        try (BitPacker packer = new BitPacker(new ByteWriter())) {
+            new BlockHeader(honest.rawBytes(), honest.highestStamp(), honest.ranges(), ClockMap.EMPTY).writeTo(packer);
+            BlockBody.write(honest.decoded(), packer);
+            Block forged = Block.parse(withChecksum(packer.out.toBytes()));
+            assertTrue(assertThrows(MalformedException.class, forged::verify)
+                    .getMessage()
+                    .contains("users"));
+        }
+    }
+
     private static void assertRefusedWithin(long allocatedBytes, int rawBytes, Consumer<BitPacker> writeBody) {
         try (BitPacker packer = new BitPacker(new ByteWriter())) {
-            new BlockHeader(rawBytes, 0, FULL_BLOCK).writeTo(packer);
+            new BlockHeader(rawBytes, 0, FULL_BLOCK, ClockMap.EMPTY).writeTo(packer);
             writeBody.accept(packer);
             Block bomb = Block.parse(withChecksum(packer.out.toBytes()));
             assertThrows(MalformedException.class, bomb::verify);

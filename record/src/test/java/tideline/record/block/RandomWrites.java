@@ -91,7 +91,9 @@ public final class RandomWrites {
         Tag tag = new Tag(writer.clock, ++writer.tick);
         long stamp = stamp(writer);
         Merge merge = pick(List.of(Merge.values()));
-        made.add(new Write(tag, stamp, op, merge, key, fields, replaced, merge == Merge.KEEP && stamp % 5 == 0));
+        String author = stamp % 3 == 0 ? "user-" + Math.floorMod(writer.tick * stamp, 23) : null;
+        made.add(
+                new Write(tag, stamp, op, merge, key, fields, replaced, merge == Merge.KEEP && stamp % 5 == 0, author));
         return made.getLast();
     }
 

@@ -63,7 +63,8 @@ class MergeLawsTest {
                                 .map(name -> Field.of(name, "1"))
                                 .toList(),
                         random.nextBoolean() ? List.of(anyReplaced(random)) : List.of(),
-                        merge == Merge.KEEP && random.nextInt(4) > 0)));
+                        merge == Merge.KEEP && random.nextInt(4) > 0,
+                        tick % 2 == 0 ? null : "user-" + tick)));
             }
         }
         return states;

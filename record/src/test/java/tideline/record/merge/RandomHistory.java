@@ -157,7 +157,8 @@ public final class RandomHistory {
                             .filter(_ -> random.nextInt(3) > 0)
                             .toList()
                     : List.of();
-            return new Edit(op, merge, KEY, fields, conflicts);
+            return new Edit(op, merge, KEY, fields, conflicts)
+                    .withAuthor(fields.size() % 2 == 0 ? null : "user-" + writes.size() % 5);
         }
 
         private void apply(List<Write> batch) {

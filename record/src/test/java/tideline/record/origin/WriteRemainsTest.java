@@ -119,7 +119,8 @@ class WriteRemainsTest {
                 write.key(),
                 fields,
                 write.replaces(),
-                write.isSparing());
+                write.isSparing(),
+                write.author());
     }
 
     private static List<Field> bodyOf(RecordState state) {

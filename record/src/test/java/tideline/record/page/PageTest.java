@@ -76,7 +76,8 @@ class PageTest {
     @Test
     void sparingVersionsAndSpansArrive() {
         ByteWriter row = newRow();
-        new RecordVersion(RecordVersion.SPARING, 1, 1, 11, EntrySlice.of("a"), EntrySlice.of("1")).writeTo(row);
+        new RecordVersion(RecordVersion.SPARING, 1, 1, 11, EntrySlice.of("ann"), EntrySlice.of("a"), EntrySlice.of("1"))
+                .writeTo(row);
         new Tombstone(1, 10, 1, 11, 3, EntrySlice.of("a")).writeTo(row);
         new Tombstone(1, 10, 1, 11, 5, EntrySlice.of("b")).writeTo(row);
         new Tombstone(1, 10, 1, 11, EntrySlice.of("c")).writeTo(row);
@@ -109,6 +110,7 @@ class PageTest {
                         Stamps.next(0, millis),
                         clock,
                         tick,
+                        EntrySlice.NONE,
                         EntrySlice.of("n"),
                         EntrySlice.of("1"))
                 .writeTo(row);

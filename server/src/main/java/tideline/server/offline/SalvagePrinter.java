@@ -99,6 +99,9 @@ final class SalvagePrinter {
             json.writeEndObject();
             RecordWriter.writeNulls(json, edit.op(), edit.fields());
         }
+        if (edit.author() != null) {
+            json.writeStringField("written_by", edit.author());
+        }
         print(Objects.requireNonNull(edit.salvaged()));
         json.writeEndObject();
         json.writeRaw('\n');

@@ -124,7 +124,7 @@ final class SalvagedEdits {
             var original = edits.isEmpty()
                     ? new Salvaged(version.tag(), version.stamp(), replaces, after, onlyRemoves, version.isSparing())
                     : new Salvaged(version.tag(), version.stamp(), List.of(), after, true);
-            edits.add(new Edit(op, merge, key, fields, original));
+            edits.add(new Edit(op, merge, key, fields, original).withAuthor(version.authorName()));
         }
         return edits;
     }

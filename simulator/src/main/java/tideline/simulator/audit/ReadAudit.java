@@ -89,6 +89,7 @@ public final class ReadAudit {
                 record.key(),
                 record.tag(),
                 record.stamp(),
+                record.author(),
                 List.copyOf(record.body()),
                 List.copyOf(record.conflicts()));
     }

@@ -5,11 +5,17 @@ import tideline.clock.ClockMap;
 import tideline.record.Key;
 import tideline.record.Merged;
 import tideline.record.entry.StoredRecord;
+import tideline.record.range.RangeSet;
 
 /** The store at one instant. For one thread at a time; cheap to take, but holds disk space until it is closed. */
 public interface View extends AutoCloseable {
     /** Exactly the writes that this view shows. */
     ClockMap applied();
+
+    /** The records that it shows, for a reader that finds matches without asking the view, as an index does. */
+    default RangeSet shownRanges() {
+        return RangeSet.ALL;
+    }
 
     /** Counts the changes to what is applied, since the store was opened. See {@code StoreListener}. */
     long step();

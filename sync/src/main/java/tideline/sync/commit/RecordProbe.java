@@ -144,6 +144,7 @@ public final class RecordProbe {
                 write.key(),
                 fields,
                 write.replaces(),
-                write.isSparing());
+                write.isSparing(),
+                write.author());
     }
 }

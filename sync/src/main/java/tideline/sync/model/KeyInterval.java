@@ -48,7 +48,7 @@ public record KeyInterval(@Nullable Key after, @Nullable Key through) {
         }
         Key key = new Key(in.string(), in.string());
         MalformedException.unless(
-                Key.isCollection(key.collection()) && key.id().getBytes(UTF_8).length <= Key.MAX_ID_BYTES,
+                Key.isStoredCollection(key.collection()) && key.id().getBytes(UTF_8).length <= Key.MAX_ID_BYTES,
                 "illegal key");
         return key;
     }

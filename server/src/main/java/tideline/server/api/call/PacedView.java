@@ -11,6 +11,7 @@ import tideline.clock.ClockMap;
 import tideline.record.Key;
 import tideline.record.entry.EntrySource;
 import tideline.record.entry.StoredRecord;
+import tideline.record.range.RangeSet;
 import tideline.store.api.RecordCursor;
 import tideline.store.api.View;
 
@@ -65,6 +66,11 @@ final class PacedView implements View {
     @Override
     public ClockMap applied() {
         return view.applied();
+    }
+
+    @Override
+    public RangeSet shownRanges() {
+        return view.shownRanges();
     }
 
     @Override

@@ -91,7 +91,7 @@ final class CheckedRows extends RowCursor {
         if (idFrom == 0 || shared < idFrom) {
             idFrom = RowKeys.idFrom(keys, from, to) - from;
             MalformedException.unless(
-                    Key.isCollection(new String(keys, from, idFrom - 1, UTF_8)), "illegal collection");
+                    Key.isStoredCollection(new String(keys, from, idFrom - 1, UTF_8)), "illegal collection");
         }
         int idSize = to - from - idFrom;
         MalformedException.unless(
