@@ -1,6 +1,7 @@
 package tideline.lab.fleet;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -31,6 +32,23 @@ public record ProcessUsage(
     /** Far cheaper than {@link #of}, which walks the process's memory. */
     public static long cpuMillis(ProcessHandle process) throws IOException {
         return process.info().totalCpuDuration().map(Duration::toMillis).orElseThrow(ProcessUsage::ended);
+    }
+
+    /** How long the threads that it has now have been ready to run without a core, added up. */
+    public static long coreWaitMillis(ProcessHandle process) throws IOException {
+        try (Stream<Path> threads = Files.list(Path.of("/proc", Long.toString(process.pid()), "task"))) {
+            return threads.mapToLong(ProcessUsage::coreWaitNanos).sum() / 1_000_000;
+        } catch (UncheckedIOException _) {
+            throw ended();
+        }
+    }
+
+    private static long coreWaitNanos(Path thread) {
+        try {
+            return Long.parseLong(Files.readString(thread.resolve("schedstat")).split(" ", -1)[1]);
+        } catch (IOException _) {
+            return 0; // It has ended since the listing.
+        }
     }
 
     private static long number(List<String> lines, String label) throws IOException {

@@ -13,7 +13,7 @@ public record Distribution(int count, double median, double p99, double max) {
         return Math.round(value * 1000) / 1000.0;
     }
 
-    private static double rank(double[] sorted, double share) {
+    public static double rank(double[] sorted, double share) {
         return sorted.length == 0 ? 0 : rounded(sorted[(int) Math.ceil(share * sorted.length) - 1]);
     }
 }

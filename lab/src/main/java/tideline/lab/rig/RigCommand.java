@@ -46,6 +46,14 @@ import tideline.server.certs.CertificateAuthority;
             "On several machines, run it on each with --hosts, --index and --start, gather the records, and run 'rig report' on them."
         })
 public final class RigCommand implements Callable<Integer> {
+    static final class Timing {
+        @Option(names = "--start", description = "When the load begins, in seconds since 1970.")
+        long startEpochSeconds;
+
+        @Option(names = "--prepare", description = "Only fills the folders in --data from --history, for the next run.")
+        boolean onlyPrepares;
+    }
+
     static final class Shared {
         @Option(names = "--hosts", required = true, split = ",", description = "Every host, in the same order on all.")
         List<String> hosts = List.of();
@@ -53,8 +61,8 @@ public final class RigCommand implements Callable<Integer> {
         @Option(names = "--index", required = true, description = "This host's place in that list, from 0.")
         int index;
 
-        @Option(names = "--start", required = true, description = "When the load begins, in seconds since 1970.")
-        long startEpochSeconds;
+        @ArgGroup(multiplicity = "1")
+        Timing timing = new Timing();
 
         @Option(names = "--first-port", description = "Replicas take two ports each from here (default: 12000).")
         int firstPort = 12_000;
@@ -121,7 +129,7 @@ public final class RigCommand implements Callable<Integer> {
                         .map(set -> "\n" + set.getKey() + " " + set.getValue())
                         .collect(joining());
         long runSeed = Objects.requireNonNullElseGet(
-                seed, () -> shared == null ? new SecureRandom().nextLong(1L << 48) : shared.startEpochSeconds);
+                seed, () -> shared == null ? new SecureRandom().nextLong(1L << 48) : shared.timing.startEpochSeconds);
         Scenario scenario = ScenarioText.parse(text, runSeed);
         LongFunction<Run> run = start -> new Run(name, text, runSeed, start, shared == null ? 1 : shared.hosts.size());
         Path folder = data == null ? Files.createTempDirectory("tideline-rig") : data;
@@ -173,7 +181,12 @@ public final class RigCommand implements Callable<Integer> {
                 releases(scenario),
                 authority());
         try (RigHost host = new RigHost(scenario, placement, preparer(scenario), out, console)) {
-            host.runWithOthers(run.apply(shared.startEpochSeconds * 1000));
+            if (shared.timing.onlyPrepares) {
+                host.prepare();
+                console.println("The folders are ready in " + folder);
+                return 0;
+            }
+            host.runWithOthers(run.apply(shared.timing.startEpochSeconds * 1000));
         }
         console.println("The record is in " + out + ", and the replicas' data and logs are in " + folder);
         return 0;

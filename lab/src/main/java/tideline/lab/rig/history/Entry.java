@@ -23,8 +23,15 @@ public sealed interface Entry {
     /** A host joined the run, or rejoined it after losing power. */
     record Joined(String who, long at, Run run, String machine) implements Entry {}
 
-    /** The cores that were busy on a host since its last such entry, and how many of them the rig itself took. */
-    record Loaded(String who, long at, int cores, double busyCores, double rigCores) implements Entry {}
+    /**
+     * The cores that were busy on a host since its last such entry, and how many of them the rig itself took.
+     *
+     * @param stolenCores those that a hypervisor gave to other machines while this one had work for them
+     * @param diskWaitCores those that were idle while a thread waited for the disk
+     */
+    record Loaded(
+            String who, long at, int cores, double busyCores, double rigCores, double stolenCores, double diskWaitCores)
+            implements Entry {}
 
     /** The rig did something to a replica's process or disk. */
     record Did(String who, long at, long until, Action action) implements Entry {}
@@ -61,6 +68,7 @@ public sealed interface Entry {
             long cpuMillis,
             Footprint footprint,
             Served served,
+            Outbox outbox,
             Received received,
             Map<String, Long> bytesFrom,
             Map<String, Long> bytesTo)
@@ -85,8 +93,36 @@ public sealed interface Entry {
     /** A replica showed every survivor's final write, and its export from that moment was hashed. */
     record Settled(String who, long at, Fingerprint fingerprint) implements Entry {}
 
+    /**
+     * Where a train stood on its way back from a cut, by its own account.
+     *
+     * @param depot the one that was sending it writes, if any
+     * @param usage totals since the train's process began
+     */
+    record Traced(
+            String who,
+            long at,
+            String host,
+            Stage stage,
+            @Nullable String depot,
+            Usage usage) implements Entry {}
+
     /** What all hosts of one run have in common. */
     record Run(String name, String scenarioText, long seed, long startEpochMillis, int hosts) {}
+
+    /** What a train that is not yet current is mainly doing. */
+    enum Stage {
+        DIALLING,
+        QUEUED_AT_ITS_DEPOT,
+        TAKING_ITS_BACKLOG,
+        WAITING_FOR_ITS_DEPOT,
+        TAKING_THE_LAST_WRITES,
+        CURRENT
+    }
+
+    /** @param coreWaitMillis how long its threads were ready to run but had no core, added up */
+    @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+    record Usage(long cpuMillis, long coreWaitMillis, long bytesIn) {}
 
     enum Request {
         READ,
@@ -99,6 +135,10 @@ public sealed interface Entry {
     /** The writes acknowledged so far, how many of them it says that no peer has, and the slowest answers since the last sample. */
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)
     record Served(long writes, long unsentWrites, long slowestWriteMillis, long slowestReadMillis) {}
+
+    /** The writes that it keeps until two depots have them, and those that wait for earlier ones, by its own account. */
+    @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+    record Outbox(long unsettledWrites, long parkedWrites) {}
 
     /** The replica's own counters. They go into figures, and never into the check. */
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)

@@ -9,6 +9,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import tideline.lab.fleet.ProcessUsage;
 import tideline.lab.rig.history.Entry.Footprint;
+import tideline.lab.rig.history.Entry.Outbox;
 import tideline.lab.rig.history.Entry.Received;
 import tideline.lab.rig.history.Entry.Sampled;
 import tideline.lab.rig.history.Entry.Served;
@@ -26,12 +27,18 @@ final class CostSampler {
         }
     }
 
+    /** A linked train with more unsent writes than this has a backlog, whose delivery is timed closely. */
+    private static final int MOST_LIVE_UNSENT_WRITES = 500;
+
+    private static final long UPLOADING_SAMPLE_MILLIS = 250;
+
     private final RunContext context;
     private final HostedReplica member;
     private final WriteClient writer;
     private final ReadClient reader;
     private final Semaphore nudges = new Semaphore(0);
     private int startsSeen;
+    private boolean isUploading;
     private Counts ofEarlierProcesses = Counts.ZERO;
     private Counts total = Counts.ZERO;
 
@@ -53,7 +60,10 @@ final class CostSampler {
             if (member.isUp()) {
                 sample();
             }
-            if (nudges.tryAcquire(context.scenario().watch().sampleEveryMillis(), TimeUnit.MILLISECONDS)) {
+            long millis = isUploading
+                    ? UPLOADING_SAMPLE_MILLIS
+                    : context.scenario().watch().sampleEveryMillis();
+            if (nudges.tryAcquire(millis, TimeUnit.MILLISECONDS)) {
                 nudges.drainPermits();
             }
         }
@@ -63,11 +73,18 @@ final class CostSampler {
         int starts = member.starts();
         Received received;
         long unsent;
+        Outbox outbox;
         ProcessUsage usage;
         long saved = writer.savedWrites();
         try {
             JsonNode status = member.api().status();
             unsent = status.required("unsent_writes").asLong();
+            isUploading = Layout.role(member.name()) == Role.TRAIN
+                    && unsent > MOST_LIVE_UNSENT_WRITES
+                    && !status.path("state").asText().equals("offline");
+            outbox = new Outbox(
+                    status.path("unsettled_writes").asLong(),
+                    status.path("parked_writes").asLong());
             JsonNode counters = status.required("received");
             received = new Received(
                     counters.required("writes").asLong(),
@@ -94,6 +111,7 @@ final class CostSampler {
                                 unsent,
                                 writer.caller().takeSlowestMillis(),
                                 reader.caller().takeSlowestMillis()),
+                        outbox,
                         total.received(),
                         bytes(Direction.BACK),
                         bytes(Direction.OUT)));

@@ -51,8 +51,9 @@ final class DialledLink {
     /** @param bottlenecks this host's, by the replicas behind each */
     void apply(Step step, Map<Set<String>, Bottleneck> bottlenecks) {
         String cause = step.replica() + "/" + step.peer();
-        Set<String> saying = step.replica().equals(dialler) ? outCutBy : backCutBy;
-        Set<String> hearing = step.replica().equals(dialler) ? backCutBy : outCutBy;
+        boolean isDialler = step.replica().equals(dialler);
+        Set<String> saying = isDialler ? outCutBy : backCutBy;
+        Set<String> hearing = isDialler ? backCutBy : outCutBy;
         switch (step.action()) {
             case CUT -> {
                 saying.add(cause);
@@ -64,11 +65,15 @@ final class DialledLink {
             case MUTE -> saying.add(cause);
             case DEAFEN -> hearing.add(cause);
             case RESET -> proxy.reset();
-            case SHAPE -> proxy.shape(step.shape());
+            case SHAPE -> {
+                proxy.shape(Direction.OUT, isDialler ? step.outward() : step.inward());
+                proxy.shape(Direction.BACK, isDialler ? step.inward() : step.outward());
+            }
             case SHARE -> {
                 Bottleneck bottleneck = bottlenecks.computeIfAbsent(Set.copyOf(step.group()), _ -> new Bottleneck());
-                bottleneck.setRate(step.shape().megabitsPerSecond());
-                proxy.share(bottleneck, step.replica().equals(dialler));
+                bottleneck.setRates(
+                        step.inward().megabitsPerSecond(), step.outward().megabitsPerSecond());
+                proxy.share(bottleneck, isDialler);
             }
             case KILL, START, PAUSE, RESUME, WIPE, BACKUP, RESTORE, UPGRADE ->
                 throw new IllegalArgumentException(step.toString());

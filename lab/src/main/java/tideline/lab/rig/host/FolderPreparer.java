@@ -2,6 +2,8 @@ package tideline.lab.rig.host;
 
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import tideline.lab.fleet.ReplicaSpec;
@@ -13,6 +15,9 @@ import tideline.sync.model.Role;
 
 /** Fills a host's folders from a recorded history, so that a run begins with real data and trains hours behind. */
 public final class FolderPreparer {
+    /** Beside a folder that is filled and has yet to be used. It holds the time at which the history ends there. */
+    private static final String READY_SUFFIX = ".prepared";
+
     private final HistoryArchive archive;
 
     public FolderPreparer(URI history) throws IOException, InterruptedException {
@@ -23,26 +28,49 @@ public final class FolderPreparer {
         return archive.plan().workload();
     }
 
-    /** @param startEpochMillis when the load begins, or 0 if it does as soon as it can */
-    void prepare(List<HostedReplica> members, Scenario scenario, long startEpochMillis)
-            throws IOException, InterruptedException {
-        long historyEndMillis = System.currentTimeMillis();
-        HistoryReplay replay = new HistoryReplay(archive);
+    /** Fills the folders that are not ready yet. */
+    void prepare(List<HostedReplica> members, Scenario scenario) throws IOException, InterruptedException {
         for (HostedReplica member : members) {
-            ReplicaSpec spec = member.process().spec();
-            member.process().wipe();
-            if (spec.role() == Role.DEPOT) {
-                replay.depot(spec.data(), spec.name(), historyEndMillis);
-            } else {
-                int gapMinutes = scenario.gapMinutes().getOrDefault(spec.name(), 0);
-                replay.train(spec.data(), spec.name(), 0, archive.plan().partsBefore(gapMinutes));
+            if (!Files.exists(readyFile(member))) {
+                long historyEndMillis = System.currentTimeMillis();
+                // A folder that has never held a replica is kept, so that its log can be a link to another disk.
+                if (Files.exists(member.process().spec().data().resolve("replica.properties"))) {
+                    member.process().wipe();
+                }
+                fill(member.process().spec(), scenario, historyEndMillis);
+                Files.writeString(readyFile(member), Long.toString(historyEndMillis));
             }
         }
-        // The wait for the start must not eat into the six hours that the log holds.
-        long waitMillis = Math.max(startEpochMillis, System.currentTimeMillis()) - historyEndMillis;
-        Duration retention = HistoryReplay.LOG_RETENTION.plusMillis(waitMillis);
+    }
+
+    /**
+     * Takes the prepared folders for a run.
+     *
+     * @param startEpochMillis when the load begins, or 0 if it does as soon as it can
+     */
+    void use(List<HostedReplica> members, long startEpochMillis) throws IOException {
         for (HostedReplica member : members) {
+            long historyEndMillis = Long.parseLong(Files.readString(readyFile(member)));
+            Files.delete(readyFile(member));
+            // The wait for the start must not eat into the six hours that the log holds.
+            long waitMillis = Math.max(startEpochMillis, System.currentTimeMillis()) - historyEndMillis;
+            Duration retention = HistoryReplay.LOG_RETENTION.plusMillis(waitMillis);
             member.process().respecify(spec -> spec.withFlags("--log-retention", retention.toSeconds() + "s"));
         }
+    }
+
+    private void fill(ReplicaSpec spec, Scenario scenario, long historyEndMillis)
+            throws IOException, InterruptedException {
+        HistoryReplay replay = new HistoryReplay(archive);
+        if (spec.role() == Role.DEPOT) {
+            replay.depot(spec.data(), spec.name(), historyEndMillis);
+        } else {
+            int gapMinutes = scenario.gapMinutes().getOrDefault(spec.name(), 0);
+            replay.train(spec.data(), spec.name(), 0, archive.plan().partsBefore(gapMinutes));
+        }
+    }
+
+    private static Path readyFile(HostedReplica member) {
+        return Path.of(member.process().spec().data() + READY_SUFFIX);
     }
 }

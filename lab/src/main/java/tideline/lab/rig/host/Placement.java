@@ -84,7 +84,9 @@ public record Placement(
             spec = spec.withTls(authority);
         }
         // In a real fleet no train takes cores from a depot, or from the network that the rig's proxies stand for.
-        return spec.role() == Role.TRAIN ? spec.yielding() : spec;
+        return spec.role() == Role.TRAIN
+                ? spec.yielding().withJavaOptions(scenario.trainJavaOptions().toArray(String[]::new))
+                : spec;
     }
 
     private static List<InetSocketAddress> addressesOf(List<DialledLink> links, Role peers) {

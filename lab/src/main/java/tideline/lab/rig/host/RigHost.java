@@ -53,6 +53,14 @@ public final class RigHost implements AutoCloseable {
         this.record = new RecordFile(records, placement.name());
     }
 
+    /** Only fills the folders from the history, for a later run whose start then need not allow for that. */
+    public void prepare() throws IOException, InterruptedException {
+        if (preparer == null) {
+            throw new IllegalArgumentException("only a scenario with gaps has folders to prepare");
+        }
+        preparer.prepare(members, scenario);
+    }
+
     /** Runs the whole fleet here, starting the load as soon as the fleet has formed. */
     public void runAlone(LongFunction<Run> runStartingAt) throws IOException, InterruptedException {
         prepareFolders(0);
@@ -104,7 +112,8 @@ public final class RigHost implements AutoCloseable {
 
     private void prepareFolders(long startEpochMillis) throws IOException, InterruptedException {
         if (preparer != null && record.earlier().isEmpty()) {
-            preparer.prepare(members, scenario, startEpochMillis);
+            preparer.prepare(members, scenario);
+            preparer.use(members, startEpochMillis);
         }
     }
 
@@ -154,7 +163,9 @@ public final class RigHost implements AutoCloseable {
                 tasks.start(() -> injector.playLinks(from, Long.MAX_VALUE));
                 tasks.start(() -> injector.playProcess(from));
                 tasks.start(writer::writeUntilTheEnd);
+                ReturnTracer tracer = new ReturnTracer(context, member, placement.name());
                 tasks.startEndless(() -> reader.keepGlancing(sampler::nudge));
+                tasks.startEndless(tracer::keepTracing);
                 tasks.startEndless(() -> reader.keepScanning(everyone));
                 tasks.startEndless(sampler::keepSampling);
                 if (scenario.watch().followsFeed()) {

@@ -43,9 +43,10 @@ final class WriteClient {
         this.workload = workload;
         this.writers = context.scenario().layout().replicas().size();
         this.nextAssetToLoad = load.preloadMillis() > 0 ? index : load.assets();
-        // A history's writers have used the first numbers, and the same number would make the same edits again.
-        this.generator =
-                new LoadGenerator(workload, context.scenario().startsFromHistory() ? Workload.WRITERS + index : index);
+        Scenario scenario = context.scenario();
+        boolean standsIn = scenario.startsFromHistory() && scenario.standIns().contains(member.name());
+        this.generator = new LoadGenerator(
+                workload, scenario.writerOf(member.name()), standsIn ? Workload.WRITERS : 1, workload.seed());
         this.isBeacon = context.markers().isBeacon(member.name());
         this.lastProbe = probeAt(context.now());
     }

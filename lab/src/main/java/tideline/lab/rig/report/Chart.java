@@ -115,7 +115,7 @@ final class Chart {
         return "<text x='%d' y='%d' %s>%s</text>".formatted(x, y, attributes, text);
     }
 
-    private static String plain(double value) {
+    static String plain(double value) {
         return new BigDecimal(value)
                 .round(new MathContext(3))
                 .stripTrailingZeros()

@@ -12,12 +12,15 @@ import tideline.lab.measure.Distribution;
 import tideline.lab.rig.check.FaultPeriods.Period;
 import tideline.lab.rig.history.Entry.Glanced;
 import tideline.lab.rig.history.Entry.Loaded;
+import tideline.lab.rig.history.Entry.Outbox;
+import tideline.lab.rig.history.Entry.Sampled;
 import tideline.lab.rig.history.History;
 import tideline.lab.rig.report.Chart.Point;
 
 /** The charts of a report. */
 final class Plots {
     private static final String TIME = "seconds since the load began";
+    private static final String RETURN_TIME = "link restored, in seconds after the first";
     private static final int MAX_POINTS = 90;
 
     private final History history;
@@ -42,20 +45,23 @@ final class Plots {
     Map<String, Chart> all() {
         long firstBack =
                 returns.stream().mapToLong(back -> back.away().to()).min().orElse(0);
+        Function<TrainReturn, Point> timeToCurrent =
+                back -> new Point((back.away().to() - firstBack) / 1e3, back.seconds());
         Map<String, Chart> charts = new LinkedHashMap<>();
-        charts.put(
-                "time-to-current",
-                perReturn(
-                        "Seconds from link restored to current",
-                        "link restored, in seconds after the first",
-                        back -> new Point((back.away().to() - firstBack) / 1e3, back.seconds())));
+        charts.put("time-to-current", perReturn("Seconds from link restored to current", RETURN_TIME, timeToCurrent));
         charts.put(
                 "bytes",
                 perReturn(
                         "Megabytes on the link until current",
                         "seconds away",
                         back -> new Point(back.awaySeconds(), back.bytes() / 1e6)));
+        Chart byLink = new Chart("Seconds to current, by Mbit/s down and up", RETURN_TIME);
+        TrainClass.group(history, returns.stream().filter(TrainReturn::wasCutOff), TrainReturn::train)
+                .forEach((kind, group) -> byLink.dots(
+                        kind.toString(), group.stream().map(timeToCurrent).toList()));
+        charts.put("time-to-current-by-link", byLink);
         charts.put("lag", lag());
+        charts.put("outboxes", outboxes());
         charts.put("states", states());
         charts.put("depot-cpu", perDepot("Cores used by each depot", rates::cores));
         charts.put("depot-egress", perDepot("Mbit/s sent by each depot", rates::megabitsOut));
@@ -100,6 +106,23 @@ final class Plots {
                             .count()));
         }
         return chart;
+    }
+
+    private Chart outboxes() {
+        return new Chart("Most writes in any depot's outbox", TIME)
+                .line("unsettled", mostAtDepots(Outbox::unsettledWrites))
+                .line("parked", mostAtDepots(Outbox::parkedWrites));
+    }
+
+    private List<Point> mostAtDepots(ToDoubleFunction<Outbox> writes) {
+        return overTime(slice -> replicas.stream()
+                .limit(history.scenario().layout().depots())
+                .flatMap(depot -> history.of(depot, Sampled.class).stream())
+                .filter(sample -> slice.contains(sample.at()))
+                .map(Sampled::outbox)
+                .mapToDouble(writes)
+                .max()
+                .orElse(0));
     }
 
     private Chart perDepot(String title, BiFunction<String, Period, Double> rate) {

@@ -14,7 +14,9 @@ import tideline.lab.rig.check.Finding;
  *
  * @param machines how many there were of each kind
  * @param returns by the way that trains caught up
+ * @param returnsByClass by their links' Mbit/s in and out
  * @param timesGoneOfflineInStorm how often any replica said so, having said otherwise just before
+ * @param secondsThatDepotsWereNotCurrent from the calm to the end, for each that no fault struck
  * @param depotCpuSecondsPerReturn all that the depots spent in the storm, their other work included
  * @param sharedLinks by the first of the replicas behind each
  * @param calmCosts by role, over the replicas that stayed connected
@@ -33,9 +35,13 @@ public record Summary(
         long exportBytes,
         Distribution secondsToSettle,
         Map<String, Returns> returns,
+        Map<String, Returns> returnsByClass,
+        TimeSpent timeSpent,
         Distribution calmLagSeconds,
         Distribution stormLagSeconds,
+        Map<String, Distribution> stormLagSecondsByClass,
         long timesGoneOfflineInStorm,
+        Distribution secondsThatDepotsWereNotCurrent,
         double depotCpuSecondsPerReturn,
         Map<String, SharedLinkUse> sharedLinks,
         Map<String, Cost> calmCosts,
@@ -60,6 +66,8 @@ public record Summary(
             Distribution secondsToCurrent,
             Distribution secondsUntilOwnWritesAreSafe,
             Distribution linkFloorSeconds,
+            Distribution ownWritesFloorSeconds,
+            Distribution cpuSeconds,
             Distribution megabytes,
             long totalBytes,
             double bytesPerWrite,

@@ -28,6 +28,7 @@ import tideline.lab.rig.history.Entry.Settled;
 import tideline.lab.rig.history.History;
 import tideline.lab.rig.scenario.Layout;
 import tideline.lab.rig.scenario.Scenario;
+import tideline.sync.model.Role;
 
 /** Works out a {@link Summary}. */
 final class SummaryBuilder {
@@ -81,11 +82,20 @@ final class SummaryBuilder {
                 Distribution.of(
                         history.all(Settled.class).mapToDouble(settled -> convergence.millisToSettle(settled) / 1e3)),
                 returnsByWay(),
+                returnsByClass(),
+                TimeSpent.of(
+                        history, returns.stream().filter(TrainReturn::wasCutOff).toList()),
                 lag.secondsDuring(calm),
                 lag.secondsDuring(storm),
+                lag.secondsByClass(storm),
                 scenario.layout().replicas().stream()
                         .mapToLong(this::timesGoneOfflineInStorm)
                         .sum(),
+                spread(
+                        scenario.undisturbed().stream()
+                                .filter(replica -> Layout.role(replica) == Role.DEPOT)
+                                .toList(),
+                        this::secondsNotCurrent),
                 depotCpuSecondsPerReturn(),
                 new SharedLinks(history).use(calm, storm),
                 calmCosts(),
@@ -125,6 +135,15 @@ final class SummaryBuilder {
                 .count();
     }
 
+    private double secondsNotCurrent(String replica) {
+        List<Glanced> glances = history.of(replica, Glanced.class);
+        return IntStream.range(1, glances.size())
+                .filter(i ->
+                        glances.get(i).at() > calm.from() && !glances.get(i - 1).isCurrent())
+                .mapToDouble(i -> (glances.get(i).at() - glances.get(i - 1).at()) / 1e3)
+                .sum();
+    }
+
     private Map<String, Summary.Returns> returnsByWay() {
         Map<String, Summary.Returns> ways = new LinkedHashMap<>();
         ways.put("all_that_were_cut_off", returns(TrainReturn::wasCutOff));
@@ -135,8 +154,18 @@ final class SummaryBuilder {
         return ways;
     }
 
+    private Map<String, Summary.Returns> returnsByClass() {
+        Map<String, Summary.Returns> classes = new LinkedHashMap<>();
+        TrainClass.group(history, returns.stream().filter(TrainReturn::wasCutOff), TrainReturn::train)
+                .forEach((kind, group) -> classes.put(kind.toString(), figuresOf(group)));
+        return classes;
+    }
+
     private Summary.Returns returns(Predicate<TrainReturn> way) {
-        List<TrainReturn> group = returns.stream().filter(way).toList();
+        return figuresOf(returns.stream().filter(way).toList());
+    }
+
+    private static Summary.Returns figuresOf(List<TrainReturn> group) {
         long bytes = group.stream().mapToLong(TrainReturn::bytes).sum();
         Received received = group.stream().map(TrainReturn::received).reduce(Received.NOTHING, Received::plus);
         return new Summary.Returns(
@@ -147,6 +176,8 @@ final class SummaryBuilder {
                 spread(group, TrainReturn::seconds),
                 spread(group, back -> (back.safeAt() - back.away().to()) / 1e3),
                 spread(group, TrainReturn::floorSeconds),
+                spread(group, TrainReturn::uploadFloorSeconds),
+                spread(group, TrainReturn::cpuSeconds),
                 spread(group, back -> back.bytes() / 1e6),
                 bytes,
                 received.snapshots() + received.compacted() > 0

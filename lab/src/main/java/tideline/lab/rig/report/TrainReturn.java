@@ -13,6 +13,8 @@ import tideline.lab.rig.history.Entry.Received;
 import tideline.lab.rig.history.Entry.Sampled;
 import tideline.lab.rig.history.History;
 import tideline.lab.rig.scenario.Action;
+import tideline.lab.rig.scenario.Step;
+import tideline.testkit.link.LinkShape;
 
 /**
  * A train's way back from being cut off from all its depots, or from being wiped.
@@ -21,7 +23,8 @@ import tideline.lab.rig.scenario.Action;
  * @param safeAt the first sample by which a peer had all the writes that it came back with
  * @param bytes both ways, as its link proxies counted
  * @param received by its own counters, which take in the writes made while it caught up
- * @param floorSeconds the least time that its link's cap allowed for the bytes that it was sent
+ * @param floorSeconds the least time that its link's cap allowed for the bytes that it exchanged
+ * @param uploadFloorSeconds the same for the bytes that it had sent by {@code safeAt}
  */
 record TrainReturn(
         String train,
@@ -32,7 +35,9 @@ record TrainReturn(
         long safeAt,
         long bytes,
         Received received,
-        double floorSeconds) {
+        double floorSeconds,
+        double uploadFloorSeconds,
+        double cpuSeconds) {
 
     enum Way {
         BY_DELTA,
@@ -104,28 +109,33 @@ record TrainReturn(
                     .findFirst()
                     .orElse(samples.getLast());
             long bytesIn = after.bytesIn() - before.bytesIn();
-            double megabits = capOf(history, train, away.to());
+            long bytesOut = after.bytesOut() - before.bytesOut();
+            Optional<Step> link = history.scenario().shapeOf(train, away.to());
+            Sampled safe = firstSafe(samples, before);
             return new TrainReturn(
                     train,
                     away,
                     wiped ? Way.FROM_AN_EMPTY_DISK : wayBetween(before, after),
                     currentAt,
                     arrival.isPresent(),
-                    safeAt(samples, before),
-                    bytesIn + after.bytesOut() - before.bytesOut(),
+                    safe.at(),
+                    bytesIn + bytesOut,
                     after.received().minus(before.received()),
-                    megabits == 0 ? 0 : bytesIn * 8e-6 / megabits);
+                    Math.max(
+                            secondsToCarry(bytesIn, link.map(Step::inward)),
+                            secondsToCarry(bytesOut, link.map(Step::outward))),
+                    secondsToCarry(safe.bytesOut() - before.bytesOut(), link.map(Step::outward)),
+                    (after.cpuMillis() - before.cpuMillis()) / 1e3);
         });
     }
 
-    private static long safeAt(List<Sampled> samples, Sampled before) {
+    private static Sampled firstSafe(List<Sampled> samples, Sampled before) {
         return samples.stream()
                 .filter(sample -> sample.at() > before.at())
                 .filter(sample -> sample.served().writes() - sample.served().unsentWrites()
                         >= before.served().writes())
                 .findFirst()
-                .orElse(samples.getLast())
-                .at();
+                .orElse(samples.getLast());
     }
 
     static Way wayBetween(Sampled before, Sampled after) {
@@ -141,12 +151,10 @@ record TrainReturn(
         return depotsUsed > 1 ? Way.BY_DELTA_FROM_SEVERAL_DEPOTS : Way.BY_DELTA;
     }
 
-    private static double capOf(History history, String train, long time) {
-        return history.scenario().steps().stream()
-                .filter(step ->
-                        step.action() == Action.SHAPE && step.replica().equals(train) && step.atMillis() <= time)
-                .reduce((earlier, later) -> later)
-                .map(step -> step.shape().megabitsPerSecond())
+    private static double secondsToCarry(long bytes, Optional<LinkShape> link) {
+        return link.map(LinkShape::megabitsPerSecond)
+                .filter(megabits -> megabits > 0)
+                .map(megabits -> bytes * 8e-6 / megabits)
                 .orElse(0.0);
     }
 }

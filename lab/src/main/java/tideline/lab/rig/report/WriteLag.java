@@ -1,12 +1,16 @@
 package tideline.lab.rig.report;
 
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
 import tideline.lab.measure.Distribution;
 import tideline.lab.rig.check.FaultPeriods.Period;
 import tideline.lab.rig.history.Entry.Glanced;
 import tideline.lab.rig.history.History;
+import tideline.lab.rig.scenario.Layout;
+import tideline.sync.model.Role;
 
 /**
  * How far behind the replicas were that stayed connected: the age of each beacon that they showed. That overstates a
@@ -22,8 +26,19 @@ final class WriteLag {
     }
 
     Distribution secondsDuring(Period period) {
+        return secondsOf(connected, period);
+    }
+
+    Map<String, Distribution> secondsByClass(Period period) {
+        Map<String, Distribution> lags = new LinkedHashMap<>();
+        TrainClass.group(history, connected.stream().filter(name -> Layout.role(name) == Role.TRAIN), name -> name)
+                .forEach((kind, trains) -> lags.put(kind.toString(), secondsOf(trains, period)));
+        return lags;
+    }
+
+    private Distribution secondsOf(List<String> replicas, Period period) {
         return Distribution.of(
-                connected.stream().flatMap(replica -> glances(replica, period)).flatMapToDouble(WriteLag::ages));
+                replicas.stream().flatMap(replica -> glances(replica, period)).flatMapToDouble(WriteLag::ages));
     }
 
     private Stream<Glanced> glances(String replica, Period period) {

@@ -13,14 +13,14 @@ import tideline.sync.model.Role;
  * Who is in the fleet, and who dials whom. Trains are dealt to their home depots in runs, so {@code train-1..78} are
  * the trains of the first depots. A depot lists all other depots, and a train three.
  *
+ * @param regionDepots trains fail over only among this many neighbouring depots
  * @param yards groups of trains, in each of which all are neighbours
  */
-public record Layout(List<Integer> trainsOfDepots, List<List<String>> yards) {
+public record Layout(List<Integer> trainsOfDepots, int regionDepots, List<List<String>> yards) {
     private static final String DEPOT = "depot-";
     private static final String TRAIN = "train-";
 
-    /** Trains fail over only among this many neighbouring depots. */
-    private static final int REGION_DEPOTS = 6;
+    static final int REGION_DEPOTS = 6;
 
     /** How many trains a depot counts for when replicas are shared out among hosts. */
     private static final int DEPOT_WEIGHT = 3;
@@ -29,10 +29,13 @@ public record Layout(List<Integer> trainsOfDepots, List<List<String>> yards) {
         if (trainsOfDepots.isEmpty() || Collections.min(trainsOfDepots) < 0) {
             throw new IllegalArgumentException("a fleet needs a depot");
         }
+        if (regionDepots < 1) {
+            throw new IllegalArgumentException("a region needs a depot");
+        }
     }
 
     public Layout(List<Integer> trainsOfDepots) {
-        this(trainsOfDepots, List.of());
+        this(trainsOfDepots, REGION_DEPOTS, List.of());
     }
 
     /** With the trains dealt evenly. */
@@ -91,14 +94,14 @@ public record Layout(List<Integer> trainsOfDepots, List<List<String>> yards) {
     /**
      * Which replicas each host runs: the depots evenly spaced, then each train on the least loaded host.
      *
-     * @param depotsAlone whether to keep trains off the depots' hosts, as when those hosts' links are capped
+     * @param depotsAlone whether the first hosts get a depot each and no train, as when their links are capped
      */
     public List<List<String>> shareOut(int hosts, boolean depotsAlone) {
         List<List<String>> shares =
                 Stream.<List<String>>generate(ArrayList::new).limit(hosts).toList();
         int[] load = new int[hosts];
         for (int depot = 0; depot < depots(); depot++) {
-            int host = depot * hosts / depots();
+            int host = depotsAlone ? depot % hosts : depot * hosts / depots();
             shares.get(host).add(DEPOT + (depot + 1));
             load[host] += depotsAlone ? trains() : DEPOT_WEIGHT;
         }
@@ -117,8 +120,8 @@ public record Layout(List<Integer> trainsOfDepots, List<List<String>> yards) {
     /** Neighbouring trains have different second choices, so a dead depot's trains spread over its region. */
     private Stream<Integer> depotsOfTrain(int train) {
         int home = homeOf(train);
-        int regionStart = home - home % REGION_DEPOTS;
-        int regionSize = Math.min(REGION_DEPOTS, depots() - regionStart);
+        int regionStart = home - home % regionDepots;
+        int regionSize = Math.min(regionDepots, depots() - regionStart);
         int others = Math.max(1, regionSize - 1);
         return Stream.of(0, 1 + train % others, 1 + (train + 1) % others)
                 .map(offset -> regionStart + (home - regionStart + offset) % regionSize);

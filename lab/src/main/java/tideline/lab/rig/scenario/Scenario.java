@@ -3,16 +3,18 @@ package tideline.lab.rig.scenario;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import tideline.lab.workload.Workload;
-import tideline.sync.model.Role;
 
 /**
  * A fleet, its load and a timeline. Times count from the moment the load begins.
  *
  * @param gapMinutes how much of a recorded history each of some trains has missed; empty if the fleet starts with no data
+ * @param standIns the replicas whose clients make the writes of the rest of the fleet, after a history
  * @param serveFlags further flags for every replica
+ * @param trainJavaOptions follow the {@code javaOptions} of a train
  * @param steps in order of time
  */
 public record Scenario(
@@ -20,8 +22,10 @@ public record Scenario(
         Load load,
         Watch watch,
         Map<String, Integer> gapMinutes,
+        List<String> standIns,
         List<String> serveFlags,
         List<String> javaOptions,
+        List<String> trainJavaOptions,
         List<Step> steps) {
 
     /**
@@ -59,13 +63,30 @@ public record Scenario(
         }
     }
 
+    /**
+     * The workload's number for a replica's writer, or for the first of a stand-in's. A history's writers have used the
+     * first numbers, and the same number would make the same edits again.
+     */
+    public int writerOf(String replica) {
+        int index = layout.indexOf(replica);
+        return startsFromHistory() ? (index + 1) * Workload.WRITERS : index;
+    }
+
+    /** The step that last shaped a replica's links by some time. */
+    public Optional<Step> shapeOf(String replica, long atMillis) {
+        return steps.reversed().stream()
+                .filter(step ->
+                        step.action() == Action.SHAPE && step.replica().equals(replica) && step.atMillis() <= atMillis)
+                .findFirst();
+    }
+
     public boolean startsFromHistory() {
         return !gapMinutes.isEmpty();
     }
 
     /**
      * How much of the rate a replica's client makes. After a history, a train with a gap is one writer among the real
-     * fleet's, and the trains that never left stand in for all the others.
+     * fleet's, and the stand-ins share what is left.
      */
     public double shareOfRate(String replica) {
         if (!startsFromHistory()) {
@@ -74,7 +95,9 @@ public record Scenario(
         if (gapMinutes.containsKey(replica)) {
             return Workload.shareOf(layout.indexOf(replica), Workload.WRITERS);
         }
-        return Layout.role(replica) == Role.TRAIN ? 1.0 / (layout.trains() - gapMinutes.size()) : 0;
+        double rest =
+                1 - gapMinutes.keySet().stream().mapToDouble(this::shareOfRate).sum();
+        return standIns.contains(replica) ? rest / standIns.size() : 0;
     }
 
     /** The replicas that the timeline leaves running. */

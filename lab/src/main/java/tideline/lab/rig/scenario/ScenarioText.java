@@ -21,8 +21,10 @@ public final class ScenarioText {
     private static final Map<String, String> DEFAULTS = Map.ofEntries(
             Map.entry("depots", "1"),
             Map.entry("trains", "0"),
+            Map.entry("region", Integer.toString(Layout.REGION_DEPOTS)),
             Map.entry("neighbours", ""),
             Map.entry("gaps", ""),
+            Map.entry("stand-ins", ""),
             Map.entry("rate", "1000"),
             Map.entry("assets", "100000"),
             Map.entry("duration", "30s"),
@@ -35,13 +37,15 @@ public final class ScenarioText {
             Map.entry("sample-every", "1s"),
             Map.entry("follow-feed", "yes"),
             Map.entry("serve", ""),
-            Map.entry("java", ""));
+            Map.entry("java", ""),
+            Map.entry("train-java", ""));
 
     private static final Pattern STEP = Pattern.compile("at (?<at>\\S+) (?<action>[a-z]+) (?<replicas>\\S+)"
-            + "(?: and (?<peer>\\S+))?(?: to (?<rate>[\\d.]+)Mbit(?: (?<trip>\\d\\S*))?)?(?: over (?<over>\\S+))?");
+            + "(?: and (?<peer>\\S+))?(?: to (?<in>[\\d.]+)(?:/(?<out>[\\d.]+))?Mbit(?: (?<trip>\\d\\S*))?)?"
+            + "(?: over (?<over>\\S+))?");
     private static final Pattern CHAOS = Pattern.compile("chaos from (\\S+) to (\\S+) every (\\S+)");
     private static final Pattern GAPS = Pattern.compile("(train\\S+) from (\\S+) to (\\S+)");
-    private static final Pattern RANGE = Pattern.compile("([a-z]+-)(\\d+)\\.\\.(\\d+)");
+    private static final Pattern RANGE = Pattern.compile("([a-z]+-)(\\d+)\\.\\.(\\d+)(?:/([1-9]\\d*))?");
     private static final Pattern DURATION = Pattern.compile("([\\d.]+)(ms|s|m)");
 
     private final Map<String, String> settings = new HashMap<>(DEFAULTS);
@@ -94,7 +98,29 @@ public final class ScenarioText {
                 period("glance-every"),
                 period("sample-every"),
                 setting("follow-feed").equals("yes"));
-        return new Scenario(layout, load, watch, gapMinutes, words("serve"), words("java"), List.copyOf(steps));
+        List<String> standIns = named("stand-ins", layout);
+        if (standIns.isEmpty()) {
+            standIns = layout.replicas().stream()
+                    .skip(layout.depots())
+                    .filter(train -> !gapMinutes.containsKey(train))
+                    .toList();
+        }
+        return new Scenario(
+                layout,
+                load,
+                watch,
+                gapMinutes,
+                standIns,
+                words("serve"),
+                words("java"),
+                words("train-java"),
+                List.copyOf(steps));
+    }
+
+    private List<String> named(String setting, Layout layout) {
+        return words(setting).stream()
+                .flatMap(list -> replicas(list, layout).stream())
+                .toList();
     }
 
     /** The trains are one number, or one for each depot, as in {@code 39+2}. */
@@ -108,6 +134,7 @@ public final class ScenarioText {
         Layout layout = trains.size() == 1 ? new Layout(number("depots"), trains.getFirst()) : new Layout(trains);
         return new Layout(
                 layout.trainsOfDepots(),
+                number("region"),
                 words("neighbours").stream().map(yard -> replicas(yard, layout)).toList());
     }
 
@@ -147,17 +174,18 @@ public final class ScenarioText {
         if (peer != null) {
             layout.indexOf(peer);
         }
-        LinkShape shape = step.group("rate") == null
-                ? LinkShape.UNLIMITED
-                : new LinkShape(Double.parseDouble(step.group("rate")), (int)
-                        millis(Objects.requireNonNullElse(step.group("trip"), "0ms")));
+        String inMegabits = Objects.requireNonNullElse(step.group("in"), "0");
+        String outMegabits = Objects.requireNonNullElse(step.group("out"), inMegabits);
+        int tripMillis = (int) millis(Objects.requireNonNullElse(step.group("trip"), "0ms"));
+        LinkShape inward = new LinkShape(Double.parseDouble(inMegabits), tripMillis);
+        LinkShape outward = new LinkShape(Double.parseDouble(outMegabits), tripMillis);
         long at = millis(step.group("at"));
         long over = step.group("over") == null ? 0 : millis(step.group("over"));
         List<String> replicas = replicas(step.group("replicas"), layout);
         List<String> group = action == Action.SHARE ? replicas : List.of();
         int gaps = Math.max(1, replicas.size() - 1);
         return IntStream.range(0, replicas.size())
-                .mapToObj(i -> new Step(at + over * i / gaps, action, replicas.get(i), peer, shape, group))
+                .mapToObj(i -> new Step(at + over * i / gaps, action, replicas.get(i), peer, inward, outward, group))
                 .toList();
     }
 
@@ -167,8 +195,11 @@ public final class ScenarioText {
         for (String item : list.split(",", -1)) {
             Matcher range = RANGE.matcher(item);
             if (range.matches()) {
-                IntStream.rangeClosed(Integer.parseInt(range.group(2)), Integer.parseInt(range.group(3)))
-                        .forEach(number -> replicas.add(range.group(1) + number));
+                int last = Integer.parseInt(range.group(3));
+                int stride = Integer.parseInt(Objects.requireNonNullElse(range.group(4), "1"));
+                for (int number = Integer.parseInt(range.group(2)); number <= last; number += stride) {
+                    replicas.add(range.group(1) + number);
+                }
             } else {
                 replicas.add(item);
             }

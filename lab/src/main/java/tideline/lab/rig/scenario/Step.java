@@ -9,7 +9,8 @@ import tideline.testkit.link.LinkShape;
  * One action on one replica.
  *
  * @param peer narrows an action on links to the link with this peer
- * @param shape what {@link Action#SHAPE} or {@link Action#SHARE} sets
+ * @param inward what {@link Action#SHAPE} or {@link Action#SHARE} sets, towards the replica
+ * @param outward the same, away from it
  * @param group all the replicas behind the link that {@link Action#SHARE} sets
  */
 public record Step(
@@ -17,10 +18,11 @@ public record Step(
         Action action,
         String replica,
         @Nullable String peer,
-        LinkShape shape,
+        LinkShape inward,
+        LinkShape outward,
         List<String> group) {
     static Step of(long atMillis, Action action, String replica) {
-        return new Step(atMillis, action, replica, null, LinkShape.UNLIMITED, List.of());
+        return new Step(atMillis, action, replica, null, LinkShape.UNLIMITED, LinkShape.UNLIMITED, List.of());
     }
 
     /** Whether this step acts on the link between two replicas, in either order. */

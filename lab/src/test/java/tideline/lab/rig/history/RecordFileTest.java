@@ -24,6 +24,7 @@ class RecordFileTest {
                     10,
                     new Entry.Footprint(1, 2, 3),
                     new Entry.Served(4, 2, 5, 6),
+                    new Entry.Outbox(3, 1),
                     new Entry.Received(7, 8, 9, 10),
                     Map.of("depot-1", 1L),
                     Map.of()),

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import tideline.lab.rig.history.Entry.Footprint;
+import tideline.lab.rig.history.Entry.Outbox;
 import tideline.lab.rig.history.Entry.Received;
 import tideline.lab.rig.history.Entry.Sampled;
 import tideline.lab.rig.history.Entry.Served;
@@ -23,6 +24,14 @@ class TrainReturnTest {
     private static Sampled sample(long snapshots, long compacted) {
         Received received = new Received(0, 0, snapshots, compacted);
         return new Sampled(
-                "train-1", 0, 0, new Footprint(0, 0, 0), new Served(0, 0, 0, 0), received, Map.of(), Map.of());
+                "train-1",
+                0,
+                0,
+                new Footprint(0, 0, 0),
+                new Served(0, 0, 0, 0),
+                new Outbox(0, 0),
+                received,
+                Map.of(),
+                Map.of());
     }
 }

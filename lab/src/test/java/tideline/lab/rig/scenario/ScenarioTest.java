@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import tideline.testkit.link.LinkShape;
 
 class ScenarioTest {
     private static final Path SCENARIOS = Path.of("..", "scenarios");
@@ -23,7 +24,7 @@ class ScenarioTest {
 
         assertEquals(Map.of("train-3", 60, "train-4", 300, "train-5", 540), scenario.gapMinutes());
         assertEquals(List.of("depot-1", "train-1", "train-2"), scenario.undisturbed());
-        assertEquals(0.5, scenario.shareOfRate("train-1"));
+        assertEquals((1 - 3 * 0.5 / 2_160) / 2, scenario.shareOfRate("train-1"), 1e-12);
         assertEquals(0.5 / 2_160, scenario.shareOfRate("train-3"));
     }
 
@@ -60,6 +61,17 @@ class ScenarioTest {
                         .distinct()
                         .count());
         assertEquals(2400 - 700 - 1, storm.undisturbed().size());
+    }
+
+    @Test
+    void everyFifthTrainCanBeGivenALinkThatIsSlowerOutward() {
+        Scenario scenario = ScenarioText.parse("trains 11\nat 0s shape train-2..11/5 to 5/1.5Mbit 60ms", 1);
+
+        assertEquals(
+                List.of("train-2", "train-7"),
+                scenario.steps().stream().map(Step::replica).sorted().toList());
+        Step shape = scenario.shapeOf("train-7", 0).orElseThrow();
+        assertEquals(List.of(new LinkShape(5, 60), new LinkShape(1.5, 60)), List.of(shape.inward(), shape.outward()));
     }
 
     @Test
