@@ -9,6 +9,7 @@ import java.util.concurrent.Callable;
 import java.util.random.RandomGenerator;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import tideline.simulator.load.LoadCommand;
 import tideline.simulator.model.Milestone;
 import tideline.simulator.run.FleetViewCost;
 import tideline.simulator.run.RailwayDay;
@@ -21,6 +22,7 @@ import tideline.simulator.world.Fleet;
         name = "simulate",
         mixinStandardHelpOptions = true,
         showDefaultValues = true,
+        subcommands = LoadCommand.class,
         description =
                 "Runs the shipped protocol and log, and if asked the store, on virtual time, network and disk, under random faults.")
 public final class SimulateCommand implements Callable<Integer> {

@@ -9,7 +9,6 @@ import tideline.sync.host.Connection;
 import tideline.sync.model.Role;
 
 /** One end of a connection that is never the bottleneck. As with real sockets, links take turns on a busy loop. */
-@SuppressWarnings("NullAway")
 final class MeteredConnection implements Connection {
     private static final int WINDOW_BYTES = 1 << 20;
     private static final int FRAMES_A_TURN = 8;
@@ -18,7 +17,10 @@ final class MeteredConnection implements Connection {
     private final MeteredReplica peer;
     private final MeteredConnection other;
     private final Queue<byte[]> inbox = new ArrayDeque<>();
+
+    @SuppressWarnings("NullAway.Init") // The end that accepts has one before its first frame arrives.
     private Listener listener;
+
     private int unreadBytes;
     private int readBytes;
     private long queuedBytes;
@@ -48,7 +50,7 @@ final class MeteredConnection implements Connection {
         Arrays.stream(parts).forEach(joined::writeBytes);
         byte[] frame = joined.toByteArray();
         queuedBytes += frame.length;
-        owner.count(frame);
+        owner.loop.costs.countSent(frame);
         owner.post(peer, () -> other.arrive(frame));
     }
 

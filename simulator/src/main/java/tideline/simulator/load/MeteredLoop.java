@@ -43,9 +43,15 @@ final class MeteredLoop implements Loop {
     long extraSyncMicros;
     long extraApplyMicros;
 
-    long loopNanos;
-    long commitNanos;
-    long busyMicros;
+    ReplicaCosts costs = new ReplicaCosts();
+
+    /** Ends the faults. */
+    void reset(double usualSlowness) {
+        slowness = usualSlowness;
+        stepMicros = 0;
+        extraSyncMicros = 0;
+        extraApplyMicros = 0;
+    }
 
     @Override
     public long nowMillis() {
@@ -80,7 +86,7 @@ final class MeteredLoop implements Loop {
             long before = THREADS.getCurrentThreadCpuTime();
             T result = work.get();
             long nanos = THREADS.getCurrentThreadCpuTime() - before;
-            commitNanos += lane == Lane.COMMIT ? nanos : 0;
+            costs.commitNanos += lane == Lane.COMMIT ? nanos : 0;
             // Only the loop is slowed down. Lanes have cores to themselves.
             schedule(0, () -> then.accept(result));
         });
@@ -90,8 +96,8 @@ final class MeteredLoop implements Loop {
         others.add(new Event(atMicros, scheduled++, task));
     }
 
-    void pauseUntil(long micros) {
-        freeMicros = Math.max(freeMicros, micros);
+    void pause(long millis) {
+        freeMicros = Math.max(freeMicros, nowMicros + millis * 1_000);
     }
 
     void runUntil(long endMicros) {
@@ -112,8 +118,9 @@ final class MeteredLoop implements Loop {
                 steps.remove().task().run();
                 long nanos = THREADS.getCurrentThreadCpuTime() - before;
                 long micros = (long) (nanos * slowness / 1_000) + stepMicros;
-                loopNanos += nanos;
-                busyMicros += micros;
+                costs.steps++;
+ costs.loopNanos += nanos;
+                costs.busyMicros += micros;
                 freeMicros = nowMicros + micros;
             }
         }

@@ -3,10 +3,10 @@ package tideline.simulator.load;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
 import tideline.base.disk.Disk;
@@ -16,6 +16,7 @@ import tideline.log.Log;
 import tideline.log.LogLimits;
 import tideline.log.outbox.Outbox;
 import tideline.sync.Replica;
+import tideline.sync.commit.GroupCommitter;
 import tideline.sync.host.Host;
 import tideline.sync.host.Processors;
 import tideline.sync.host.Revocations;
@@ -34,27 +35,19 @@ import tideline.sync.wire.Membership;
 import tideline.testkit.MemoryDisk;
 
 /** One replica: the shipped protocol, log and outbox, on a {@link MeteredLoop}. */
-@SuppressWarnings("NullAway")
 final class MeteredReplica implements Processors, Signatures {
     /** The delay of every link. Nodes cannot affect each other sooner, so each runs this long by itself. */
     static final long LATENCY_MICROS = 10_000;
 
-    record Letter(MeteredReplica to, long atMicros, Runnable arrival) {}
+    private record Letter(MeteredReplica to, long atMicros, Runnable arrival) {}
 
     final String name;
     final Role role;
     final String certificate;
     final MeteredLoop loop = new MeteredLoop();
     final MapOnlyStore store = new MapOnlyStore();
-    final List<Letter> letters = new ArrayList<>();
+    private final List<Letter> letters = new ArrayList<>();
     final Replica replica;
-
-    /** Messages and bytes, by the frame's first byte, or for a tagged message its first three. */
-    final Map<Integer, long[]> sent = new TreeMap<>();
-
-    long savedBytes;
-    long saves;
-    long linksLost;
 
     /** @param roster has this replica's own entry, so it starts as a member of a fleet that was founded earlier */
     MeteredReplica(
@@ -83,7 +76,7 @@ final class MeteredReplica implements Processors, Signatures {
                 Revocations.NONE,
                 () -> this,
                 new SplittableRandom(seed),
-                event -> linksLost += event instanceof ReplicaEvent.LinkDown ? 1 : 0);
+                event -> loop.costs.linksLost += event instanceof ReplicaEvent.LinkDown ? 1 : 0);
         replica = Replica.open(settings, host, new Storage(disk, lineage, log, outbox, store, List.of()));
         certificate = certificateOf(name);
         loop.schedule(new SplittableRandom(seed).nextInt(500), replica::start);
@@ -146,21 +139,20 @@ final class MeteredReplica implements Processors, Signatures {
         letters.add(new Letter(to, loop.nowMicros() + LATENCY_MICROS, arrival));
     }
 
-    void count(byte[] frame) {
-        int kind = frame[0] == '#' ? frame[0] | frame[1] << 8 | frame[2] << 16 : frame[0];
-        long[] counts = sent.computeIfAbsent(kind, _ -> new long[2]);
-        counts[0]++;
-        counts[1] += frame.length;
+    /** Between two rounds, when no replica is running. */
+    void deliverLetters() {
+        letters.forEach(letter -> letter.to().loop.beside(letter.atMicros(), letter.arrival()));
+        letters.clear();
     }
 
-    /** The stand-in writers need two parts that a replica does not hand out. */
-    <T> T part(String field, Class<T> type) {
+    /** Stand-in writers have no links, so they need a part that a replica hands out to nobody. */
+    GroupCommitter committer() {
         try {
-            var found = Replica.class.getDeclaredField(field);
-            found.setAccessible(true);
-            return type.cast(found.get(replica));
+            var field = Replica.class.getDeclaredField("committer");
+            field.setAccessible(true);
+            return (GroupCommitter) Objects.requireNonNull(field.get(replica));
         } catch (ReflectiveOperationException e) {
-            throw new IllegalStateException(e);
+            throw new LinkageError("a replica has no committer", e);
         }
     }
 
@@ -206,8 +198,8 @@ final class MeteredReplica implements Processors, Signatures {
         @Override
         public void replace(String file, byte[] contents) {
             if (file.startsWith("memo") || file.startsWith("roster")) {
-                saves++;
-                savedBytes += contents.length;
+               
+                loop.costs.savedBytes += contents.length;
             } else {
                 disk.replace(file, contents);
             }
@@ -219,7 +211,7 @@ final class MeteredReplica implements Processors, Signatures {
         }
 
         @Override
-        public File openToRead(String file) {
+        public @Nullable File openToRead(String file) {
             return disk.openToRead(file);
         }
 

@@ -30,11 +30,11 @@ final class StandInWriters implements RemoteBatch.Origin {
     /** When the depot had logged each tick of the first clock. */
     private final List<Long> loggedMillis = new ArrayList<>();
 
-    long untilMillis = Long.MAX_VALUE;
+    private long untilMillis;
 
     StandInWriters(MeteredReplica depot, int count, long seed) {
         this.depot = depot;
-        committer = depot.part("committer", GroupCommitter.class);
+        committer = depot.committer();
         random = new SplittableRandom(seed);
         for (int i = 0; i < count; i++) {
             String name = nameOf(depot.name, i);
@@ -47,7 +47,8 @@ final class StandInWriters implements RemoteBatch.Origin {
         return "train-" + depot + "-" + number;
     }
 
-    void start(long intervalMillis) {
+    void start(long intervalMillis, long endMillis) {
+        untilMillis = endMillis;
         long nowMillis = depot.loop.nowMillis();
         clocks.forEach(clock -> plan(clock, 1, nowMillis + random.nextLong(intervalMillis), intervalMillis));
     }
