@@ -147,8 +147,8 @@ final class ControlPlaneLoad {
     private Map<String, Double> messagesByKind() {
         Map<String, Double> kinds = new TreeMap<>();
         costsOf(depots)
-                .forEach(costs -> costs.sent.forEach(
-                        (kind, sent) -> kinds.merge(kind, (double) sent.messages(), Double::sum)));
+                .forEach(costs ->
+                        costs.sent.forEach((kind, sent) -> kinds.merge(kind, (double) sent.messages(), Double::sum)));
         kinds.replaceAll((_, count) -> Math.rint(10 * count / depots.size() / settings.periodSeconds) / 10);
         return kinds;
     }

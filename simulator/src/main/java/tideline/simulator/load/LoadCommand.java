@@ -25,7 +25,8 @@ import tideline.simulator.load.ControlPlaneLoad.Period;
 public final class LoadCommand implements Runnable {
     private record Column(String title, int decimals, ToDoubleFunction<Period> figure) {
         String of(Period period) {
-            return String.format(Locale.ROOT, "%" + title.length() + "." + decimals + "f", figure.applyAsDouble(period));
+            return String.format(
+                    Locale.ROOT, "%" + title.length() + "." + decimals + "f", figure.applyAsDouble(period));
         }
     }
 

@@ -66,7 +66,8 @@ final class LoadSettings {
 
     @Option(
             names = "--slowness",
-            description = "A step keeps its loop busy for this many times its processor time. At 0, runs repeat exactly.")
+            description =
+                    "A step keeps its loop busy for this many times its processor time. At 0, runs repeat exactly.")
     double slowness;
 
     @Option(names = "--seconds", description = "How long to run, from the first write.")

@@ -119,7 +119,7 @@ final class MeteredLoop implements Loop {
                 long nanos = THREADS.getCurrentThreadCpuTime() - before;
                 long micros = (long) (nanos * slowness / 1_000) + stepMicros;
                 costs.steps++;
- costs.loopNanos += nanos;
+                costs.loopNanos += nanos;
                 costs.busyMicros += micros;
                 freeMicros = nowMicros + micros;
             }

@@ -198,7 +198,7 @@ final class MeteredReplica implements Processors, Signatures {
         @Override
         public void replace(String file, byte[] contents) {
             if (file.startsWith("memo") || file.startsWith("roster")) {
-               
+
                 loop.costs.savedBytes += contents.length;
             } else {
                 disk.replace(file, contents);

@@ -154,6 +154,11 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
         return hasBeenLive && window.isLate(env.nowMillis(), !hasRoom());
     }
 
+    /** For how long a live stream's oldest message has been waiting for its confirmation. */
+    public long unconfirmedMillis() {
+        return hasBeenLive ? window.unconfirmedMillis(env.nowMillis()) : 0;
+    }
+
     /** The peer holds all that the log has, or had, before this position. */
     public long confirmedThrough() {
         return confirmedThrough;

@@ -181,6 +181,13 @@ public final class PeerAnnouncements {
         return heartbeat == null ? null : heartbeat.status();
     }
 
+    /** Of the last heartbeat and the one that it echoed, with their waits for both loops. */
+    public long roundTripMillis() {
+        return heartbeat == null || heartbeat.echoMillis() > heartbeatMillis
+                ? 0
+                : heartbeatMillis - heartbeat.echoMillis();
+    }
+
     public long skewMillis() {
         return skewMillis;
     }

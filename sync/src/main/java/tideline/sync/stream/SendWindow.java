@@ -81,6 +81,10 @@ public final class SendWindow<T> {
         return waitedMillis > (isBlocked ? PROMPT_MILLIS : LONGEST_ROUND_TRIP_MILLIS);
     }
 
+    public long unconfirmedMillis(long nowMillis) {
+        return unconfirmed.isEmpty() ? 0 : nowMillis - unconfirmed.element().atMillis();
+    }
+
     public boolean isEmpty() {
         return unconfirmed.isEmpty();
     }

@@ -3,6 +3,8 @@ package tideline.sync.topology;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +13,7 @@ import tideline.sync.host.Environment;
 import tideline.sync.link.Link;
 import tideline.sync.link.Session;
 import tideline.sync.link.WriteTally;
+import tideline.sync.roster.PeerDepots;
 import tideline.sync.state.StallDetector;
 import tideline.sync.wire.Message.PeerStatus;
 
@@ -24,6 +27,8 @@ import tideline.sync.wire.Message.PeerStatus;
  * would give it. Parents always sort first, so there is no cycle; and when all can reach all, every depot sees the same
  * heap. When they cannot, the tree may be a forest. So a depot that is not getting what a standby peer announces
  * <em>grafts</em> that link on, and prunes it again once it brings duplicates, or nothing.
+ *
+ * <p>In a large fleet the places in the heap go by the roster, and a {@linkplain SlowDepots slow depot} is a leaf too.
  */
 public final class DepotTree implements StreamTree {
     /** How long one repair gets to work before the next is tried. */
@@ -32,18 +37,25 @@ public final class DepotTree implements StreamTree {
     /** Longer than the gap between two heartbeats. */
     private static final long LATE_MILLIS = 1_800;
 
+    /** How long the root of a tree has to join a slow depot's tree to its own, before the other depots try. */
+    private static final long ROOTS_TURN_MILLIS = 10_000;
+
     private static final long REVIEW_MILLIS = 2_000;
     private static final long IDLE_MILLIS = 30_000;
 
     private final Environment env;
     private final CatchUpPermit permit;
     private final BooleanSupplier relaysWrites;
+    private final PeerDepots fellows;
+    private final SlowDepots slow;
     private final List<Session> grafts = new ArrayList<>();
     private long reviewMillis;
     private long nextGraftMillis;
     private int root;
 
-    public DepotTree(Environment env, CatchUpPermit permit, BooleanSupplier relaysWrites) {
+    public DepotTree(Environment env, CatchUpPermit permit, BooleanSupplier relaysWrites, PeerDepots fellows) {
+        this.fellows = fellows;
+        this.slow = new SlowDepots(env);
         this.relaysWrites = relaysWrites;
         this.permit = permit;
         this.env = env;
@@ -54,6 +66,20 @@ public final class DepotTree implements StreamTree {
     @Override
     public int root() {
         return root;
+    }
+
+    @Override
+    public void tick(List<Session> sessions) {
+        slow.tick(isLargeFleet() ? sessions : List.of());
+    }
+
+    @Override
+    public Set<Long> slowRuns() {
+        return slow.runs();
+    }
+
+    private boolean isLargeFleet() {
+        return fellows.names().size() >= 9;
     }
 
     @Override
@@ -90,11 +116,42 @@ public final class DepotTree implements StreamTree {
         sessions.stream().filter(Session::isDepot).forEach(session -> depots.put(session.name(), session));
         TreeMap<String, Session> relaying = new TreeMap<>(depots);
         relaying.values().removeIf(depot -> !depot.state().relaysWrites());
+        // In a small fleet, moving every depot's place costs little, and keeps the tree shallow.
+        if (relaysWrites.getAsBoolean() && isLargeFleet()) {
+            relaying.values().removeIf(slow::has);
+            depots.values().removeIf(slow::has);
+            if (parentByRoster(relaying) instanceof Session parent) {
+                return parent;
+            }
+        }
         if (relaying.isEmpty()) {
             return answeringAncestor(List.copyOf(depots.headMap(env.name()).values()));
         }
         return answeringAncestor(
                 List.copyOf((relaysWrites.getAsBoolean() ? relaying.headMap(env.name()) : relaying).values()));
+    }
+
+    /**
+     * Places go by the roster, so a depot that comes and goes moves only its own children. The first of those takes its place.
+     * Null if no ancestor or elder sibling of one will do.
+     */
+    private @Nullable Session parentByRoster(Map<String, Session> relaying) {
+        List<String> names = fellows.names();
+        int fanOut = env.tuning().fanOut();
+        int place = 0;
+        while (place < names.size() && names.get(place).compareTo(env.name()) < 0) {
+            place++;
+        }
+        for (int branch = place; branch > 0; branch = (branch - 1) / fanOut) {
+            int parent = (branch - 1) / fanOut;
+            for (int at = parent; at < branch; at = Math.max(at + 1, parent * fanOut + 1)) {
+                if (relaying.get(names.get(at)) instanceof Session depot
+                        && depot.link().isAnswering()) {
+                    return depot;
+                }
+            }
+        }
+        return null;
     }
 
     /** A parent that has fallen silent is bypassed well before its link is down, and the rest of the heap stays put. */
@@ -123,7 +180,7 @@ public final class DepotTree implements StreamTree {
         List<Candidate> candidates = new ArrayList<>();
         for (Session session : sessions) {
             // A follower watches over its own uploads, and a graft would cost its yard a second stream.
-            if (session.isStreaming() || session.isFollower()) {
+            if (session.isStreaming() || session.isFollower() || isSparedAsSlow(session)) {
                 continue;
             }
             boolean needsSnapshot = session.heard().announcement().needsSnapshot();
@@ -144,6 +201,24 @@ public final class DepotTree implements StreamTree {
             nextGraftMillis = nowMillis + GRAFT_MILLIS;
             reviewMillis = nowMillis + REVIEW_MILLIS;
         }
+    }
+
+    /**
+     * A slow depot in this tree has a parent, and more streams would only slow it further. One whose name sorts first has
+     * none, so somebody must graft it on, but not everybody at once.
+     */
+    private boolean isSparedAsSlow(Session session) {
+        if (!slow.has(session)) {
+            return false;
+        }
+        boolean isOurTurn = root == env.name().hashCode()
+                || (session.heard().deadlines().stallDetector() instanceof StallDetector stall
+                        && env.nowMillis() - stall.sinceMillis() >= ROOTS_TURN_MILLIS);
+        return !(isOurTurn && isInAnotherTree(session));
+    }
+
+    private boolean isInAnotherTree(Session session) {
+        return session.heard().status() instanceof PeerStatus status && status.root() != root;
     }
 
     /** No tree will bring that backlog here, and only a stream would tell this depot's trains that it is missing. */

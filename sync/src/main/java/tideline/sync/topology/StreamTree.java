@@ -1,6 +1,7 @@
 package tideline.sync.topology;
 
 import java.util.List;
+import java.util.Set;
 import tideline.sync.link.Session;
 
 /** Chooses which links carry writes, so that each write reaches each replica about once. */
@@ -14,5 +15,10 @@ public interface StreamTree {
     /** Equal on two depots if their chains of parents meet. */
     default int root() {
         return 0;
+    }
+
+    /** The runs of the depots that answer far later than most. Only a depot of a large fleet finds any. */
+    default Set<Long> slowRuns() {
+        return Set.of();
     }
 }

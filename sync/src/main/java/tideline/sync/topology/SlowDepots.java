@@ -1,0 +1,62 @@
+package tideline.sync.topology;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import tideline.sync.host.Environment;
+import tideline.sync.link.Session;
+import tideline.sync.wire.Message.Heartbeat;
+
+/**
+ * Finds the depots that answer far later than most do. If most are late, the fault is here or everywhere, and moving
+ * streams would only add to it.
+ */
+final class SlowDepots {
+    private static final long MARGIN_MILLIS = 400;
+    private static final long CONFIRMING_MARGIN_MILLIS = 1_200;
+
+    /** A slow depot seems quick again once it has been relieved of its streams. */
+    private static final long MEMORY_MILLIS = 30_000;
+
+    private final Environment env;
+
+    /** By run. */
+    private final Map<Long, Long> slowUntilMillis = new TreeMap<>();
+
+    SlowDepots(Environment env) {
+        this.env = env;
+    }
+
+    boolean has(Session depot) {
+        return slowUntilMillis.containsKey(depot.run());
+    }
+
+    Set<Long> runs() {
+        return Collections.unmodifiableSet(slowUntilMillis.keySet());
+    }
+
+    void tick(List<Session> sessions) {
+        long nowMillis = env.nowMillis();
+        slowUntilMillis.values().removeIf(until -> until <= nowMillis);
+        List<Session> depots = sessions.stream().filter(Session::isDepot).toList();
+        if (depots.size() < 2) {
+            // There is nothing to compare with, and no other way for the writes.
+            slowUntilMillis.clear();
+            return;
+        }
+        long usualMillis =
+                depots.stream().mapToLong(SlowDepots::delayMillis).sorted().toArray()[(depots.size() - 1) / 2];
+        for (Session depot : depots) {
+            if (delayMillis(depot) > 3 * usualMillis + MARGIN_MILLIS
+                    || depot.outbound().unconfirmedMillis() > 3 * usualMillis + CONFIRMING_MARGIN_MILLIS) {
+                slowUntilMillis.put(depot.run(), nowMillis + MEMORY_MILLIS);
+            }
+        }
+    }
+
+    private static long delayMillis(Session depot) {
+        return Math.max(depot.heard().roundTripMillis(), depot.link().silentMillis() - Heartbeat.INTERVAL_MILLIS);
+    }
+}
