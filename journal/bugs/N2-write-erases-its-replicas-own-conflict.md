@@ -24,7 +24,7 @@ Both clients' `update` had a like mistake: the caller sees only the body, but a 
 
 **Until every member is upgraded,** the first mend's limits remain. Once a fleet has 1,000 clocks, a process opens at most eight a day for writes without a condition, and beyond that such a write replaces its running clock's hidden value. Conditional writes open clocks without limit. `OwnConflictsTest.beforeTheUpgradeAPlainWriteSpares…` shows the loss, and is expected to fail. Lifting the limit would stop it, but every replica keeps every clock for ever, and programs that contend for one field could open several a second for the weeks of an upgrade. We kept the limit.
 
-**A blind write still takes its writer's own highest value for the shown one** in three cases of doubt: the value that hid it was removed by another damaged replica's blind write, or its tombstone has been reclaimed, or `accept-loss` gave it up. The same holds in a record of over 512 KB. Keeping the value instead would leave a conflict in every record that a damaged train rewrites during a long absence. `OwedRemovalsTest.aWritersOwnHiddenValueStillGoes…` shows it.
+**A blind write [no longer guesses](../blind-writes-never-guess.md).** Until that decision, it took its writer's own highest value for the shown one in three cases of doubt: the value that hid it was removed by another damaged replica's blind write, or its tombstone has been reclaimed, or `accept-loss` gave it up. The same holds in a record of over 512 KB. Keeping the value instead would leave a conflict in every record that a damaged train rewrites during a long absence. `OwedRemovalsTest.aWritersOwnHiddenValueStillGoes…` shows it.
 
 We tried keeping it. The attempt chose no shown value in doubt, and passed over no tombstone, by two changes in `OwedRemovals`:
 

@@ -1,10 +1,10 @@
 # W34. A delete during a store's refill is undone
 
-Status: partly mended
+Status: mended
 
 Found by: the tester who records histories. The `latest` writes by the tester of the core.
 
-Scripts: none. `BlindWriteBesideOthersTest` and `AcceptLossTest` each have a case that is expected to fail.
+Scripts: none. The conflicts that are left are now a stated limit, since [a blind write never guesses](../blind-writes-never-guess.md). The rest of this page is from before that decision.
 
 Regression scripts: `replaced-value-stays-as-a-conflict`
 

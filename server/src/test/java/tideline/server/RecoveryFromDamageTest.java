@@ -442,8 +442,9 @@ class RecoveryFromDamageTest {
         }
     }
 
+    /** The destroyed write may have hidden the old value, and a patch leaves a hidden value alone. */
     @Test
-    void whatTheReplicaHasReplacedSinceTheDamageIsNotPrinted() throws Exception {
+    void whatTheReplicaHasDeletedSinceTheDamageIsNotPrintedAndWhatItHasSetStaysAsAConflict() throws Exception {
         try (var train = train(NOBODY)) {
             write(train, 11, "");
             train.put("/v1/records/c/deleted", "{\"a\":1}").expect(200);
@@ -460,7 +461,7 @@ class RecoveryFromDamageTest {
         try (var train = train(NOBODY)) {
             acceptLoss(train);
             train.call("POST", "/v1/batch", printed).expect(200);
-            assertEquals(List.of("{\"a\":2,\"b\":1} []"), valuesIn(train));
+            assertEquals(List.of("{\"a\":2,\"b\":1} [1]"), valuesIn(train));
         }
     }
 
@@ -480,7 +481,7 @@ class RecoveryFromDamageTest {
         try (var train = train(NOBODY)) {
             acceptLoss(train);
             train.call("POST", "/v1/batch", printed).expect(200);
-            assertEquals(List.of("{\"a\":2,\"b\":1} []"), valuesIn(train));
+            assertEquals(List.of("{\"a\":2,\"b\":1} [1]"), valuesIn(train));
         }
     }
 

@@ -49,17 +49,6 @@ public record BlindEdit(Op op, Key key, List<Touch> fields, List<Tag> resolves) 
         return writes;
     }
 
-    /** The same edit, for when no value may be taken for the one that it was shown. */
-    public BlindEdit havingFoundValues() {
-        return new BlindEdit(
-                op,
-                key,
-                fields.stream()
-                        .map(field -> new Touch(field.name(), field.isSet(), true))
-                        .toList(),
-                resolves);
-    }
-
     /** For a write that {@link #writesOf} made. */
     public static BlindEdit of(Write write) {
         return new BlindEdit(

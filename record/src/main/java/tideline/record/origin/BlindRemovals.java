@@ -25,7 +25,7 @@ import tideline.record.merge.RecordState;
  * <p>A feed shows a removal as a delete if it comes long after its write and the record goes, and otherwise as a patch of no fields. That would claim that
  * the record exists, and keep it alive through a concurrent delete. So it replaces itself too, along with all the earlier
  * values of its clock, which is why removals need a clock of their own. A delete does the same, since that is how
- * {@link OwedRemovals} tells a removal from a client's write.
+ * {@link RemovalTraces} tells a removal from a client's write.
  */
 public final class BlindRemovals {
     private final Function<Key, ? extends StoredRecord> stored;
@@ -39,6 +39,7 @@ public final class BlindRemovals {
     /** How many removals there were once each blind write had its own. */
     private final Map<Tag, Integer> removalsThrough = new HashMap<>();
 
+    private final Map<Tag, Tag> blindWritesByRemoval = new HashMap<>();
     private long lastStamp;
 
     /**
@@ -62,9 +63,13 @@ public final class BlindRemovals {
         if (blind.merge() == Merge.KEEP) {
             var owed = new OwedRemovals();
             owed.add(BlindEdit.of(blind), blind.stamp());
+            former.knowRemovals(blindWritesByRemoval);
             OwedRemovals.Removal removal = removalOf(blind.key(), owed, former, choosesShown);
+            int earlier = removals.size();
             // Never a delete, since a second admitter's can reach a feed after later writes to the record.
             remove(blind.key(), new OwedRemovals.Removal(removal.replaces(), false));
+            removals.subList(earlier, removals.size())
+                    .forEach(each -> blindWritesByRemoval.put(each.tag(), blind.tag()));
             removalsThrough.putIfAbsent(blind.tag(), removals.size());
         }
         pass(blind, former);

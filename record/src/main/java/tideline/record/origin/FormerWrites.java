@@ -17,6 +17,7 @@ public final class FormerWrites {
     private final CausalContext held;
     private final Function<Tag, List<Tag>> findCopies;
     private final Map<Tag, List<Tag>> copies = new HashMap<>();
+    private Map<Tag, Tag> blindWritesByRemoval = Map.of();
 
     /** @param writer that replica */
     public FormerWrites(Lineage lineage, String writer, ClockMap map) {
@@ -37,6 +38,16 @@ public final class FormerWrites {
 
     boolean include(Tag tag) {
         return held.covers(tag);
+    }
+
+    /** @param blindWrites for each removal, the blind write that it was made for */
+    void knowRemovals(Map<Tag, Tag> blindWrites) {
+        blindWritesByRemoval = blindWrites;
+    }
+
+    /** Whether that write is one of these, or only removes what one of these had replaced. */
+    boolean accountFor(Tag remover) {
+        return include(blindWritesByRemoval.getOrDefault(remover, remover)) || include(remover);
     }
 
     boolean includeSomeOf(long clock) {

@@ -90,10 +90,7 @@ public final class OwedRemovals {
         isDeleted |= edit.op() == Op.DELETE;
     }
 
-    /**
-     * @param choosesShown only if all the former writes are back, and no later write's tombstone may have been reclaimed.
-     *     Otherwise the highest value counts as shown only if it is the writer's own.
-     */
+    /** @param choosesShown only if all the former writes are back, and no later write's tombstone may have been reclaimed */
     public Removal in(StoredRecord record, FormerWrites former, boolean choosesShown) {
         return in(record, former, choosesShown, true);
     }
@@ -108,9 +105,8 @@ public final class OwedRemovals {
             return new Removal(List.of(), state.survivors().isEmpty());
         }
         var scan = new Scan(record, former);
-        if (!set.isEmpty()) {
+        if (choosesShown && !set.isEmpty()) {
             scan.chooseShown();
-            scan.shown.values().removeIf(rank -> !choosesShown && !former.isOwn(rank.tag()));
         }
         return scan.removal(hasOldest);
     }
@@ -152,7 +148,6 @@ public final class OwedRemovals {
 
         private final Map<EntrySlice, Rank> shown = new HashMap<>();
         private final Map<Long, Long> firstKeptTicks = new HashMap<>();
-        private final Set<Long> removalClocks = new HashSet<>();
         private long owedValues;
         private boolean keepsAny;
 
@@ -171,11 +166,6 @@ public final class OwedRemovals {
                             name.copy(),
                             new Rank(version.stamp(), version.tag()),
                             (one, other) -> one.isAbove(other) ? one : other);
-                }
-            });
-            forEachEntry(entry -> {
-                if (entry.removesItsRemover() && entry.tombstone().field().isNone()) {
-                    removalClocks.add(entry.clock);
                 }
             });
             forEachEntry(entry -> {
@@ -242,20 +232,15 @@ public final class OwedRemovals {
                                             && rank.tag().equals(tag))));
         }
 
-        /** Whose it is makes no difference: a peer's, a client's here, or an earlier removal. */
+        /** Whose it is makes no difference: a peer's, a client's here, or a removal for some unknown blind write. */
         private boolean isLaterAndReachesFormer(Tombstone tombstone) {
             return former.includeSomeOf(tombstone.clock())
-                    && !former.include(new Tag(tombstone.removerClock(), tombstone.removerTick()));
+                    && !former.accountFor(new Tag(tombstone.removerClock(), tombstone.removerTick()));
         }
 
-        /**
-         * Of the highest value's own clock it can have reached only earlier ones, whose stamps are lower. The writer's own
-         * value counts as shown despite the removals for blind edits, since its own earlier ones have had such removals.
-         */
+        /** Of the highest value's own clock it can have reached only earlier ones, whose stamps are lower. */
         private boolean mayHaveTakenHigher(Tombstone tombstone, EntrySlice name) {
-            return shown.get(name) instanceof Rank highest
-                    && highest.tag().clock() != tombstone.clock()
-                    && !(former.isOwn(highest.tag()) && removalClocks.contains(tombstone.removerClock()));
+            return shown.get(name) instanceof Rank highest && highest.tag().clock() != tombstone.clock();
         }
 
         private void forEachValue(BiConsumer<RecordVersion, EntrySlice> action) {

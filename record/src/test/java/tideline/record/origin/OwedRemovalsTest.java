@@ -2,7 +2,6 @@ package tideline.record.origin;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -65,18 +64,44 @@ class OwedRemovalsTest {
     }
 
     @Test
-    void aBlindValueIsReplacedAfterARestartThoughItsOwnRemovalCameLater() {
-        lineage.add(new Clock(12, "train", List.of()));
-        former.add(write(edit(Op.PUT, Field.of("a", "0")), RecordState.EMPTY, new Tag(2, 1)));
-        Write first = blind(edit(Op.PUT, Field.of("a", "1")), 1);
-        RecordState record = admit(List.of(first), stateOf(former));
-        former.add(first);
+    void aBlindValueIsReplacedAfterARestartIfBothWritesAreAdmittedTogether() {
+        List<Write> puts = twoBlindPutsWithARestartBetween();
+        var removals = new BlindRemovals(_ -> stateOf(former), new Tag(REMOVAL_CLOCK, 1), 0, ++millis);
+        FormerWrites needs = formerWrites();
 
-        var needs = new CausalContext(lineage, ClockMap.of(List.of(new Tag(2, 1), first.tag())));
-        List<Write> second =
-                BlindEdit.writesOf(List.of(edit(Op.PUT, Field.of("a", "2"))), new Tag(12, 1), needs, 0, ++millis);
+        puts.forEach(put -> removals.add(put, needs, true));
 
-        assertEquals(Set.of("a=2"), valuesOf(admit(second, record)));
+        RecordState record = stateOf(former).merge(stateOf(removals.writes())).merge(stateOf(puts));
+        assertEquals(Set.of("a=2"), valuesOf(record));
+    }
+
+    /** The first one's removal may as well be for another replica's blind write, which removed a value that hid it. */
+    @Test
+    void butItStaysAsAConflictIfTheyAreAdmittedApart() {
+        List<Write> puts = twoBlindPutsWithARestartBetween();
+        RecordState record = admit(List.of(puts.getFirst()), stateOf(former));
+        former.add(puts.getFirst());
+
+        assertEquals(Set.of("a=1", "a=2"), valuesOf(admit(List.of(puts.getLast()), record)));
+    }
+
+    @Test
+    void aWritersOwnHiddenValueStaysThoughAnotherReplicasBlindWriteHasRemovedWhatHidIt() {
+        former.add(write(edit(Op.PATCH, Field.of("a", "hidden")), RecordState.EMPTY, new Tag(1, 1)));
+        Write hider = write(edit(Op.PATCH, Field.of("a", "shown")), RecordState.EMPTY, new Tag(2, 1));
+        former.add(hider);
+        ClockMap seenByOther = ClockMap.of(List.of(hider.tag()));
+        Write others = BlindEdit.writesOf(
+                        List.of(edit(Op.DELETE)), new Tag(3, 1), new CausalContext(lineage, seenByOther), 0, ++millis)
+                .getFirst();
+        var removals = new BlindRemovals(_ -> stateOf(former), new Tag(REMOVAL_CLOCK, 1), 0, ++millis);
+        Write own = blind(edit(Op.PATCH, Field.of("a", "new")), 1);
+
+        removals.add(others, new FormerWrites(lineage, "other", seenByOther), true);
+        removals.add(own, formerWrites(), true);
+
+        RecordState record = stateOf(former).merge(stateOf(removals.writes())).merge(RecordState.of(own));
+        assertEquals(Set.of("a=hidden", "a=new"), valuesOf(record));
     }
 
     @Test
@@ -121,9 +146,12 @@ class OwedRemovalsTest {
                 List.of(Op.PATCH), removals.writes().stream().map(Write::op).toList());
     }
 
-    /** Expected to fail while N2 is open. The value that hid it has been deleted, and its tombstone reclaimed. */
+    /**
+     * The peer's value hid it, has been deleted, and has had its tombstone reclaimed. A write to another record, which hid
+     * nothing, would leave the same record and needs.
+     */
     @Test
-    void aWritersOwnHiddenValueStillGoesIfNoTraceIsLeftOfWhatHidIt() {
+    void aWritersOwnValueStaysIfNoTraceIsLeftOfWhatMayHaveHiddenIt() {
         Write hidden = blind(edit(Op.PATCH, Field.of("a", "1")), 1);
         former.add(write(edit(Op.PATCH, Field.of("a", "2")), RecordState.EMPTY, new Tag(2, 1)));
         FormerWrites needs = formerWrites();
@@ -132,22 +160,7 @@ class OwedRemovalsTest {
 
         removals.add(blind(edit(Op.PATCH, Field.of("a", "3")), 2), needs, false);
 
-        assertThrows(AssertionError.class, () -> assertEquals(List.of(), removals.writes()));
-    }
-
-    /** The other past that leaves the same record and needs: the peer's write was to another record, and hid nothing. */
-    @Test
-    void aWritersOwnShownValueGoesThoughTombstonesHaveBeenReclaimed() {
-        Write shown = blind(edit(Op.PATCH, Field.of("a", "1")), 1);
-        var elsewhere = new Edit(Op.PATCH, Merge.KEEP, new Key("other", "1"), List.of(Field.of("a", "2")), List.of());
-        former.add(write(elsewhere, RecordState.EMPTY, new Tag(2, 1)));
-        FormerWrites needs = formerWrites();
-        needs.add(shown.tag());
-        var removals = new BlindRemovals(_ -> RecordState.of(shown), new Tag(REMOVAL_CLOCK, 1), 0, millis);
-
-        removals.add(blind(edit(Op.PATCH, Field.of("a", "3")), 2), needs, false);
-
-        assertEquals(1, removals.writes().size());
+        assertEquals(List.of(), removals.writes());
     }
 
     @Test
@@ -203,6 +216,17 @@ class OwedRemovalsTest {
         assertEquals(
                 List.of(new Replaced(new Tag(2, 1), List.of(), true)),
                 owed.in(stateOf(former), formerWrites(), true).replaces());
+    }
+
+    private List<Write> twoBlindPutsWithARestartBetween() {
+        lineage.add(new Clock(12, "train", List.of()));
+        former.add(write(edit(Op.PUT, Field.of("a", "0")), RecordState.EMPTY, new Tag(2, 1)));
+        Write first = blind(edit(Op.PUT, Field.of("a", "1")), 1);
+        var needs = new CausalContext(lineage, ClockMap.of(List.of(new Tag(2, 1), first.tag())));
+        List<Edit> second = List.of(edit(Op.PUT, Field.of("a", "2")));
+        return List.of(
+                first,
+                BlindEdit.writesOf(second, new Tag(12, 1), needs, 0, ++millis).getFirst());
     }
 
     private void play(int seed, int together) {

@@ -1,11 +1,13 @@
 package tideline.sync.commit;
 
 import java.util.List;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.CausalContext;
 import tideline.clock.WallTime;
 import tideline.record.Edit;
 import tideline.record.Key;
+import tideline.record.Merge;
 import tideline.record.origin.StampChooser;
 import tideline.store.api.StoreDamagedException;
 import tideline.store.api.View;
@@ -14,7 +16,8 @@ import tideline.sync.host.Environment;
 /**
  * Chooses the stamps of blind writes. Each must outrank all that its replica has shown of its record. Outranking the highest
  * stamp of all does that, but would spread one from far ahead to every record, where it would hide others' later writes.
- * So the {@link FarStamps} are asked, if they account for all the lost writes. On the commit lane.
+ * So the {@link FarStamps} are asked, if they account for all the lost writes. If they do not, a {@code latest} write is saved
+ * as {@code keep}, which hides nothing. On the commit lane.
  */
 final class BlindStamps {
     private final Environment env;
@@ -30,16 +33,33 @@ final class BlindStamps {
         listed = lost.areAllBack() || !now.isFarBehind(env.outbox().highestStamp()) ? null : recover(env, now);
     }
 
-    long[] choose(List<Edit> edits, View view, long wallMillis) {
+    /** The edits as they are to be saved, each with its stamp. */
+    record Stamped(List<Edit> edits, long[] stamps) {}
+
+    Stamped choose(List<Edit> edits, View view, long wallMillis) {
         long highest = Math.max(view.highestStamp(), env.outbox().highestStamp());
         var now = new WallTime(wallMillis);
-        if (now.isFarBehind(highest)
-                && listed instanceof FarStamps stamps
-                && env.causalContext(stamps.writes()).covers(lost.shownAtStart())) {
-            return chooser.outrankingEach(
-                    edits, key -> Math.max(stamps.highestIn(key), storedIn(view, key, highest)), now);
+        if (!now.isFarBehind(highest)) {
+            return new Stamped(edits, chooser.outrankingAll(edits.size(), highest, wallMillis));
         }
-        return chooser.outrankingAll(edits.size(), highest, wallMillis);
+        if (listed instanceof FarStamps stamps
+                && stamps.listsAll(now)
+                && env.causalContext(stamps.writes()).covers(lost.shownAtStart())) {
+            try {
+                ToLongFunction<Key> highestIn =
+                        key -> Math.max(stamps.highestIn(key), view.find(key).highestStamp());
+                return new Stamped(edits, chooser.outrankingEach(edits, highestIn, now));
+            } catch (StoreDamagedException _) {
+                // Nothing says what that record has had since the start.
+            }
+        }
+        return new Stamped(
+                edits.stream().map(BlindStamps::asKeep).toList(),
+                chooser.outrankingAll(edits.size(), highest, wallMillis));
+    }
+
+    private static Edit asKeep(Edit edit) {
+        return new Edit(edit.op(), Merge.KEEP, edit.key(), edit.fields(), edit.resolves());
     }
 
     /** The file is a few seconds behind. The logs that were set aside have the rest, and the outbox has the parked writes. */
@@ -51,13 +71,5 @@ final class BlindStamps {
             env.outbox().forEach(entry -> entry.parcel().blocks().forEach(block -> stamps.note(block, now)));
         }
         return stamps;
-    }
-
-    private static long storedIn(View view, Key key, long ifDamaged) {
-        try {
-            return view.find(key).highestStamp();
-        } catch (StoreDamagedException _) {
-            return ifDamaged;
-        }
     }
 }

@@ -2,6 +2,7 @@ package tideline.sync.commit;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tideline.base.disk.DiskFullException;
 import tideline.clock.Clock;
@@ -100,13 +101,11 @@ final class BlindWriter {
     private FittedWrites prepare(List<ClientRequest> requests, Tag first, ClockMap needs, long wallMillis) {
         List<Edit> edits =
                 requests.stream().flatMap(request -> request.edits().stream()).toList();
-        return FittedWrites.of(env.store()
-                .prepareAsGiven(
-                        view -> spared(
-                                BlindEdit.writesOf(
-                                        edits, first, env.causalContext(needs), stamps.choose(edits, view, wallMillis)),
-                                view),
-                        env.name()));
+        Function<View, List<Write>> make = view -> {
+            BlindStamps.Stamped stamped = stamps.choose(edits, view, wallMillis);
+            return spared(BlindEdit.writesOf(stamped.edits(), first, env.causalContext(needs), stamped.stamps()), view);
+        };
+        return FittedWrites.of(env.store().prepareAsGiven(make, env.name()));
     }
 
     private List<Write> spared(List<Write> writes, View view) {

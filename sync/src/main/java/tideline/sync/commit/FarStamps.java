@@ -65,6 +65,11 @@ final class FarStamps {
         return writes;
     }
 
+    /** False if it has had no room for some record. */
+    boolean listsAll(WallTime now) {
+        return !now.isFarBehind(highestOther);
+    }
+
     /** None of the writes has left a higher stamp in this record. */
     long highestIn(Key key) {
         return Math.max(highestOther, byRecord.getOrDefault(StampChooser.hashOf(key), 0L));

@@ -89,8 +89,7 @@ sealed interface Debt {
                     .filter(write -> write.merge() == Merge.KEEP)
                     .forEach(write -> {
                         var owed = new OwedRemovals();
-                        BlindEdit edit = BlindEdit.of(write);
-                        owed.add(choosesShown ? edit : edit.havingFoundValues(), write.stamp());
+                        owed.add(BlindEdit.of(write), write.stamp());
                         removals.add(write.key(), owed, former, choosesShown);
                     });
         }

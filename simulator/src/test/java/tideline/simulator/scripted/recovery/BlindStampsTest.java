@@ -67,6 +67,28 @@ class BlindStampsTest extends Script {
         assertTheLaterWriteWinsInBothRecords();
     }
 
+    @RepeatedTest(SEEDS)
+    void withoutTheListABlindWriteHidesNoLaterOne() {
+        fleet.network().isolate(train);
+        train.loseStore();
+        train.disk().delete("outbox/far-stamps");
+        train.start();
+        save(train, Op.PUT, Merge.LATEST, "elsewhere", LATER);
+        save(train, Op.PUT, Merge.LATEST, "signal", EARLIER);
+        fleet.runFor(ofMinutes(5));
+        save(depot, Op.PUT, Merge.LATEST, "signal", LATER);
+
+        finish();
+
+        assertEquals(List.of(LATER), read(depot, "elsewhere").body());
+        assertEquals(List.of(EARLIER), read(depot, "signal").body());
+        assertEquals(
+                List.of(LATER),
+                read(depot, "signal").conflicts().stream()
+                        .map(each -> each.field())
+                        .toList());
+    }
+
     private void loseStoreInTunnel() {
         fleet.network().isolate(train);
         train.loseStore();
