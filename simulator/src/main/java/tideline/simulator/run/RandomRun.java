@@ -176,7 +176,9 @@ final class RandomRun {
                 oneOf(0, 8),
                 oneOf(1, 2, 4),
                 oneOf(0, 0, 45_000),
-                (long) readBytes * oneOf(0, 4, 16)));
+                (long) readBytes * oneOf(0, 4, 16),
+                // Not drawn, since the fixed seeds that reach rare milestones would then take other courses.
+                fleet.seed() % 3 == 0 ? 2 : SyncTuning.DEFAULT.largeFleetDepots()));
         fleet.prepareSnapshots(random.nextBoolean());
         if (random.nextBoolean()) {
             fleet.name("railway");

@@ -11,6 +11,7 @@ package tideline.sync.model;
  * @param fanOut a depot's children in the tree
  * @param longestDeltaMillis a delta that the link would take longer than this to carry may be compacted
  * @param scrubBytesPerSecond how fast the log and the store are searched for rot, in steps of {@code readBytes}; 0 for never
+ * @param largeFleetDepots with this many depots or more, a fleet follows the rules that keep a large one's costs down
  */
 public record SyncTuning(
         long liveWrites,
@@ -20,8 +21,46 @@ public record SyncTuning(
         int exactStreams,
         int fanOut,
         long longestDeltaMillis,
-        long scrubBytesPerSecond) {
+        long scrubBytesPerSecond,
+        int largeFleetDepots) {
+    /** With fewer, every link can run the whole protocol, and a median of the peers' delays says little. */
+    private static final int LARGE_FLEET_DEPOTS = 10;
+
     public static final SyncTuning DEFAULT = new SyncTuning(100_000, 1 << 20, 256 << 10, 0, 8, 4, 45_000, 2 << 20);
+
+    public SyncTuning(
+            long liveWrites,
+            int readBytes,
+            int minWindowBytes,
+            long uplinkBytesPerSecond,
+            int exactStreams,
+            int fanOut,
+            long longestDeltaMillis,
+            long scrubBytesPerSecond) {
+        this(
+                liveWrites,
+                readBytes,
+                minWindowBytes,
+                uplinkBytesPerSecond,
+                exactStreams,
+                fanOut,
+                longestDeltaMillis,
+                scrubBytesPerSecond,
+                LARGE_FLEET_DEPOTS);
+    }
+
+    public SyncTuning withLargeFleetFrom(int depots) {
+        return new SyncTuning(
+                liveWrites,
+                readBytes,
+                minWindowBytes,
+                uplinkBytesPerSecond,
+                exactStreams,
+                fanOut,
+                longestDeltaMillis,
+                scrubBytesPerSecond,
+                depots);
+    }
 
     public SyncTuning withUplink(long bytesPerSecond) {
         return new SyncTuning(
@@ -32,7 +71,8 @@ public record SyncTuning(
                 exactStreams,
                 fanOut,
                 longestDeltaMillis,
-                scrubBytesPerSecond);
+                scrubBytesPerSecond,
+                largeFleetDepots);
     }
 
     public SyncTuning withScrubRate(long bytesPerSecond) {
@@ -44,6 +84,7 @@ public record SyncTuning(
                 exactStreams,
                 fanOut,
                 longestDeltaMillis,
-                bytesPerSecond);
+                bytesPerSecond,
+                largeFleetDepots);
     }
 }

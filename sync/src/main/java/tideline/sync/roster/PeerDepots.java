@@ -14,6 +14,7 @@ public final class PeerDepots {
     private final Roster roster;
     private final Revocations revocations;
     private final String self;
+    private final int largeFleetDepots;
     private boolean hasUnnamed;
     private List<String> names = List.of();
     private long revisionSeen;
@@ -23,7 +24,8 @@ public final class PeerDepots {
     private Set<String> reported = Set.of();
     private List<String> revoked;
 
-    public PeerDepots(Roster roster, Revocations revocations, String self, boolean hasUnnamed) {
+    public PeerDepots(Roster roster, Revocations revocations, String self, int largeFleetDepots, boolean hasUnnamed) {
+        this.largeFleetDepots = largeFleetDepots;
         this.roster = roster;
         this.revocations = revocations;
         this.self = self;
@@ -42,6 +44,11 @@ public final class PeerDepots {
 
     public boolean isEmpty() {
         return names().isEmpty();
+    }
+
+    /** On a depot: see {@link tideline.sync.model.SyncTuning#largeFleetDepots}. */
+    public boolean isLargeFleet() {
+        return names().size() + 1 >= largeFleetDepots;
     }
 
     public boolean isLinked(String name) {

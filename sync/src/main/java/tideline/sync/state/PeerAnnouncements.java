@@ -49,6 +49,7 @@ public final class PeerAnnouncements {
     /** The peer's map as it stopped telling that lag. */
     private ClockMap mapAfterLag = ClockMap.EMPTY;
 
+    private boolean ignoresLags;
     private long missingFromMap;
     private long recountMillis;
     private @Nullable Heartbeat heartbeat;
@@ -121,6 +122,15 @@ public final class PeerAnnouncements {
         skewMillis = latest.wallMillis() - env.loop().wallMillis();
         wereLagsStreamed = streaming;
         reviewLastShared(streaming);
+    }
+
+    /** See {@link FullMesh}. */
+    void ignoreLags(boolean ignores) {
+        ignoresLags = ignores;
+        if (ignores) {
+            lastShared = null;
+            mapAfterLag = ClockMap.EMPTY;
+        }
     }
 
     /** Crosses off what has become readable. */
@@ -317,6 +327,7 @@ public final class PeerAnnouncements {
     /** A depot that is overdue with a position in its peer's log can name no lag, but it does say that it is catching up. */
     boolean hasLags() {
         return role == Role.DEPOT
+                && !ignoresLags
                 && status() instanceof PeerStatus status
                 && (!status.lags().isEmpty() || (!env.isDepot() && status.state() == ReplicaState.CATCHING_UP));
     }
@@ -331,7 +342,8 @@ public final class PeerAnnouncements {
 
     /** Whether the last heartbeat left before then, and said that the peer was catching up. */
     boolean wasLastBehindBefore(long millis) {
-        return wasLastSentBefore(millis)
+        return !ignoresLags
+                && wasLastSentBefore(millis)
                 && status() instanceof PeerStatus status
                 && status.state() == ReplicaState.CATCHING_UP;
     }

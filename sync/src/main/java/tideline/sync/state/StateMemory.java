@@ -40,6 +40,7 @@ public final class StateMemory {
     private final RollCalls rollCalls;
     private final PeerDepots depots;
     private final DepotRuns runs;
+    private final FullMesh mesh;
     private final Targets backlogs;
     private final Targets ownWrites;
     private final Damage damage;
@@ -84,9 +85,14 @@ public final class StateMemory {
         wasRestoredAtStart = own.isRestored();
         rollCalls = new RollCalls(roster, readable, saved.answers());
         boolean mayHaveCallers = env.isDepot() && env.settings().peers().isEmpty();
-        depots =
-                new PeerDepots(roster, env.host().revocations(), env.name(), saved.hasUnnamedDepot() && mayHaveCallers);
+        depots = new PeerDepots(
+                roster,
+                env.host().revocations(),
+                env.name(),
+                env.tuning().largeFleetDepots(),
+                saved.hasUnnamedDepot() && mayHaveCallers);
         runs = new DepotRuns(roster);
+        mesh = new FullMesh(run);
         backlogs = new Targets(env, roster, readable, this::hasEnded, saved.backlogs());
         ownWrites = new Targets(env, roster, readable, this::hasEnded, saved.ownWrites());
         damage = new Damage(env, lost, owesRemovals, saved);
@@ -264,6 +270,8 @@ public final class StateMemory {
                 heard.stream().map(LinkedPeer::name).toList(),
                 heard.stream().map(LinkedPeer::run).toList());
         reviewRuns(linked, heard);
+        boolean ignoresLags = env.isDepot() && depots.isLargeFleet() && mesh.isWhole(linked);
+        linked.forEach(depot -> depot.heard().ignoreLags(ignoresLags));
         Predicate<Target> isLinked = target -> target.run() == 0
                 ? around.isLinked(target.holder())
                 : linked.stream().anyMatch(depot -> depot.run() == target.run());

@@ -4,7 +4,9 @@ import static java.util.stream.Collectors.toCollection;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
@@ -64,6 +66,9 @@ public final class Targets {
     /** The oldest first. */
     private final List<Unmet> unmet = new ArrayList<>();
 
+    /** The same entries, in the same order. */
+    private final Map<String, List<Unmet>> byHolder = new HashMap<>();
+
     private @Nullable List<Target> all;
 
     /** As of the last {@link #review}. */
@@ -104,7 +109,7 @@ public final class Targets {
     }
 
     public boolean isAnyHeldBy(String holder) {
-        return unmet.stream().anyMatch(each -> each.target.holder().equals(holder));
+        return byHolder.containsKey(holder);
     }
 
     /** The runs that gave the targets, as far as they are known. */
@@ -217,15 +222,27 @@ public final class Targets {
         if (unmet.removeIf(isOver)) {
             revision++;
             all = null;
+            byHolder.clear();
+            unmet.forEach(this::index);
         }
+    }
+
+    private void index(Unmet entry) {
+        byHolder.computeIfAbsent(entry.target.holder(), _ -> new ArrayList<>(1)).add(entry);
     }
 
     /** The entry for the same run. A target that names no run may match several, and then an exact match comes first. */
     private @Nullable Unmet find(Target target) {
-        return unmet.stream()
-                .filter(each -> each.target.holder().equals(target.holder()) && each.target.isOfSameRunAs(target))
-                .max(Comparator.comparing(each -> each.target.run() == target.run()))
-                .orElse(null);
+        Unmet found = null;
+        for (Unmet each : byHolder.getOrDefault(target.holder(), List.of())) {
+            if (each.target.isOfSameRunAs(target)) {
+                if (each.target.run() == target.run()) {
+                    return each;
+                }
+                found = found == null ? each : found;
+            }
+        }
+        return found;
     }
 
     private Target withKnownWrites(Target target) {
@@ -247,6 +264,7 @@ public final class Targets {
                 return false;
             }
             unmet.add(entry);
+            index(entry);
         }
         boolean isNews = before == null
                 || !before.target.equals(target.with(before.target.writes()))

@@ -1,0 +1,40 @@
+package tideline.sync.state;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import tideline.sync.state.Surroundings.LinkedPeer;
+
+/**
+ * Tells whether a depot has a link of its own to every depot that its peers hear. It then has no use for their lags, which
+ * are second-hand news of those depots. In a large fleet, a lag that every depot passes on would go round long after its
+ * writes had come.
+ */
+final class FullMesh {
+    private final long ownRun;
+
+    // What the last answer was worked out from. These seldom change, and comparing them is quick.
+    private List<Long> linkedRuns = List.of();
+    private List<Set<Long>> heardByPeers = List.of();
+
+    private boolean isWhole;
+
+    FullMesh(long ownRun) {
+        this.ownRun = ownRun;
+    }
+
+    boolean isWhole(List<? extends LinkedPeer> depots) {
+        List<Long> runs = depots.stream().map(LinkedPeer::run).toList();
+        List<Set<Long>> heard =
+                depots.stream().map(depot -> depot.state().heardRuns()).toList();
+        if (!runs.equals(linkedRuns) || !heard.equals(heardByPeers)) {
+            Set<Long> firstHand = new HashSet<>(runs);
+            firstHand.add(ownRun);
+            // A peer that names none, not even this one, has yet to say.
+            isWhole = heard.stream().allMatch(some -> !some.isEmpty() && firstHand.containsAll(some));
+        }
+        linkedRuns = runs;
+        heardByPeers = heard;
+        return isWhole;
+    }
+}
