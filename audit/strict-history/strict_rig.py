@@ -85,6 +85,12 @@ class Rig:
         for worker in workers.values():
             worker.join()
 
+    def converge(self, deadline):
+        """A digest may be the first read to meet a damaged block. The repair then has the rest of the minute."""
+        while "store that is damaged" in str(took := attempt(self.fleet.converge, deadline - now())) and now() < deadline:
+            time.sleep(0.5)
+        return took
+
     def heal(self):
         """Returns whether the fleet converged."""
         for node in self.nodes:
@@ -94,7 +100,7 @@ class Rig:
                 node.kill()
                 attempt(node.start)
         attempt(until, lambda: not self.clients.busy, 30, "")
-        took = attempt(self.fleet.converge, 60)
+        took = self.converge(now() + 60)
         converged = isinstance(took, float)
         time.sleep(3)  # for live queries and acknowledgements
         self.clients.note("rest", None, converged=converged, why=str(took))
