@@ -3,7 +3,6 @@ package tideline.clock;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -35,7 +34,7 @@ public final class CausalContext {
     private final Lineage lineage;
 
     /** How far each clock is held, as far as has been worked out. */
-    private final LongTable ticks;
+    private final TickTable ticks;
 
     /** How far each clock's successors account for it. */
     private final LongTable inherited;
@@ -52,14 +51,11 @@ public final class CausalContext {
     private final Map<String, PriorityQueue<Filed>> unfollowed = new HashMap<>();
 
     public CausalContext(Lineage lineage, ClockMap map) {
-        this(lineage, new LongTable(map.size()), new LongTable(0));
+        this(lineage, map.toTable(), new LongTable(0));
         unfiledMap = map;
-        for (int i = 0; i < map.size(); i++) {
-            ticks.raise(map.clock(i), map.tick(i));
-        }
     }
 
-    private CausalContext(Lineage lineage, LongTable ticks, LongTable inherited) {
+    private CausalContext(Lineage lineage, TickTable ticks, LongTable inherited) {
         this.lineage = lineage;
         this.ticks = ticks;
         this.inherited = inherited;
@@ -98,8 +94,8 @@ public final class CausalContext {
 
     /** The last tick held of a clock, or 0. */
     public long tickOf(long clock) {
-        followDownTo(clock);
-        return ticks.get(clock);
+        long tick = ticks.get(clock);
+        return followDownTo(clock, tick + 1) ? ticks.get(clock) : tick;
     }
 
     public boolean covers(long clock, long tick) {
@@ -206,12 +202,18 @@ public final class CausalContext {
         return lineage;
     }
 
-    /** Those of the tags, all held, that no held successor accounts for. */
-    ClockMap headsAmong(Collection<Tag> tags) {
-        tags.forEach(tag -> followDownTo(tag.clock()));
-        return ClockMap.of(tags.stream()
-                .filter(tag -> inherited.get(tag.clock()) < tag.tick())
-                .toList());
+    /** Those of some entries, all held, that no held successor accounts for. */
+    ClockMap headsAmong(ClockMap entries) {
+        boolean mayHaveAncestors = false;
+        for (int i = 0; i < entries.size(); i++) {
+            mayHaveAncestors |= followDownTo(entries.clock(i), entries.tick(i));
+        }
+        return mayHaveAncestors ? entries.where(tag -> inherited.get(tag.clock()) < tag.tick()) : entries;
+    }
+
+    /** Whether some write of the clock is known to be held, without a look at the lineage. */
+    boolean plainlyHoldsSomeOf(long clock) {
+        return ticks.get(clock) > 0;
     }
 
     /**
@@ -309,16 +311,19 @@ public final class CausalContext {
         }
     }
 
-    /** Follows every held clock that could descend from this one. */
-    private void followDownTo(long clock) {
-        if (!lineage.hasSuccessor(clock)) {
-            return;
+    /** Follows every held clock that could descend from this one. Returns false if none could stand for that tick. */
+    private boolean followDownTo(long clock, long tick) {
+        if (lineage.lastTickPassedOn(clock) < tick) {
+            return false;
         }
         fileByWriter();
-        PriorityQueue<Filed> held = unfollowed.get(lineage.writerOf(clock));
-        if (held == null) {
-            return;
+        if (unfollowed.get(lineage.writerOf(clock)) instanceof PriorityQueue<Filed> held) {
+            followDownTo(clock, held);
         }
+        return true;
+    }
+
+    private void followDownTo(long clock, PriorityQueue<Filed> held) {
         int depth = lineage.depthOf(clock);
         while (!held.isEmpty() && held.element().depth() > depth) {
             long passedOn = lineage.tickPassedOn(clock);

@@ -70,22 +70,31 @@ public final class ClockMap {
 
     /** The writes that either map holds. */
     public ClockMap join(ClockMap other, Lineage lineage) {
-        CausalContext both = new CausalContext(lineage, this);
-        both.add(other);
-        return both.headsAmong(union(other).heads());
+        return union(other).onlyHeads(lineage);
     }
 
     /** The writes that both hold. The lineage must know this map's clocks. */
     public ClockMap meet(CausalContext other) {
-        List<Tag> shared = new ArrayList<>();
-        ClockMap rest = other.skipUnheldClocks(this, _ -> {});
-        other.walkBack(rest, (_, _, _) -> {}, (clock, tick) -> shared.add(new Tag(clock, tick)));
-        return new CausalContext(other.lineage(), of(shared)).headsAmong(shared);
+        ClockMap doubtful = keep(i -> !other.plainlyHoldsSomeOf(clocks[i]));
+        ClockMap plain = notPlainlyIn(doubtful);
+        List<Tag> edges = new ArrayList<>();
+        ClockMap rest = other.skipUnheldClocks(doubtful, _ -> {});
+        other.walkBack(rest, (_, _, _) -> {}, (clock, tick) -> edges.add(new Tag(clock, tick)));
+        long[] shared = plain.ticks.clone();
+        for (int i = 0; i < shared.length; i++) {
+            shared[i] = Math.min(shared[i], other.tickOf(plain.clocks[i]));
+        }
+        return new ClockMap(plain.clocks, shared).union(of(edges)).onlyHeads(other.lineage());
     }
 
     /** The part of this map that one writer wrote. */
     public ClockMap writtenBy(String writer, Lineage lineage) {
-        return of(lineage.writtenBy(writer, heads()));
+        return keep(lineage.writtenBy(writer, clocks)::get);
+    }
+
+    /** The same clocks at other ticks, without those whose tick is 0. It takes ownership of the array. */
+    public ClockMap withTicks(long[] others) {
+        return new ClockMap(clocks, others).keep(i -> others[i] > 0);
     }
 
     /**
@@ -174,7 +183,7 @@ public final class ClockMap {
             long change = in.upTo(ByteReader.MAX_TICK - base.ticks[i] + 1);
             ticks[i] = change == 0 ? 0 : base.ticks[i] + change - 1;
         }
-        return new ClockMap(base.clocks, ticks).keep(i -> ticks[i] > 0).union(readFrom(in));
+        return base.withTicks(ticks).union(readFrom(in));
     }
 
     @Override
@@ -192,8 +201,29 @@ public final class ClockMap {
         return heads().toString();
     }
 
-    /** This map's head tick for each of the other's clocks, or 0. */
+    /** Takes ownership of the arrays, which must be in ascending order of clock. */
+    static ClockMap ofSorted(long[] clocks, long[] ticks) {
+        return new ClockMap(clocks, ticks);
+    }
+
+    TickTable toTable() {
+        return new TickTable(clocks, ticks);
+    }
+
+    private ClockMap onlyHeads(Lineage lineage) {
+        return new CausalContext(lineage, this).headsAmong(this);
+    }
+
+    /** Most of a fleet's maps have the same clocks, and many share the array. */
+    private boolean hasClocksOf(ClockMap other) {
+        return Arrays.equals(clocks, other.clocks);
+    }
+
+    /** This map's head tick for each of the other's clocks, or 0. The caller must not change the array. */
     private long[] ticksAlong(ClockMap other) {
+        if (hasClocksOf(other)) {
+            return ticks;
+        }
         long[] along = new long[other.size()];
         for (int i = 0, at = 0; i < along.length && at < size(); i++) {
             while (at < size() - 1 && clocks[at] < other.clocks[i]) {
@@ -207,7 +237,9 @@ public final class ClockMap {
     private ClockMap keep(IntPredicate index) {
         BitSet kept = new BitSet(size());
         for (int i = 0; i < size(); i++) {
-            kept.set(i, index.test(i));
+            if (index.test(i)) {
+                kept.set(i);
+            }
         }
         if (kept.cardinality() == size()) {
             return this;
@@ -225,6 +257,13 @@ public final class ClockMap {
     public ClockMap union(ClockMap other) {
         if (isEmpty() || other.isEmpty()) {
             return isEmpty() ? other : this;
+        }
+        if (hasClocksOf(other)) {
+            long[] later = new long[size()];
+            for (int i = 0; i < later.length; i++) {
+                later[i] = Math.max(ticks[i], other.ticks[i]);
+            }
+            return new ClockMap(clocks, later);
         }
         long[] allClocks = new long[size() + other.size()];
         long[] allTicks = new long[allClocks.length];

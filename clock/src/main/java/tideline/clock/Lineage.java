@@ -24,7 +24,7 @@ import tideline.base.bytes.MalformedException;
  *
  * <p>Thread-safe, and append-only but for {@link #disown}. It grows by a clock for each restart anywhere in the fleet, so
  * clocks are packed into pages of longs, which need not be on the heap: writer and depth, how many writes its ancestors
- * made, the tick at which a successor took over, its fingerprint, then a clock and a tick for each parent.
+ * made, the last tick at which a successor took over, its fingerprint, then a clock and a tick for each parent.
  */
 public final class Lineage {
     private static final Pattern TAG_TEXT = Pattern.compile("[^:]+:([0-9a-f]{16}):([1-9][0-9]{0,17})");
@@ -39,6 +39,10 @@ public final class Lineage {
     private final List<String> writers = new ArrayList<>();
     private final Map<String, Integer> writerNumbers = new HashMap<>();
     private final BitSet succeeded = new BitSet();
+
+    /** Some clocks that have no successor. Every comparison of maps asks that about nearly every head. */
+    private final ClockCache childless = new ClockCache();
+
     private final BitSet forkedWriters = new BitSet();
     private final BitSet disowned = new BitSet();
     private final List<Long> disownedInOrder = new ArrayList<>();
@@ -218,17 +222,17 @@ public final class Lineage {
         return ordinal < 0 ? null : writerAt(ordinal);
     }
 
-    /** Those of the tags that are one writer's. Asking for each would fight other threads for the lock as often. */
-    public synchronized List<Tag> writtenBy(String writer, List<Tag> tags) {
-        List<Tag> own = new ArrayList<>();
+    /** The places of one writer's clocks among these. Asking for each would fight other threads for the lock as often. */
+    synchronized BitSet writtenBy(String writer, long[] clocks) {
+        var places = new BitSet();
         int number = writerNumbers.getOrDefault(writer, -1);
-        for (Tag tag : tags) {
-            int ordinal = index.ordinalOf(tag.clock());
-            if (ordinal >= 0 && packed.get(startOf(ordinal)) >>> 32 == number) {
-                own.add(tag);
+        for (int i = 0; number >= 0 && i < clocks.length; i++) {
+            int ordinal = index.ordinalOf(clocks[i]);
+            if (ordinal >= 0 && writerNumberAt(ordinal) == number) {
+                places.set(i);
             }
         }
-        return own;
+        return places;
     }
 
     public synchronized int size() {
@@ -299,7 +303,7 @@ public final class Lineage {
         return ordinal < 0 ? 0 : (int) packed.get(startOf(ordinal));
     }
 
-    synchronized boolean hasSuccessor(long clock) {
+    private boolean hasSuccessor(long clock) {
         int ordinal = ordinalOf(clock);
         return ordinal >= 0 && succeeded.get(ordinal);
     }
@@ -311,6 +315,19 @@ public final class Lineage {
     synchronized long tickPassedOn(long clock) {
         int start = startOf(ordinalOf(clock));
         return forkedWriters.get((int) (packed.get(start) >>> 32)) ? 0 : packed.get(start + 2);
+    }
+
+    /** No other clock stands for a later tick of this one. It is 0 if the clock is unknown, or has no successor. */
+    long lastTickPassedOn(long clock) {
+        return childless.contains(clock) ? 0 : lookUpLastTickPassedOn(clock);
+    }
+
+    private synchronized long lookUpLastTickPassedOn(long clock) {
+        if (hasSuccessor(clock)) {
+            return packed.get(startOf(ordinalOf(clock)) + 2);
+        }
+        childless.add(clock, writers.size());
+        return 0;
     }
 
     /** Negative if the clock is unknown. */
@@ -365,7 +382,8 @@ public final class Lineage {
             packed.add(parent.tick());
             int ordinal = ordinalOf(parent.clock());
             succeeded.set(ordinal);
-            packed.set(startOf(ordinal) + 2, parent.tick());
+            childless.remove(parent.clock());
+            packed.set(startOf(ordinal) + 2, Math.max(parent.tick(), packed.get(startOf(ordinal) + 2)));
         }
         index.add(clock.id());
     }

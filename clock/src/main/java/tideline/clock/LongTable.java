@@ -1,7 +1,6 @@
 package tideline.clock;
 
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
 import org.agrona.collections.Long2LongHashMap;
 
 /** A hash table from any long to a positive long, where 0 stands for absent. */
@@ -31,9 +30,11 @@ public final class LongTable {
 
     /** For a table from clocks to ticks. */
     public ClockMap toMap() {
-        List<Tag> tags = new ArrayList<>(values.size());
-        values.forEachLong((clock, tick) -> tags.add(new Tag(clock, tick)));
-        return ClockMap.of(tags);
+        long[] clocks = new long[values.size()];
+        Long2LongHashMap.KeyIterator keys = values.keySet().iterator();
+        Arrays.setAll(clocks, _ -> keys.nextValue());
+        Arrays.sort(clocks);
+        return ClockMap.ofSorted(clocks, Arrays.stream(clocks).map(values::get).toArray());
     }
 
     public LongTable copy() {

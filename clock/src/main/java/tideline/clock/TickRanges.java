@@ -86,6 +86,11 @@ public final class TickRanges {
         return Arrays.asList(tags);
     }
 
+    /** The last tick of each clock. As a map, it also stands for all the ticks before those. */
+    public ClockMap ends() {
+        return ClockMap.ofSorted(clocks, lastTicks);
+    }
+
     /** Negative if the clock has no writes here. */
     public int indexOf(long clock) {
         return Arrays.binarySearch(clocks, clock);

@@ -109,7 +109,14 @@ public final class TickSet {
     }
 
     public TickSet within(CausalContext held) {
-        return minus(minus(held));
+        var part = new TickSet();
+        lastTicks.forEach((first, lastTick) -> {
+            long heldTick = held.tickOf(first.clock());
+            if (heldTick >= first.tick()) {
+                part.lastTicks.put(first, Math.min(lastTick, heldTick));
+            }
+        });
+        return part;
     }
 
     public TickSet within(TickSet other) {

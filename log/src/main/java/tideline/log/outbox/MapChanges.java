@@ -1,6 +1,7 @@
 package tideline.log.outbox;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
@@ -74,22 +75,17 @@ final class MapChanges {
             return base;
         }
         var in = new ByteReader(bytes);
-        List<Tag> old = base.heads();
-        List<Tag> heads = new ArrayList<>(old.size());
+        long[] ticks = new long[base.size()];
+        Arrays.setAll(ticks, base::tick);
         int next = 0;
         for (long code; (code = in.upTo(2 * ByteReader.MAX_TICK + 2)) != 0; next++) {
-            int unchanged = code % 2 == 0 ? (int) in.upTo(old.size()) : 0;
-            MalformedException.unless(next + unchanged < old.size(), "a map changes a head that its base lacks");
-            heads.addAll(old.subList(next, next + unchanged));
-            next += unchanged;
+            next += code % 2 == 0 ? (int) in.upTo(ticks.length) : 0;
+            MalformedException.unless(next < ticks.length, "a map changes a head that its base lacks");
             long rise = (code - 1) / 2;
-            if (rise > 0) {
-                MalformedException.unless(base.tick(next) + rise <= ByteReader.MAX_TICK, "a tick is too large");
-                heads.add(new Tag(base.clock(next), base.tick(next) + rise));
-            }
+            MalformedException.unless(ticks[next] + rise <= ByteReader.MAX_TICK, "a tick is too large");
+            ticks[next] = rise == 0 ? 0 : ticks[next] + rise;
         }
-        heads.addAll(old.subList(next, old.size()));
-        ClockMap map = ClockMap.of(heads).union(ClockMap.readFrom(in));
+        ClockMap map = base.withTicks(ticks).union(ClockMap.readFrom(in));
         in.expectEnd();
         return map;
     }

@@ -570,10 +570,7 @@ public final class Confirmations {
 
     /** This replica's own writes among blocks whose clocks the lineage knows. From any thread. */
     public ClockMap ownPartOf(List<Block> blocks) {
-        List<Tag> own = new ArrayList<>();
-        blocks.forEach(block ->
-                own.addAll(env.lineage().writtenBy(env.name(), block.ranges().lastTags())));
-        return ClockMap.of(own);
+        return blocks.stream().map(block -> ownPartOf(block.ranges().ends())).reduce(ClockMap.EMPTY, ClockMap::union);
     }
 
     public ClockMap ownPartOf(ClockMap map) {

@@ -63,17 +63,17 @@ public final class OutboxRelease {
         CausalContext logged =
                 env.causalContext(keepsOwn ? newest.notPlainlyIn(newest.writtenBy(env.name(), env.lineage())) : newest);
         if (isDiskFull || room.isShort()) {
-            ClockMap settled = unsettled.settledPartOf(newest.meet(logged));
+            ClockMap settled = unsettled.settledPartOf(newest).meet(logged);
             DiskRoom.suffices(() -> env.outbox().release(settled));
             return false;
         }
-        ClockMap flushed = unsettled.settledPartOf(env.store().flushed().meet(logged));
+        ClockMap flushed = unsettled.settledPartOf(env.store().flushed()).meet(logged);
         DiskRoom.suffices(() -> env.outbox().release(flushed));
         if (isUrgent && !flushed.equals(pickedOut)) {
             DiskRoom.suffices(() -> pickOut(flushed));
         }
         return env.outbox().sizeBytes() == bytesBefore
-                && !unsettled.settledPartOf(env.store().applied().meet(logged)).equals(flushed);
+                && !unsettled.settledPartOf(env.store().applied()).meet(logged).equals(flushed);
     }
 
     /** A release drops only whole segments, so one later write could keep a fork's parcels for hours. This reads every parcel. */

@@ -170,7 +170,8 @@ public final class UnsettledWrites {
         settled = settled.join(ClockMap.EMPTY, env.lineage());
         CausalContext known = env.causalContext(settled);
         revision += ticks.remove(known) ? 1 : 0;
-        return map.meet(known);
+        // Only the writers with parcels here are in it, so this way round there is far less to walk.
+        return settled.meet(env.causalContext(map));
     }
 
     /** About twice a second, on the loop. */
