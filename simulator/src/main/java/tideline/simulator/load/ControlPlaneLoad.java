@@ -74,8 +74,11 @@ final class ControlPlaneLoad {
     void run(Consumer<Period> results) {
         fleet.form();
         startMillis = fleet.nowMillis();
-        fleet.writers.forEach(
-                each -> each.start(settings.uploadMillis, startMillis + 1_000L * settings.writesEndSecond));
+        long endMillis = startMillis + 1_000L * settings.writesEndSecond;
+        fleet.writers.forEach(each -> each.start(settings.uploadMillis, endMillis));
+        if (settings.ownWrites > 0) {
+            fleet.all.forEach(each -> each.writeUntil(endMillis, settings.ownWrites));
+        }
         for (int second = 0; second < settings.seconds; second += settings.periodSeconds) {
             results.accept(measure());
         }

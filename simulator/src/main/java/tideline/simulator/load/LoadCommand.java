@@ -48,7 +48,8 @@ public final class LoadCommand implements Runnable {
             new Column("c-commit-ms", 1, period -> period.crowded().commitMillis()),
             new Column("c-saved-KB", 0, period -> period.crowded().savedBytes() / 1e3),
             new Column("t-loop-ms", 1, period -> period.train().loopMillis()),
-            new Column("t-commit-ms", 1, period -> period.train().commitMillis()));
+            new Column("t-commit-ms", 1, period -> period.train().commitMillis()),
+            new Column("t-saved-KB", 0, period -> period.train().savedBytes() / 1e3));
 
     @Spec
     @SuppressWarnings("NullAway.Init")

@@ -58,6 +58,9 @@ final class LoadSettings {
     @Option(names = "--upload-millis", description = "How often each stand-in uploads a write.")
     int uploadMillis = 1_000;
 
+    @Option(names = "--own-writes", description = "How many writes each depot and real train makes in a second.")
+    int ownWrites = 4;
+
     @Option(names = "--trains", description = "How many real trains are spread over the depots.")
     int trains = 6;
 
@@ -73,7 +76,7 @@ final class LoadSettings {
     @Option(names = "--seconds", description = "How long to run, from the first write.")
     int seconds = 16;
 
-    @Option(names = "--writes-end", description = "The second at which the stand-ins stop writing.")
+    @Option(names = "--writes-end", description = "The second at which all writing stops.")
     int writesEndSecond = 9_999;
 
     @Option(names = "--every", description = "How many seconds each row covers.")

@@ -15,6 +15,11 @@ import tideline.clock.Lineage;
 import tideline.log.Log;
 import tideline.log.LogLimits;
 import tideline.log.outbox.Outbox;
+import tideline.record.Edit;
+import tideline.record.Field;
+import tideline.record.Key;
+import tideline.record.Merge;
+import tideline.record.Op;
 import tideline.sync.Replica;
 import tideline.sync.commit.GroupCommitter;
 import tideline.sync.host.Host;
@@ -48,6 +53,7 @@ final class MeteredReplica implements Processors, Signatures {
     final MapOnlyStore store = new MapOnlyStore();
     private final List<Letter> letters = new ArrayList<>();
     final Replica replica;
+    private final SplittableRandom clients;
 
     /** @param roster has this replica's own entry, so it starts as a member of a fleet that was founded earlier */
     MeteredReplica(
@@ -59,6 +65,7 @@ final class MeteredReplica implements Processors, Signatures {
             long seed) {
         this.name = name;
         this.role = role;
+        clients = new SplittableRandom(~seed);
         var lineage = new Lineage();
         var limits = LogLimits.of(Duration.ofHours(6).toMillis(), 1L << 36);
         var files = new MemoryDisk();
@@ -133,6 +140,18 @@ final class MeteredReplica implements Processors, Signatures {
 
     static String certificateOf(String name) {
         return "%032x CN=Tideline authority".formatted(name.hashCode() * 0x9e3779b97f4a7c15L);
+    }
+
+    /** At random moments, as clients do. */
+    void writeUntil(long endMillis, int writesPerSecond) {
+        loop.schedule((long) (clients.nextExponential() * 1_000 / writesPerSecond), () -> {
+            if (loop.nowMillis() < endMillis) {
+                var edit =
+                        new Edit(Op.PATCH, Merge.LATEST, new Key("own", name), List.of(Field.of("n", "1")), List.of());
+                replica.write(List.of(edit), _ -> {});
+                writeUntil(endMillis, writesPerSecond);
+            }
+        });
     }
 
     void post(MeteredReplica to, Runnable arrival) {
