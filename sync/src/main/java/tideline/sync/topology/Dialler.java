@@ -256,7 +256,7 @@ final class Dialler {
             return false;
         }
         // A namesake will not do, and nor will a link to the peer's earlier run that is still timing out.
-        return links.anyChosen(link -> isWithLastAnswerer(link, route));
+        return isLastAnswererChosen(route);
     }
 
     /** A link outlives a change of address. A depot's peer may be its only way to a part of the fleet. */
@@ -274,8 +274,8 @@ final class Dialler {
                 && routes.stream().anyMatch(other -> other != route && Objects.equals(route.name, other.name));
     }
 
-    private static boolean isWithLastAnswerer(Link link, Route route) {
-        return link.name().equals(route.name) && link.instance() == route.instance;
+    private boolean isLastAnswererChosen(Route route) {
+        return route.name != null && links.isChosen(route.name, route.instance);
     }
 
     /** A train that has a link dials no other depot, so how its last attempt ended says nothing about that depot now. */
@@ -286,7 +286,7 @@ final class Dialler {
     private boolean isUp(Route route) {
         return route.name != null
                 && links.isUp(route.name)
-                && (!sharesName(route) || links.anyChosen(link -> isWithLastAnswerer(link, route)));
+                && (isLastAnswererChosen(route) || !sharesName(route));
     }
 
     private String nameOf(Route route, UnaryOperator<String> nameAt) {
@@ -294,9 +294,11 @@ final class Dialler {
     }
 
     private static void giveUp(Route route) {
-        List.copyOf(route.attempts).stream()
-                .filter(link -> !link.hasProceeded())
-                .forEach(link -> link.drop("not needed"));
+        for (Link link : List.copyOf(route.attempts)) {
+            if (!link.hasProceeded()) {
+                link.drop("not needed");
+            }
+        }
     }
 
     private static boolean isBeingAnswered(Route route) {

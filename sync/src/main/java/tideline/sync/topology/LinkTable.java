@@ -65,6 +65,16 @@ final class LinkTable {
         return links.stream().anyMatch(link -> link.hasProceeded() && link.hello() != null && peer.test(link));
     }
 
+    /** Likewise for one run of one peer. It searches all links only if that one is not up. */
+    boolean isChosen(String name, long instance) {
+        for (Session session : byName.getOrDefault(name, List.of())) {
+            if (session.link().instance() == instance) {
+                return true;
+            }
+        }
+        return anyChosen(link -> link.instance() == instance && link.name().equals(name));
+    }
+
     void add(Link link) {
         links.add(link);
     }
