@@ -96,6 +96,18 @@ class ClockMapTest {
     }
 
     @Example
+    void aClockThatWasFoundToHaveNoSuccessorMayGetOne() {
+        var lineage = new Lineage();
+        lineage.add(new Clock(1, "train", List.of()));
+        var held = new CausalContext(lineage, ClockMap.of(List.of(new Tag(2, 1))));
+        assertEquals(0, held.tickOf(1));
+
+        lineage.add(new Clock(2, "train", List.of(new Tag(1, 7))));
+
+        assertEquals(7, held.tickOf(1));
+    }
+
+    @Example
     void tenThousandRestartsLeaveOneEntry() {
         Lineage lineage = new Lineage();
         ClockMap map = ClockMap.EMPTY;

@@ -72,7 +72,8 @@ public final class HealthTable {
         boolean hasRoom = rows.size() < HealthMessage.MOST_ENTRIES || rows.containsKey(entry.name());
         if (hasRoom
                 && isCredible(entry)
-                && !(credible(entry.name()) instanceof Entry held && RANK.compare(held, entry) >= 0)) {
+                && !(credible(entry.name()) instanceof Entry held
+                        && (held.equals(entry) || RANK.compare(held, entry) >= 0))) {
             put(entry);
         }
     }

@@ -284,9 +284,7 @@ final class Dialler {
     }
 
     private boolean isUp(Route route) {
-        return route.name != null
-                && links.isUp(route.name)
-                && (isLastAnswererChosen(route) || !sharesName(route));
+        return route.name != null && links.isUp(route.name) && (isLastAnswererChosen(route) || !sharesName(route));
     }
 
     private String nameOf(Route route, UnaryOperator<String> nameAt) {
