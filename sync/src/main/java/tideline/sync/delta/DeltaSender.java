@@ -328,10 +328,12 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
         boolean allowsEcho = followsBroadcast && broadcast.allowsEcho();
         BlockPacker packer =
                 new BlockPacker(env.lineage(), peer.name(), allowsEcho, env.isDepot() && !followsBroadcast);
+        // Each part costs a decoding of the whole block, which a depot cannot afford for every train.
+        int partBytes = env.isDepot() ? Math.max(mostBytes, env.tuning().readBytes()) : mostBytes;
         env.loop()
                 .offload(
                         backlog ? Lane.BULK : Lane.LIVE,
-                        () -> packer.pack(stretch.get(), held, confirmations, mostBytes),
+                        () -> packer.pack(stretch.get(), held, confirmations, partBytes),
                         batch -> {
                             if (endReading()) {
                                 peerWrites.takeBack();
