@@ -13,7 +13,7 @@ import tideline.sync.host.Environment;
  * the source nothing, but has all that arrived since the oldest write that the peer lacks, which may be a lone
  * straggler. Blocks.
  */
-public record SnapshotChooser(Environment env) {
+public final class SnapshotChooser {
     /** How much larger a prepared one may be, before a scan of the whole store is worth the saving. */
     private static final double MOST_EXCESS = 1.5;
 
@@ -23,6 +23,14 @@ public record SnapshotChooser(Environment env) {
     private static final byte[] FIRST_KEY = {};
 
     public record Choice(boolean isPrepared, SnapshotCost cost) {}
+
+    private final Environment env;
+    private final RecentEstimates estimates;
+
+    SnapshotChooser(Environment env) {
+        this.env = env;
+        estimates = new RecentEstimates(env.lineage());
+    }
 
     Choice estimate(ClockMap base) {
         Choice choice = choose(base);
@@ -40,7 +48,9 @@ public record SnapshotChooser(Environment env) {
     }
 
     private Choice choose(ClockMap base) {
-        SnapshotCost onDemand = env.store().estimateSnapshot(base);
+        boolean needsWhole = !env.causalContext(base).covers(env.store().reclaimed());
+        var gap = new RecentEstimates.Gap(base, env.store().applied(), needsWhole);
+        SnapshotCost onDemand = estimates.costOf(gap, () -> env.store().estimateSnapshot(base));
         SnapshotCost prepared = costOfPrepared(base);
         return prepared != null && prepared.sizeBytes() <= MOST_EXCESS * onDemand.sizeBytes()
                 ? new Choice(true, prepared)

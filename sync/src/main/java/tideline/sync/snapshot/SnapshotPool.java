@@ -14,7 +14,6 @@ import tideline.base.budget.HeapShare;
 import tideline.base.disk.Disk;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
-import tideline.clock.Tag;
 import tideline.store.api.PreparedSnapshot;
 import tideline.store.api.SnapshotReader;
 import tideline.sync.commit.Confirmations;
@@ -272,7 +271,7 @@ public final class SnapshotPool {
             return;
         }
         List<Taker> takers = thoseLikeTheFirst();
-        ClockMap base = sharedBase(takers);
+        ClockMap base = new SharedBase(env).of(takers);
         byte[] fromKey = takers.getFirst().fromKey();
         // One that starts in the middle is shared with nobody.
         ClockMap knownClocks =
@@ -338,27 +337,5 @@ public final class SnapshotPool {
                         .filter(taker -> taker.missingWrites() * 4 <= writes * 5)
                         .filter(taker -> writes * 4 <= taker.missingWrites() * 5)
                         .toList();
-    }
-
-    private ClockMap sharedBase(List<Taker> takers) {
-        ClockMap applied = env.store().applied();
-        ClockMap base = applied;
-        for (Taker taker : takers) {
-            base = base.meet(taker.held());
-        }
-        ClockMap slack = withSlack(base, env.causalContext(applied));
-        ClockMap reclaimed = env.store().reclaimed();
-        // The slack alone must not turn it into a whole snapshot.
-        return env.causalContext(base).covers(reclaimed) ? slack.join(reclaimed, env.lineage()) : slack;
-    }
-
-    /** Trims a fiftieth less than it could, so that it also suits a latecomer that lost its signal a little sooner. */
-    private static ClockMap withSlack(ClockMap base, CausalContext applied) {
-        return ClockMap.of(base.heads().stream()
-                .map(head -> {
-                    long slack = (applied.tickOf(head.clock()) - head.tick()) / 50;
-                    return new Tag(head.clock(), Math.max(1, head.tick() - slack));
-                })
-                .toList());
     }
 }

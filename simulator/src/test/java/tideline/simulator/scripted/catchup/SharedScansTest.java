@@ -100,6 +100,54 @@ class SharedScansTest extends Script {
         assertEquals(0, scans());
     }
 
+    @RepeatedTest(SEEDS)
+    void trainsThatEachBringTheirOwnWritesShareOneScan() {
+        depot = addDepotWithWitness();
+        List<Machine> trains = IntStream.range(0, 3)
+                .mapToObj(number -> fleet.addTrain("train-" + number, "depot-1"))
+                .toList();
+        trains.forEach(train -> save(train, 1));
+        fleet.converge();
+        List<Runnable> exits = trains.stream().map(fleet.network()::isolate).toList();
+        trains.forEach(train -> save(train, 3));
+        putRecords();
+        fleet.runFor(BEYOND_RETENTION);
+
+        for (int number = 0; number < trains.size(); number++) {
+            long installed = snapshotsInstalled();
+            exits.get(number).run();
+            fleet.runUntil(() -> snapshotsInstalled() > installed);
+        }
+
+        finish();
+        assertEquals(3, snapshotsInstalled());
+        assertEquals(1, scans());
+    }
+
+    @RepeatedTest(SEEDS)
+    void aTrainThatLostItsSignalALittleSoonerSharesTheScan() {
+        depot = addDepotWithWitness();
+        Machine early = fleet.addTrain("early", "depot-1");
+        Machine late = fleet.addTrain("late", "depot-1");
+        fleet.converge();
+        save(depot, 5);
+        runUntilCaughtUp(early);
+        Runnable earlyExit = fleet.network().isolate(early);
+        save(depot, 4);
+        runUntilCaughtUp(late);
+        Runnable lateExit = fleet.network().isolate(late);
+        putRecords();
+        fleet.runFor(BEYOND_RETENTION);
+        lateExit.run();
+        runUntilCaughtUp(late);
+
+        earlyExit.run();
+
+        finish();
+        assertEquals(2, snapshotsInstalled());
+        assertEquals(1, scans());
+    }
+
     private void putRecords() {
         for (int record = 0; record < RECORDS; record++) {
             save(depot, Op.PUT, KEEP, "r" + record, Field.of("v", "1"));
