@@ -1,5 +1,6 @@
 package tideline.log.outbox;
 
+import tideline.clock.TickSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -134,6 +135,15 @@ public final class Outbox implements AutoCloseable {
     /** The last write of each clock that has a parcel here. Does no IO. */
     public ClockMap lastTags() {
         return segments.lastTags().values().stream().reduce(ClockMap.EMPTY, ClockMap::union);
+    }
+
+    /** No parcel before this position has any of these writes. Does no IO. */
+    public long firstPositionOf(TickSet writes) {
+        return segments.lastTags().entrySet().stream()
+                .filter(segment -> !writes.within(CausalContext.ofTicks(segment.getValue())).isEmpty())
+                .findFirst()
+                .map(segment -> Position.of(segment.getKey(), 0))
+                .orElseGet(this::end);
     }
 
     /** Roughly what the parcels take in each copy. Does no IO. */

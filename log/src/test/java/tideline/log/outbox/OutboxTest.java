@@ -41,6 +41,18 @@ class OutboxTest {
     }
 
     @Test
+    void aSearchForLateWritesStartsNearThemAndMissesNone() {
+        List<Parcel> kept = save(200);
+
+        for (Parcel parcel : kept) {
+            long from = outbox.firstPositionOf(parcel.writes());
+            List<Parcel> rest = outbox.read(from, Integer.MAX_VALUE).entries().stream().map(Outbox.Entry::parcel).toList();
+            assertTrue(rest.contains(parcel));
+            assertTrue(rest.indexOf(parcel) < kept.size() / 4);
+        }
+    }
+
+    @Test
     void aParkedParcelKeepsOnlyItsOwnSegment() {
         Parcel parked = new MadeUpParcels(2, 1).next(1000);
         outbox.keep(List.of(parked));

@@ -37,6 +37,9 @@ public final class Admission {
     /** A parcel that the log refuses is never dropped, since a reverted machine refuses its own until it changes clocks. */
     private static final long RETRY_REFUSED_MILLIS = 10_000;
 
+    /** A depot that is short of cores can take seconds over one pass. One that takes longer may have a full or stalled disk. */
+    private static final long LONGEST_PASS_MILLIS = 5_000;
+
     private static final int READS_IN_A_PASS = 4;
 
     private sealed interface Phase {}
@@ -71,6 +74,7 @@ public final class Admission {
     private long judgedRevision;
     private ClockMap judgedReadable = ClockMap.EMPTY;
     private TickSet blocked = new TickSet();
+    private long busyUntilMillis = Long.MIN_VALUE;
 
     public Admission(Environment env, GroupCommitter committer, Confirmations confirmations, CopyFinder copies) {
         this.env = env;
@@ -83,6 +87,11 @@ public final class Admission {
     /** The parked writes that the last whole pass could not admit, however many others it did. */
     TickSet blocked() {
         return blocked;
+    }
+
+    /** The parked writes that only wait their turn. Every depot that was sent them would do the same work again. */
+    TickSet queued() {
+        return env.nowMillis() < busyUntilMillis ? parked.writes().minus(blocked) : new TickSet();
     }
 
     public void advance() {
@@ -100,6 +109,7 @@ public final class Admission {
 
     private void pass() {
         phase = new Reading();
+        busyUntilMillis = env.nowMillis() + LONGEST_PASS_MILLIS;
         judgedRevision = parked.revision();
         // The store first, so that it has nothing beyond the log but a snapshot.
         judgedReadable = env.store().applied();
@@ -118,6 +128,7 @@ public final class Admission {
                 blocked = writes.minus(held).minus(readable);
             }
             if (result.admissible().isEmpty() && result.blind().isEmpty()) {
+                busyUntilMillis = Long.MIN_VALUE;
                 phase = new Waiting(judged, env.nowMillis() + REST_MILLIS);
                 env.loop().schedule(REST_MILLIS, env::changed);
             } else {
@@ -163,6 +174,7 @@ public final class Admission {
                 confirmations.admitted(confirmations.ownPartOf(fresh));
             }
             case RemoteBatch.Rejected(String reason) -> {
+                busyUntilMillis = Long.MIN_VALUE;
                 if (!logging.hasRefusal) {
                     logging.hasRefusal = true;
                     admitted.parked().putOffUntil(env.nowMillis() + RETRY_REFUSED_MILLIS);

@@ -26,10 +26,14 @@ public final class ParcelExchange implements LinkFeature {
     public static LinkFeatureFactory factory(
             Environment env, Confirmations confirmations, Admission admission, UnloggedBytes unlogged) {
         var parking = new Parking(env, confirmations.parked(), confirmations.room());
-        return session -> new ParcelExchange(
-                session,
-                new ParcelSender(env, session, confirmations),
-                new ParcelReceiver(env, session, confirmations, parking, admission, unlogged));
+        var given = new GivenByDepots(env);
+        return session -> {
+            var route = new ParcelRoute(env, session, confirmations, admission, given);
+            return new ParcelExchange(
+                    session,
+                    new ParcelSender(env, session, confirmations, route),
+                    new ParcelReceiver(env, session, confirmations, parking, route, unlogged));
+        };
     }
 
     @Override

@@ -1,5 +1,6 @@
 package tideline.sync.parcel;
 
+import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.clock.TickSet;
 import tideline.sync.commit.Confirmations;
@@ -11,18 +12,19 @@ import tideline.sync.wire.ParcelMessage.Receipt;
 
 /**
  * Which unsettled writes are offered on one link, and which the peer wants. Parcels follow the streams, so that each
- * crosses a link about once. A depot offers only what is overdue or parked, so a healthy depot offers nothing.
+ * crosses a link about once. A depot offers only what is overdue, or its own and parked, so a healthy depot offers nothing.
  *
  * <table>
  *   <caption>What is offered</caption>
  *   <tr><th>from<th>to<th>what
  *   <tr><td>a train<td>a peer that it streams with<td>all
  *   <tr><td>a train<td>its depot on standby, or a neighbour that is too far apart for a delta<td>the overdue
- *   <tr><td>a depot<td>a depot that it streams with<td>the overdue, and the parked
+ *   <tr><td>a depot<td>a depot that it streams with<td>its own that are parked, and the overdue, but none that it is about to
+ *       admit or that a linked depot gave it
  *   <tr><td>a depot<td>a train that it offers a snapshot<td>the overdue that it has logged
  * </table>
  */
-record ParcelRoute(Environment env, Session session, Confirmations confirmations) {
+record ParcelRoute(Environment env, Session session, Confirmations confirmations, Admission admission, GivenByDepots given) {
     /** False if there is certainly nothing to offer. It is asked very often. */
     boolean isOpen() {
         boolean hasRoute = env.isDepot()
@@ -47,9 +49,17 @@ record ParcelRoute(Environment env, Session session, Confirmations confirmations
         } else if (!session.isDepot()) {
             return unsettled.overdue().within(env.logged());
         }
-        TickSet writes = unsettled.overdue();
-        writes.add(confirmations.parked().writes().within(unsettled.all()));
+        TickSet writes = unsettled.overdue().minus(admission.queued()).minus(given.all());
+        TickSet parked = confirmations.parked().writes().within(unsettled.all());
+        writes.add(parked.within(CausalContext.ofTicks(confirmations.ownPartOf(parked.lastTags()))));
         return writes;
+    }
+
+    /** The peer's parcels of these writes have been saved here. */
+    void noteParked(TickSet writes) {
+        if (env.isDepot() && session.isDepot()) {
+            given.add(session.link(), writes);
+        }
     }
 
     /** A train has no parcels of these. It names those that the peer holds, since only a receipt says what is settled. */

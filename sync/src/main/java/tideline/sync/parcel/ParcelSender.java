@@ -95,14 +95,14 @@ final class ParcelSender {
     private long restUntilMillis = Long.MIN_VALUE;
     private long reviewMillis = Long.MIN_VALUE;
 
-    ParcelSender(Environment env, Session session, Confirmations confirmations) {
+    ParcelSender(Environment env, Session session, Confirmations confirmations, ParcelRoute route) {
         this.env = env;
         this.session = session;
         this.confirmations = confirmations;
         peer = session.link();
         unsettled = confirmations.unsettled();
         custody = session.outbound().peerCustody();
-        route = new ParcelRoute(env, session, confirmations);
+        this.route = route;
         resends = new FreedParcelResends(env, session, unsettled.versions());
         leastBytes = Math.ceilDiv(env.tuning().readBytes(), LEAST_SHARE_OF_A_READ);
         offerBytes = leastBytes;
@@ -229,7 +229,8 @@ final class ParcelSender {
     private void pack(TickSet wanted) {
         phase = new Packing();
         CausalContext logged = env.logged().copy();
-        long first = sendsAll() ? 0 : confirmations.parked().firstPosition();
+        long first = Math.max(
+ env.outbox().firstPositionOf(wanted), sendsAll() ? 0 : confirmations.parked().firstPosition());
         long from = position >= env.outbox().end() ? first : Math.max(position, first);
         boolean isSigned = peer.isNeighbour();
         var packer = new ParcelPacker(
