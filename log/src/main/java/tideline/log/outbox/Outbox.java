@@ -1,6 +1,5 @@
 package tideline.log.outbox;
 
-import tideline.clock.TickSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -19,6 +18,7 @@ import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.clock.TickRanges;
+import tideline.clock.TickSet;
 import tideline.log.UnknownFormatException;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
@@ -140,7 +140,8 @@ public final class Outbox implements AutoCloseable {
     /** No parcel before this position has any of these writes. Does no IO. */
     public long firstPositionOf(TickSet writes) {
         return segments.lastTags().entrySet().stream()
-                .filter(segment -> !writes.within(CausalContext.ofTicks(segment.getValue())).isEmpty())
+                .filter(segment -> !writes.within(CausalContext.ofTicks(segment.getValue()))
+                        .isEmpty())
                 .findFirst()
                 .map(segment -> Position.of(segment.getKey(), 0))
                 .orElseGet(this::end);

@@ -46,7 +46,9 @@ class OutboxTest {
 
         for (Parcel parcel : kept) {
             long from = outbox.firstPositionOf(parcel.writes());
-            List<Parcel> rest = outbox.read(from, Integer.MAX_VALUE).entries().stream().map(Outbox.Entry::parcel).toList();
+            List<Parcel> rest = outbox.read(from, Integer.MAX_VALUE).entries().stream()
+                    .map(Outbox.Entry::parcel)
+                    .toList();
             assertTrue(rest.contains(parcel));
             assertTrue(rest.indexOf(parcel) < kept.size() / 4);
         }

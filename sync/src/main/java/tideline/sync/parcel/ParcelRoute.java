@@ -24,7 +24,8 @@ import tideline.sync.wire.ParcelMessage.Receipt;
  *   <tr><td>a depot<td>a train that it offers a snapshot<td>the overdue that it has logged
  * </table>
  */
-record ParcelRoute(Environment env, Session session, Confirmations confirmations, Admission admission, GivenByDepots given) {
+record ParcelRoute(
+        Environment env, Session session, Confirmations confirmations, Admission admission, GivenByDepots given) {
     /** False if there is certainly nothing to offer. It is asked very often. */
     boolean isOpen() {
         boolean hasRoute = env.isDepot()

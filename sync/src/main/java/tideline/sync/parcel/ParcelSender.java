@@ -230,7 +230,8 @@ final class ParcelSender {
         phase = new Packing();
         CausalContext logged = env.logged().copy();
         long first = Math.max(
- env.outbox().firstPositionOf(wanted), sendsAll() ? 0 : confirmations.parked().firstPosition());
+                env.outbox().firstPositionOf(wanted),
+                sendsAll() ? 0 : confirmations.parked().firstPosition());
         long from = position >= env.outbox().end() ? first : Math.max(position, first);
         boolean isSigned = peer.isNeighbour();
         var packer = new ParcelPacker(

@@ -42,7 +42,8 @@ record SharedBase(Environment env) {
     /** No other returning train has what this one wrote while it was away, so its head goes back to where its gap begins. */
     private ClockMap withoutUploads(ClockMap base, SnapshotPool.Taker taker) {
         ClockMap own = base.writtenBy(taker.peer().name(), env.lineage());
-        ClockMap beforeGap = env.log().checkpointBefore(env.log().find(taker.held())).held();
+        ClockMap beforeGap =
+                env.log().checkpointBefore(env.log().find(taker.held())).held();
         ClockMap earlier = own.meet(env.causalContext(beforeGap));
         long uploads = env.causalContext(earlier).countMissing(own);
         return uploads <= taker.missingWrites() / EXTRA_ONE_IN

@@ -57,9 +57,10 @@ class ParkedSpreadTest extends Script {
         fleet.runUntil(() -> train.status().log().writes() == 0);
         depots.getFirst().slowDown(Lane.BULK, 2_000, 2_500);
         boolean[] wasPassedOn = {false};
-        fleet.network().eavesdrop((_, to, message) -> wasPassedOn[0] |= to == depots.getLast()
-                && message instanceof ParcelMessage.Offer offer
-                && !offer.parcels().isEmpty());
+        fleet.network()
+                .eavesdrop((_, to, message) -> wasPassedOn[0] |= to == depots.getLast()
+                        && message instanceof ParcelMessage.Offer offer
+                        && !offer.parcels().isEmpty());
 
         back.run();
         runUntilCaughtUp(depots.getLast());

@@ -23,7 +23,8 @@ class SharedBlocksTest extends Script {
         fleet.limitLogs(new LogLimits(3_600_000, 1 << 30, 1 << 20));
         Machine depot = fleet.addDepot("depot-1");
         Machine[] trains = addTrains(3);
-        List<Runnable> exits = List.of(trains).stream().map(fleet.network()::isolate).toList();
+        List<Runnable> exits =
+                List.of(trains).stream().map(fleet.network()::isolate).toList();
         fleet.runFor(ofSeconds(11));
         for (int block = 0; block < 8; block++) {
             save(depot, 100);
@@ -39,7 +40,9 @@ class SharedBlocksTest extends Script {
         exits.forEach(Runnable::run);
 
         finish();
-        assertEquals(List.of(), sent.stream().filter(block -> block.writeCount() % 100 != 0).toList());
+        assertEquals(
+                List.of(),
+                sent.stream().filter(block -> block.writeCount() % 100 != 0).toList());
     }
 
     private Machine[] addTrains(int count) {
