@@ -13,6 +13,7 @@ What older pages call a *removal* is now a tombstone.
 - [Finding the start of a delta](log-index.md)
 - [The depot tree, and saying "current" down a chain](depot-tree.md)
 - [Agreeing on a version with a release that cannot](link-versions.md)
+- [Linking only with release 0.4.0](older-builds.md)
 
 ## Custody
 

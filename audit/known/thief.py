@@ -19,7 +19,7 @@ def beat(state=CURRENT, stream=True, lags=(), log_end=0, cut_off=False, radius=0
 
 
 class Thief(Rogue):
-    def __init__(self, replica, folder, name="stolen", role="train", version=6, announce={}, yours={}, instance=None, **status):
+    def __init__(self, replica, folder, name="stolen", role="train", version=8, announce={}, yours={}, instance=None, **status):
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
         context.load_cert_chain(folder / "cert.pem", folder / "key.pem")
@@ -63,7 +63,7 @@ def revoke_by_file(fleet, name, *depots):
 
 
 def forge_snapshot(depot, folder, claimed, clocks=()):
-    """Has the depot install an empty snapshot whose map and reclaimed map are these. clocks are the openings of any that are made up."""
+    """Offers the depot an empty snapshot whose map and reclaimed map are these. clocks are the openings of any that are made up."""
     thief, claimed, began, before = Thief(depot, folder), heads(claimed), now(), received(depot)["snapshots"]
     while now() - began < 45 and thief.verdict(kind=4) and received(depot)["snapshots"] == before:
         stream = var(thief.stream)
@@ -72,13 +72,12 @@ def forge_snapshot(depot, folder, claimed, clocks=()):
         for number, (kind, payload) in enumerate(chunks):
             thief.send(b"S" + stream + var(len(chunks)) + checksummed(bytes([5, kind]) + long(1) + var(number) + payload))
         thief.send(b"." + stream)
-    reached(received(depot)["snapshots"] > before, "the depot took no forged snapshot")
     thief.close()
 
 
 def forge_writes(depot, folder, clock, after, count):
     thief = Thief(depot, folder)
-    reached(thief.upload(block([Write(clock, after + 1 + n, stamp_now() + n, "junk", f"j{n}", {"n": "1"}) for n in range(count)])), "the forged writes were refused")
+    thief.upload(block([Write(clock, after + 1 + n, stamp_now() + n, "junk", f"j{n}", {"n": "1"}) for n in range(count)]), seconds=10)
     thief.close()
 
 

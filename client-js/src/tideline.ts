@@ -83,9 +83,7 @@ export class Tideline {
       if (line === "") return;
       yield JSON.parse(line);
     }
-    if ((await call).response.headers.get("Content-Type")?.includes("end=empty-line")) {
-      throw new NoAnswer("the answer was cut short");
-    }
+    throw new NoAnswer("the answer was cut short");
   }
 
   /** The bytes of a backup as of one instant, for `tideline restore`. Needs admin access. */

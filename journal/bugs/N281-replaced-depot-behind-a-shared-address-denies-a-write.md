@@ -1,6 +1,6 @@
 # N281. A replaced depot behind a shared address denies a confirmed write
 
-Status: partly mended
+Status: mended
 
 Found by: a model that tested dee485f8 on real processes. d8a37b6d has the bug too.
 
@@ -33,3 +33,7 @@ A depot that holds a roll call refuses its clients' reads until every train of t
 A member of d8a37b6d or dee485f8 that was met only through a shared address is still not asked. `RollCallTest.evenIfThatTrainRunsAnEarlierBuild` is expected to fail. It strips the newer fields from that train's messages.
 
 Asking all such members was not tried. They do not answer, and neither does a depot of their build answer for them. So every roll call in a fleet with such depots would stay open until the upgrade ended, even if no address is shared.
+
+## Since 0.5.0
+
+What was left needed a member of d8a37b6d or dee485f8, and [this release does not link with those builds](../older-builds.md). A roll call now also waits for the stand-in entry of a train that 0.4.0 knew only as a member of 0.3.0.

@@ -1,6 +1,6 @@
 # N64. An earlier run of a depot can end a later run's backlog
 
-Status: partly mended
+Status: mended
 
 Found by: the model that mended [N12](N12-train-of-a-new-depot-forgets-its-backlog.md). The case comes from the unreleased work that ends at f4bca686.
 
@@ -44,3 +44,7 @@ If the backlog is really lost, the train stays `catching-up` until it links with
 
 Build d8a37b6d relays a target without its run. That target can be ordered only by its date, so it can take the place of a later run's target, or end too soon. `evenIfAnEarlierBuildRelaysItWithoutItsRun` is expected to fail.
 Ignoring those dates too was not tried. No depot can say that an unnamed run has ended, so the wait for a lost backlog would outlast the upgrade.
+
+## Since 0.5.0
+
+What was left needed a depot of d8a37b6d or dee485f8, and [this release does not link with those builds](../older-builds.md).

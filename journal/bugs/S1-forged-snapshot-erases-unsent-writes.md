@@ -2,7 +2,8 @@
 
 Status: partly mended
 
-Scripts: `forged-tags-meet-confirmed-writes depot-writes-short`, `thief-alters-signed-writes-at-a-cut-off-depot`
+Scripts: `thief-alters-signed-writes-at-a-cut-off-depot`
+Regression scripts: `forged-tags-meet-confirmed-writes depot-writes-short`
 
 Found by: the owner's list of bugs, and then the helpers who attacked its mends.
 
@@ -183,3 +184,7 @@ A running writer knows where each of its clocks ended. If a whole snapshot claim
 ## Since parted depots compare their writes
 
 `forged-tags-meet-confirmed-writes train-writes` is fixed, and does not miss its case. It failed on dee485f8, where the misled depot had none of the 20 records. On 7becd0a9 that depot still took the forged writes, and all three replicas ended alike, with all 20. Each build was run once. By reading, the cause is the comparison that 9fdf3145 added.
+
+## Since 0.5.0
+
+[This release always demands signatures](../older-builds.md), so the cases below feature level 1 are gone, and `ForgedClaims` and `ClosedClocks` with them.

@@ -1,10 +1,10 @@
 # W46. After damage, a new write overtakes its writer's intact earlier ones
 
-Status: partly mended
+Status: mended
 
 Found by: the tester of the core.
 
-Scripts: `sent-salvage-gives-way-to-a-forged-snapshot crash`
+Scripts: none
 
 ## How it showed
 
@@ -117,3 +117,7 @@ A sound replica then reissues that clock's writes before it installs the snapsho
 
 **What is left.** The writes of a run that ended in a crash are still lost, which the mode `crash` shows. That disk is the same as an image of a running replica, so [no rule can tell](../disputed-tags.md#what-no-rule-can-tell) the forgery from a rollback. By reading, release 0.3.0 kept those writes if the crash came in a tunnel, and in return brought deleted records back after a rollback across a revocation. That rule was not restored, because its fault needs no thief.
 By reading, the fix also leaves out the clocks of blind writes and of copies, the runs of earlier builds, and any earlier clock that the forgery claims only up to its real end.
+
+## Since 0.5.0
+
+What was left needed a fleet below feature level 1, and [this release always demands signatures](../older-builds.md). The script needed a depot that takes a forged snapshot, and was removed. `StolenKeyTest.evenSuchADepotTakesNoSnapshotThatClaimsUnusedTicks` holds the refusal.

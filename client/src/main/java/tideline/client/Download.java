@@ -10,7 +10,6 @@ import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.util.Optional;
 import org.apache.hc.core5.concurrent.Cancellable;
-import org.jspecify.annotations.Nullable;
 import tideline.client.TidelineException.NoAnswer;
 
 /**
@@ -18,20 +17,17 @@ import tideline.client.TidelineException.NoAnswer;
  * One thread reads, and any may close.
  */
 final class Download extends FilterInputStream {
-    private static final String END_MARK = "end=empty-line";
-
     /** Ends with an empty line, since a proxy may give a proper end to half of it. */
-    static final String MARKED_NDJSON = "application/x-ndjson; " + END_MARK;
+    static final String MARKED_NDJSON = "application/x-ndjson; end=empty-line";
 
     private final boolean marksEnd;
     private final Endpoint endpoint;
     private final Cancellable request;
     private final BufferedReader lines;
 
-    Download(InputStream body, @Nullable String type, Endpoint endpoint, Cancellable request) {
+    Download(InputStream body, boolean marksEnd, Endpoint endpoint, Cancellable request) {
         super(body);
-        // A proxy may add a charset.
-        marksEnd = type != null && type.contains(END_MARK);
+        this.marksEnd = marksEnd;
         this.endpoint = endpoint;
         this.request = request;
         this.lines = new BufferedReader(new InputStreamReader(body, UTF_8));

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * Every replica that any depot has met, as one depot knows them. {@code /openapi.json} describes each field.
  *
  * @param unreportedDepots those that the answering depot gets no news from
- * @param featureLevelAwaits the members that must be upgraded, or be given a certificate with a role, before the level rises
+ * @param featureLevelAwaits the members that must be upgraded or retired before the level rises
  */
 public record FleetStatus(
         String depot,

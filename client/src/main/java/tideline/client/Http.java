@@ -104,7 +104,7 @@ final class Http implements AutoCloseable {
                     executor,
                     context.getSSLSession(),
                     () -> pool.closeIdle(TimeValue.ZERO_MILLISECONDS));
-            return new Download(checked, entity.getContentType(), endpoint, request);
+            return new Download(checked, headers.containsValue(Download.MARKED_NDJSON), endpoint, request);
         } catch (IOException e) {
             throw new NoAnswer(endpoint, e);
         }

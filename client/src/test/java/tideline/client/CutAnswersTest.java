@@ -33,7 +33,7 @@ class CutAnswersTest {
         Function<Tideline, Long> export = client -> client.export().count();
 
         requireNoAnswerAtEachCut(answer, export);
-        assertEquals(1, call(answer + "\r\n\r\n", export));
+        assertEquals(1, call(chunked(RECORD + "\n"), export));
     }
 
     @Test
@@ -46,6 +46,7 @@ class CutAnswersTest {
             String part = chunked(whole.substring(0, length)).replace("application/json", type);
             assertThrows(NoAnswer.class, () -> call(part, export));
         }
+        assertThrows(NoAnswer.class, () -> call(chunked(RECORD), export), "whatever its type says");
         assertEquals(2, call(chunked(whole).replace("application/json", type), export));
     }
 

@@ -10,8 +10,6 @@ import tideline.clock.Tag;
  * @param fields each name at most once
  * @param resolves the conflicting values that this edit settles
  * @param salvaged null unless it is the copy of a stranded write
- * @param cannotSpare whether it replaces even its clock's conflicting values in the fields that it sets, because some
- *     member could not read a {@linkplain Write#isSparing sparing} write
  * @param author the user who asks, or null for an anonymous token
  */
 public record Edit(
@@ -22,7 +20,6 @@ public record Edit(
         List<Tag> resolves,
         Precondition precondition,
         @Nullable Salvaged salvaged,
-        boolean cannotSpare,
         @Nullable String author) {
     public Edit(
             Op op,
@@ -32,7 +29,7 @@ public record Edit(
             List<Tag> resolves,
             Precondition precondition,
             @Nullable Salvaged salvaged) {
-        this(op, merge, key, fields, resolves, precondition, salvaged, false, null);
+        this(op, merge, key, fields, resolves, precondition, salvaged, null);
     }
 
     public Edit(Op op, Merge merge, Key key, List<Field> fields, List<Tag> resolves, Precondition precondition) {
@@ -47,12 +44,8 @@ public record Edit(
         this(op, merge, key, fields, resolves, Precondition.NONE);
     }
 
-    public Edit withoutSparing() {
-        return new Edit(op, merge, key, fields, resolves, precondition, salvaged, true, author);
-    }
-
     public Edit withAuthor(@Nullable String user) {
-        return new Edit(op, merge, key, fields, resolves, precondition, salvaged, cannotSpare, user);
+        return new Edit(op, merge, key, fields, resolves, precondition, salvaged, user);
     }
 
     /** Roughly. */

@@ -55,7 +55,7 @@ final class Forger implements AutoCloseable {
     }
 
     Forger(TestServer victim, ClockMap claimed, Role role) throws IOException {
-        this(victim, claimed, role, ProtocolVersions.OLDEST);
+        this(victim, claimed, role, ProtocolVersions.NEWEST);
     }
 
     Forger(TestServer victim, ClockMap claimed, Role role, int version) throws IOException {

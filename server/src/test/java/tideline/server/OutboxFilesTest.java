@@ -28,6 +28,7 @@ import tideline.server.backup.BackupWriter;
 import tideline.server.offline.Restore;
 import tideline.server.offline.Verification;
 import tideline.store.api.Store;
+import tideline.sync.host.FeatureLevel;
 import tideline.sync.host.Storage;
 import tideline.sync.model.Role;
 
@@ -117,7 +118,7 @@ class OutboxFilesTest {
     @Test
     void aRestoreBringsBackTheFeatureLevel() throws Exception {
         try (var depot = TestServer.depot(dir.resolve("first"), "depot-1")) {
-            TestServer.eventually("the level rises", () -> featureLevelOf(depot) == 1);
+            TestServer.eventually("the level rises", () -> featureLevelOf(depot) == FeatureLevel.HIGHEST);
             try (var backup = depot.uri("/v1/backup").toURL().openStream()) {
                 Restore.run(new BackupReader(backup, _ -> {}), dir.resolve("depot-1"), "depot-1");
             }
@@ -125,7 +126,7 @@ class OutboxFilesTest {
         for (int start = 1; start <= 2; start++) {
             try (var depot = new TestServer(
                     TestServer.config(dir, "depot-1", Role.DEPOT, Config.Security.LOOPBACK_ONLY, "127.0.0.1:1"))) {
-                assertEquals(1, featureLevelOf(depot));
+                assertEquals(FeatureLevel.HIGHEST, featureLevelOf(depot));
             }
         }
     }

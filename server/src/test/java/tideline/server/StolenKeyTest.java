@@ -8,7 +8,6 @@ import static tideline.server.TestServer.eventually;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
@@ -16,9 +15,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import tideline.base.disk.FileTrees;
 import tideline.clock.Clock;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
@@ -34,6 +30,7 @@ import tideline.server.backup.BackupReader;
 import tideline.server.certs.CertificateAuthority;
 import tideline.server.certs.CertificateTerms;
 import tideline.server.offline.Restore;
+import tideline.sync.host.FeatureLevel;
 import tideline.sync.model.Role;
 
 /** The guards against a stolen train, with real certificates and signatures. The simulator tries many more forgeries. */
@@ -55,7 +52,7 @@ class StolenKeyTest {
         try (var depot = start("depot-1", Role.DEPOT);
                 var train = start("train-1", Role.TRAIN, depot.listenAddress())) {
             Tag last = Lineage.parse(train.put(note("before") + CONFIRMED, "{}").tag());
-            awaitLevel(depot, 1);
+            awaitLevel(depot);
             try (var thief = new Forger(depot, issue("stolen"))) {
                 assertTrue(thief.upload(Forger.opening(clockOfThief(1), "own")));
             }
@@ -110,7 +107,7 @@ class StolenKeyTest {
             }
         }
         try (var depot = start("depot-1", Role.DEPOT)) {
-            awaitLevel(depot, 1);
+            awaitLevel(depot);
             try (var _ = start("train-2", Role.TRAIN, depot.listenAddress())) {
                 eventually("it is shown", () -> depot.get(note("unsent")).status() == 200);
             }
@@ -120,7 +117,7 @@ class StolenKeyTest {
     @Test
     void aThiefAddsAtMost64HeadsToTheMapAndKeepsNoHonestWriterOut() throws Exception {
         try (var depot = start("depot-1", Role.DEPOT)) {
-            awaitLevel(depot, 1);
+            awaitLevel(depot);
             try (var thief = new Forger(depot, issue("stolen"))) {
                 for (int number = 1; number <= 64; number++) {
                     assertTrue(thief.upload(Forger.opening(clockOfThief(number), "n" + number)));
@@ -146,7 +143,7 @@ class StolenKeyTest {
     void aTrainRefillsTheOnlyDepotWithWritesThatItsRevokedKeySignedFor() throws Exception {
         try (var depot = start("depot-1", Role.DEPOT);
                 var train = start("train-1", Role.TRAIN, depot.listenAddress())) {
-            awaitLevel(train, 1);
+            awaitLevel(train);
             depot.put(note("last") + CONFIRMED, "{}").expect(200);
         }
         Files.move(dir.resolve("depot-1"), dir.resolve("lost disk"));
@@ -160,34 +157,10 @@ class StolenKeyTest {
     }
 
     @Test
-    void theFeatureLevelWaitsForEveryDepotsRoleAndThenRisesWithNoRestart() throws Exception {
-        // As an authority of the previous release, which gave no roles, would have it.
-        Files.writeString(dir.resolve("certs/issued.txt"), "1f york\n", StandardOpenOption.APPEND);
-        try (var york = start("york", Role.DEPOT);
-                var depot = start("depot-1", Role.DEPOT, york.listenAddress());
-                var train = start("train-1", Role.TRAIN, depot.listenAddress())) {
-            eventually(
-                    "it says whom it waits for",
-                    () -> depot.get("/v1/fleet")
-                            .json()
-                            .get("feature_level_awaits")
-                            .toString()
-                            .equals("[\"york\"]"));
-            awaitLevel(train, 0);
-
-            authority.issue("york", new CertificateTerms.Request(Role.DEPOT, null, null));
-
-            awaitLevel(train, 1);
-            york.put(note("after"), "{}").expect(200);
-            eventually("the depots still link", () -> train.get(note("after")).status() == 200);
-        }
-    }
-
-    @Test
     void aSnapshotOfAThiefsOwnWritesErasesNothingAndClaimsNoOtherWritersClock() throws Exception {
         try (var depot = start("depot-1", Role.DEPOT)) {
             depot.put(note("kept"), "{}").expect(200);
-            awaitLevel(depot, 1);
+            awaitLevel(depot);
             var taken = new Clock(Clock.idFor("depot-1", -1), "stolen", List.of());
             var heir = new Clock(clockOfThief(2).id(), "stolen", List.of(new Tag(taken.id(), 5)));
 
@@ -212,7 +185,7 @@ class StolenKeyTest {
     @Test
     void aDeleteOfTicksThatHaveYetToBeUsedIsNotLogged() throws Exception {
         try (var depot = start("depot-1", Role.DEPOT)) {
-            Tag last = saveAtLevel1(depot);
+            Tag last = saveWhenCurrent(depot);
             try (var thief = new Forger(depot, issue("stolen"))) {
                 thief.push(
                         List.of(thief.blockOf(List.of(delete(1, after(last)))).bytes()));
@@ -229,7 +202,7 @@ class StolenKeyTest {
     @Test
     void norIsItParkedUntilThoseTicksArrive() throws Exception {
         try (var depot = start("depot-1", Role.DEPOT)) {
-            Tag last = saveAtLevel1(depot);
+            Tag last = saveWhenCurrent(depot);
 
             assertFalse(isParcelKept(depot, delete(1, after(last)), after(last), false));
             assertFalse(isParcelKept(depot, delete(2), after(last), true));
@@ -241,7 +214,7 @@ class StolenKeyTest {
     @Test
     void norIsItTakenInASnapshot() throws Exception {
         try (var depot = start("depot-1", Role.DEPOT)) {
-            Tag last = saveAtLevel1(depot);
+            Tag last = saveWhenCurrent(depot);
             try (var thief = new Forger(depot, issue("stolen"))) {
                 thief.sendSnapshotOf(delete(1, after(last)), clockOfThief(1));
             }
@@ -257,95 +230,37 @@ class StolenKeyTest {
     }
 
     @Test
-    void belowLevel1AConfirmedWriteOutlivesASnapshotThatClaimsUnusedTicks() throws Exception {
+    void aDepotWhoseCertificateStatesNoRoleIsRefusedUntilItHasANewOne() throws Exception {
+        // As an authority of release 0.3.0, which gave no roles, would have it.
         Files.writeString(dir.resolve("certs/issued.txt"), "1f york\n", StandardOpenOption.APPEND);
         try (var york = start("york", Role.DEPOT);
-                var tunnel = new Tunnel(york.listenAddress());
-                var train = start("train-1", Role.TRAIN, tunnel.address())) {
-            Tag last = Lineage.parse(
-                    train.put(note("confirmed") + CONFIRMED, "{}").expect(200).tag());
-            tunnel.enter();
-            train.put(note("unsent"), "{}").expect(200);
-            forgeTicksAfter(last, york);
+                var train = start("train-1", Role.TRAIN, york.listenAddress())) {
+            york.put(note("a"), "{}").expect(200);
+            eventually("it says why", () -> train.get("/v1/status").text().contains("york states no role"));
+            assertNotEquals(200, train.get(note("a")).status());
 
-            tunnel.leave();
+            authority.issue("york", new CertificateTerms.Request(Role.DEPOT, null, null));
+
+            eventually("they link", () -> train.get(note("a")).status() == 200);
+        }
+    }
+
+    @Test
+    void evenSuchADepotTakesNoSnapshotThatClaimsUnusedTicks() throws Exception {
+        Files.writeString(dir.resolve("certs/issued.txt"), "1f york\n", StandardOpenOption.APPEND);
+        try (var york = start("york", Role.DEPOT)) {
+            ClockMap claimed = ClockMap.of(List.of(new Tag(saveWhenCurrent(york).clock(), 1L << 43)));
+            try (var thief = new Forger(york, issue("stolen"))) {
+                thief.sendSnapshotOf(claimed, claimed);
+            }
+            // The control, which brings only writes that the thief could have made.
+            sendSnapshot(york, false, clockOfThief(1));
 
             eventually(
-                    "the train takes the snapshot",
-                    () -> train.get("/v1/status")
-                                    .json()
-                                    .at("/received/snapshots")
-                                    .asInt()
-                            > 0);
-            for (String id : List.of("unsent", "confirmed")) {
-                eventually(
-                        id + " is kept",
-                        () -> york.get(note(id)).status() == 200
-                                && train.get(note(id)).status() == 200);
-            }
+                    "the control is installed",
+                    () -> york.storage().store().applied().size() == 2);
+            york.get(note("a")).expect(200);
         }
-    }
-
-    @ParameterizedTest(name = "losing its store: {0}")
-    @ValueSource(booleans = {false, true})
-    void soDoesAWriteOfARunThatEndedInACleanStop(boolean losesStore) throws Exception {
-        Files.writeString(dir.resolve("certs/issued.txt"), "1f york\n", StandardOpenOption.APPEND);
-        try (var york = start("york", Role.DEPOT);
-                var tunnel = new Tunnel(york.listenAddress())) {
-            Config config = withoutNewFleet(config("train-1", Role.TRAIN, issue("train-1"), tunnel.address()));
-            Tag last;
-            try (var train = new TestServer(config)) {
-                train.put(note("confirmed") + CONFIRMED, "{}").expect(200);
-                tunnel.enter();
-                eventually(
-                        "the link has ended",
-                        () -> !train.get("/v1/status")
-                                .json()
-                                .findValues("up")
-                                .toString()
-                                .contains("true"));
-                last = Lineage.parse(train.put(note("unsent"), "{}").expect(200).tag());
-            }
-            if (losesStore) {
-                FileTrees.delete(dir.resolve("train-1/log"));
-                Files.writeString(dir.resolve("train-1/store/CURRENT"), "MANIFEST-999999\n");
-            }
-            forgeTicksAfter(last, york);
-            tunnel.leave();
-
-            try (var train = new TestServer(config)) {
-                eventually(
-                        "it takes the snapshot",
-                        () -> train.get("/v1/status")
-                                        .json()
-                                        .at("/received/snapshots")
-                                        .asInt()
-                                > 0);
-                for (String id : losesStore ? List.of("unsent") : List.of("unsent", "confirmed")) {
-                    eventually(
-                            id + " is kept",
-                            () -> york.get(note(id)).status() == 200
-                                    && train.get(note(id)).status() == 200);
-                }
-            }
-        }
-    }
-
-    /** By an empty snapshot, which erases the record "confirmed". The thief is then revoked. */
-    private void forgeTicksAfter(Tag last, TestServer york) throws Exception {
-        ClockMap claimed = ClockMap.of(List.of(new Tag(last.clock(), 1L << 43)));
-        try (var thief = new Forger(york, issue("stolen"))) {
-            thief.sendSnapshotOf(claimed, claimed);
-        }
-        eventually("the forgery erases it", () -> york.get(note("confirmed")).status() == 404);
-        authority.revoke(List.of("stolen"));
-        Files.copy(
-                dir.resolve("certs/revoked.pem"),
-                dir.resolve("certs/york/revoked.pem"),
-                StandardCopyOption.REPLACE_EXISTING);
-        eventually(
-                "it is revoked",
-                () -> york.get("/v1/status").json().get("revoked_certificates").asInt() == 1);
     }
 
     private boolean isParcelKept(TestServer depot, Write write, Tag need, boolean isBlind) throws Exception {
@@ -355,8 +270,8 @@ class StolenKeyTest {
         }
     }
 
-    private static Tag saveAtLevel1(TestServer depot) throws Exception {
-        awaitLevel(depot, 1);
+    private static Tag saveWhenCurrent(TestServer depot) throws Exception {
+        awaitLevel(depot);
         depot.get(note("a") + "?wait_for=current&timeout=60s").expect(404);
         return Lineage.parse(depot.put(note("a"), "{}").tag());
     }
@@ -384,10 +299,10 @@ class StolenKeyTest {
         return new Clock(Clock.idFor("stolen", number * 0x9E3779B97F4A7C15L), "stolen", List.of());
     }
 
-    private static void awaitLevel(TestServer replica, int level) throws Exception {
+    private static void awaitLevel(TestServer replica) throws Exception {
         eventually(
-                "it is at level " + level,
-                () -> replica.get("/v1/status").json().get("feature_level").asInt() == level);
+                "it knows the feature level",
+                () -> replica.get("/v1/status").json().get("feature_level").asInt() == FeatureLevel.HIGHEST);
     }
 
     private Path issue(String name) throws Exception {

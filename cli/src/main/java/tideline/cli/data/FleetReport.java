@@ -17,6 +17,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import tideline.client.FleetStatus;
 import tideline.client.FleetStatus.Entry;
+import tideline.sync.host.FeatureLevel;
 
 /** The fleet as a summary, and a table with the most urgent first. */
 final class FleetReport {
@@ -77,9 +78,9 @@ final class FleetReport {
 
     private static String awaitedByLevel(FleetStatus fleet, int mostNames) {
         List<String> names = fleet.featureLevelAwaits();
-        return "Feature level %d waits for %s%s. Upgrade or retire each, let it link with an upgraded depot, and give each depot a certificate with its role."
+        return "Feature level %d waits for %s%s. Upgrade each and let it link with a depot, or retire it."
                 .formatted(
-                        fleet.featureLevel() + 1,
+                        Math.max(fleet.featureLevel() + 1, FeatureLevel.BASELINE),
                         names.stream().limit(mostNames).collect(joining(", ")),
                         names.size() > mostNames ? " and " + HumanText.count(names.size() - mostNames) + " more" : "");
     }

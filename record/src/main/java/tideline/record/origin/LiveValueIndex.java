@@ -150,7 +150,7 @@ public final class LiveValueIndex {
         for (EntrySlice name : List.copyOf(edit.op() == Op.PATCH ? fields.keySet() : byField.keySet())) {
             Field field = fields.get(name);
             if (edit.merge() == Merge.KEEP && field != null && field.json() != null) {
-                isSparing |= overwrite(name, tag, resolves, edit.cannotSpare(), lost);
+                isSparing |= overwrite(name, tag, resolves, lost);
             } else if (!name.isNone() || edit.op() == Op.DELETE || edit.merge() == Merge.LATEST) {
                 noteLoss(remove(name, _ -> true), name, lost);
             }
@@ -177,7 +177,7 @@ public final class LiveValueIndex {
     }
 
     /** A value replaces the one shown, and those that it resolves. Returns whether its own clock has an older one left. */
-    private boolean overwrite(EntrySlice name, Tag by, Set<Tag> resolves, boolean cannotSpare, List<Loss> losses) {
+    private boolean overwrite(EntrySlice name, Tag by, Set<Tag> resolves, List<Loss> losses) {
         List<Tag> rivals = byField.get(name);
         if (rivals == null) {
             return false;
@@ -185,8 +185,8 @@ public final class LiveValueIndex {
         Tag shown = rivals.removeLast();
         forgetValue(shown);
         List<Tag> lost = List.of(shown);
-        if (cannotSpare || !resolves.isEmpty()) {
-            lost = remove(name, rival -> resolves.contains(rival) || (cannotSpare && rival.clock() == by.clock()));
+        if (!resolves.isEmpty()) {
+            lost = remove(name, resolves::contains);
             lost.add(shown);
         }
         ToLongFunction<Tag> olderTicks = olderTicksAmong(rivals, lost.size());

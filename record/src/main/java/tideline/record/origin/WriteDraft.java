@@ -61,10 +61,6 @@ public final class WriteDraft {
         return heapBytes.get();
     }
 
-    public boolean hasSparingWrite() {
-        return IntStream.range(0, sparing.length).anyMatch(i -> sparing[i]);
-    }
-
     /** The edit of each write. */
     public List<Edit> copies() {
         return IntStream.range(0, edits.size())

@@ -24,6 +24,9 @@ import tideline.sync.wire.Message;
 
 /** This build reads what 0.2.0 was the first to write. */
 class NewerFormatsTest {
+    /** The frames that the previous release sent only to the one before it. */
+    private static final String ONLY_OF_VERSION_6 = "(28|29|5b|5d|3c|476f|4761|4766|4777|476c).*";
+
     private Release release;
 
     @BeforeEach
@@ -97,8 +100,12 @@ class NewerFormatsTest {
     }
 
     @Test
-    void everyKindOfMessageKeepsItsBytes() throws IOException {
-        List<String> recorded = release.text("messages").lines().toList();
+    void everyKindOfMessageKeepsItsBytes(@TempDir Path dir) throws IOException {
+        List<String> recorded = Release.unpack(Release.PREVIOUS, dir)
+                .text("messages")
+                .lines()
+                .filter(frame -> !frame.matches(ONLY_OF_VERSION_6))
+                .toList();
         // The first is a greeting, which names the versions that its release spoke.
         for (int i = 1; i < recorded.size(); i++) {
             Message specimen = MessageSpecimens.ALL.get(i);

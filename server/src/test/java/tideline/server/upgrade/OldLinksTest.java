@@ -24,13 +24,11 @@ import tideline.sync.wire.Codec;
 
 /** This build takes the place of either end of a link between two replicas of the previous release. */
 class OldLinksTest {
-    private static final String PREVIOUS = "0.3.0";
-
     private Release release;
 
     @BeforeEach
     void unpack(@TempDir Path dir) throws IOException {
-        release = Release.unpack(PREVIOUS, dir);
+        release = Release.unpack(Release.PREVIOUS, dir);
     }
 
     @ParameterizedTest
@@ -82,7 +80,7 @@ class OldLinksTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"9e0b540", "0.2.0"})
+    @ValueSource(strings = {"9e0b540", "0.2.0", "0.3.0"})
     void aTrainOfAnEarlierReleaseIsToldToUpgrade(String name, @TempDir Path dir) throws Exception {
         Release earlier = Release.unpack(name, dir);
         byte[] greeting = Transcript.read(earlier.root().resolve("delta/link"))
@@ -95,7 +93,7 @@ class OldLinksTest {
             socket.getOutputStream().write(new ByteWriter().sized(greeting).toBytes());
 
             String answer = new String(socket.getInputStream().readAllBytes(), StandardCharsets.ISO_8859_1);
-            assertTrue(answer.contains("cannot link with versions 6 to 7: upgrade the older replica"), answer);
+            assertTrue(answer.contains("cannot link with versions 7 to 8: upgrade the older replica"), answer);
         }
     }
 

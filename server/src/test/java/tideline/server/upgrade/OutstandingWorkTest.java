@@ -7,19 +7,26 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tideline.server.TestServer;
 
-/** This build takes over trains that release 0.3.0 left behind a backlog, without a store, or with a damaged log. */
+/** This build takes over trains that a release left behind a backlog, without a store, or with a damaged log. */
+@ParameterizedClass
+@ValueSource(strings = {"0.3.0", "0.4.0"})
 class OutstandingWorkTest {
     private static final String NOBODY = "127.0.0.1:1";
+
+    @Parameter
+    String name;
 
     private Release release;
 
     @BeforeEach
     void unpack(@TempDir Path dir) throws IOException {
-        release = Release.unpack("0.3.0", dir);
+        release = Release.unpack(name, dir);
     }
 
     @ParameterizedTest

@@ -18,9 +18,9 @@ import tideline.sync.model.Role;
  * have read. It knows the format by itself, without {@code Codec}, so that a change there cannot hide from it.
  */
 final class RecordedPeer {
-    private static final String ABOUT_THE_LINK = "HJMCBTGKY[]{|}<fjklnoqrstuvwx";
-    private static final String ABOUT_A_STREAM = "RLAX?VWOS.ED()abcdep";
-    private static final int LINK_VERSION = 6;
+    private static final String ABOUT_THE_LINK = "HJMCBTGKY#{|}fjklnoqrstuvwx";
+    private static final String ABOUT_A_STREAM = "RLAX?VWOS.EDabcdep";
+    private static final int LINK_VERSION = 7;
     private static final int BLOCK_FORMAT = 6;
     private static final int CHUNK_FORMAT = 5;
 
@@ -41,7 +41,7 @@ final class RecordedPeer {
     void play(Transcript transcript, Role role) throws IOException {
         for (byte[] frame : transcript.saidBy(role)) {
             boolean isOfLaterStream = ABOUT_A_STREAM.indexOf(frame[0]) >= 0 && frame[1] != 1;
-            boolean isConfirmation = (frame[0] == 'A' && frame[2] != 0) || frame[0] == 's';
+            boolean isConfirmation = (frame[0] == 'A' && frame[2] != 0) || frame[0] == 's' || isReceipt(frame);
             if (!isOfLaterStream && !isConfirmation && frame[0] != 'E') {
                 await(cueFor((char) frame[0], role));
                 socket.getOutputStream().write(new ByteWriter().sized(frame).toBytes());
@@ -54,6 +54,10 @@ final class RecordedPeer {
         while (!heard.contains(kind)) {
             hear(readFrame());
         }
+    }
+
+    private static boolean isReceipt(byte[] frame) {
+        return frame[0] == '#' && frame[1] == 'P' && frame[2] == 3;
     }
 
     /** What a message answers. The train dialled, so its map comes first. */

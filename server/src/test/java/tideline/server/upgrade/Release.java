@@ -19,6 +19,9 @@ import tideline.sync.model.Role;
  * programs, and describes it. Once that is out, it is never made again: if a test of it fails, the fleet cannot be upgraded.
  */
 record Release(String name, Path root) {
+    /** The one that this build links with. */
+    static final String PREVIOUS = "0.4.0";
+
     /** The logs' writes arrived on the day of the recording, and must not have aged out since. */
     private static final Duration FOR_EVER = Duration.ofDays(100 * 365);
 

@@ -109,7 +109,7 @@ public final class Ledger {
         return settled;
     }
 
-    /** A member of the previous release, or one that has lost its outbox, hands these on without saying if they are settled. */
+    /** A member that has lost its outbox hands these on without saying if they are settled. */
     public void noteHeldWithoutOutbox(WriteSet writes) {
         heldWithoutOutbox = heldWithoutOutbox.plus(writes);
     }

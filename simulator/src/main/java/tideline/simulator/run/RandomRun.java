@@ -42,7 +42,6 @@ final class RandomRun {
     /** Halfway through an upgrade: some replicas speak only an older version of the protocol. */
     private final boolean isMixed;
 
-    /** Never in a mixed fleet, where an old replica that falls below the reclaimed map is rightly served no more. */
     private final boolean reclaims;
 
     /** Some of the trains, or all, are told of each other. */
@@ -57,7 +56,7 @@ final class RandomRun {
         this.logsAreRoomy = random.nextInt(3) == 0;
         this.isCrowded = random.nextInt(8) == 0;
         this.isMixed = random.nextInt(4) == 0;
-        this.reclaims = !isMixed && random.nextInt(3) > 0;
+        this.reclaims = random.nextInt(3) > 0;
         this.hasNeighbours = random.nextBoolean() || wider == WiderFault.REVERTS_AMONG_NEIGHBOURS;
     }
 
@@ -193,8 +192,6 @@ final class RandomRun {
             peers.remove(depots.get(i));
             chooseNextMachine();
             Machine depot = fleet.addDepot(depots.get(i), peers.toArray(String[]::new));
-            // Otherwise the fleet could reach its first feature level before the older depots had joined it.
-            depot.stateRole(!isMixed);
             describe(depot);
         }
         int trains = isCrowded ? 6 : hasNeighbours ? random.nextInt(2, 7) : random.nextInt(1, 5);
@@ -205,8 +202,8 @@ final class RandomRun {
                 Collections.shuffle(preferred, random);
                 preferred = preferred.subList(0, 1 + random.nextInt(depots.size()));
             }
-            boolean isOld = chooseNextMachine();
-            fleet.neighbours(hasNeighbours && !isOld ? anyNeighbours(trains, allMeet) : List.of());
+            chooseNextMachine();
+            fleet.neighbours(hasNeighbours ? anyNeighbours(trains, allMeet) : List.of());
             describe(fleet.addTrain("train-" + train, preferred.toArray(String[]::new)));
         }
     }
@@ -233,14 +230,12 @@ final class RandomRun {
         return neighbours;
     }
 
-    /** Returns whether it is of an older release. */
-    private boolean chooseNextMachine() {
+    private void chooseNextMachine() {
         fleet.limitLogs(anyLimits());
         fleet.reclaimAfter(reclaims ? oneOf(0, 2_000, 2_000, 10_000, 10_000) : ReplicaSettings.NEVER);
         fleet.catchUp(random.nextInt(5) == 0 ? CatchUpMode.EXACT : CatchUpMode.AUTO);
         boolean isOld = isMixed && random.nextBoolean();
-        fleet.speak(isOld ? random.nextInt(ProtocolVersions.OLDEST, ProtocolVersions.NEWEST) : ProtocolVersions.NEWEST);
-        return isOld;
+        fleet.speak(isOld ? ProtocolVersions.OLDEST : ProtocolVersions.NEWEST);
     }
 
     /** So small that the log is being truncated for most of the run. */

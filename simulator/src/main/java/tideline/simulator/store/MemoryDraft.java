@@ -74,10 +74,7 @@ public final class MemoryDraft implements Draft {
         writes = new WritePreparer(seen::stateOf).prepare(edits, first, stamps);
         ledger.propose(writes, writer, store.shown().writes());
         blocks = Blocks.encode(writes, lineage);
-        return new Finished(
-                blocks,
-                writes.stream().map(Write::tag).toList(),
-                writes.stream().anyMatch(Write::isSparing));
+        return new Finished(blocks, writes.stream().map(Write::tag).toList());
     }
 
     @Override

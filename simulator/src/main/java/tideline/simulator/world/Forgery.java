@@ -18,6 +18,6 @@ public enum Forgery {
     SNAPSHOT,
     /** It calls itself a depot. */
     DEPOTS_ROLE,
-    /** The same, with a certificate of the previous release, which states no role. */
+    /** The same, with a certificate of release 0.3.0, which states no role. */
     DEPOT_WITH_NO_ROLE
 }

@@ -108,12 +108,11 @@ public final class Operator {
         return machine.state() == ReplicaState.RESTORING;
     }
 
-    /** A depot's return ends its targets throughout the fleet, unless the previous release or a namesake is in the way. */
+    /** A depot's return ends its targets throughout the fleet, unless a namesake is in the way. */
     private WriteSet awaitedBy(Machine waiting) {
         SavedState state = waiting.savedState();
-        boolean isMixed = !fleet.machines().stream().allMatch(Machine::isUpgraded);
         return Stream.concat(state.backlogs().stream(), state.ownWrites().stream())
-                .filter(target -> isMixed || fleet.isCloned(target.holder()) || fleet.isCloned(waiting.toString()))
+                .filter(target -> fleet.isCloned(target.holder()) || fleet.isCloned(waiting.toString()))
                 .map(target -> fleet.ledger().claimedBy(target.writes()))
                 .reduce(fleet.ledger().claimedBy(waiting.process().outbox().shown()), WriteSet::plus);
     }

@@ -10,8 +10,8 @@ import tideline.sync.model.ReplicaState;
 /**
  * A replica on an empty disk must not answer until it shows every write that its last disk held and that survives anywhere.
  *
- * <p>That cannot be asked if the fleet had yet to record the replica or its contacts, if the replica has a namesake, or if it or a
- * peer that can restore it runs the previous release, which keeps no roster. Nor is it asked for writes that an operator has given
+ * <p>That cannot be asked if the fleet had yet to record the replica or its contacts, or if the replica has a namesake.
+ * Nor is it asked for writes that an operator has given
  * up, that a rollback has taken from a member which might have passed them on, or that survive only on members which no roll call
  * can rely on.
  */
@@ -28,10 +28,7 @@ final class RollCallAudit {
     void noteWipe(Machine machine) {
         List<?> contacts = contactsSavedBy(machine);
         if (!contacts.isEmpty()
-                && fleet.machines().stream()
-                        .filter(other -> other.isUpgraded() || lists(machine, other) || lists(other, machine))
-                        .map(RollCallAudit::contactsSavedBy)
-                        .allMatch(contacts::equals)) {
+                && fleet.machines().stream().map(RollCallAudit::contactsSavedBy).allMatch(contacts::equals)) {
             pasts.merge(machine, machine.held(), WriteSet::plus);
         }
     }
@@ -64,15 +61,9 @@ final class RollCallAudit {
         }
     }
 
-    /** A namesake may answer for a clone, and nobody waits for a member that is retired or of the previous release. */
+    /** A namesake may answer for a clone, and nobody waits for a member that is retired. */
     private boolean takesPart(Machine member) {
-        return member.isUpgraded()
-                && !fleet.isCloned(member.toString())
-                && !fleet.retired().contains(member.toString());
-    }
-
-    private static boolean lists(Machine machine, Machine peer) {
-        return machine.settings().peers().contains(peer.toString());
+        return !fleet.isCloned(member.toString()) && !fleet.retired().contains(member.toString());
     }
 
     private static List<?> contactsSavedBy(Machine machine) {

@@ -100,9 +100,6 @@ public final class SimulatedProcess {
     /** Time alone can make a state untrue, so this also runs before each step. */
     void auditState() {
         if (replica != null) {
-            if (!machine.isUpgraded()) {
-                fleet.ledger().noteHeldWithoutOutbox(held());
-            }
             Objects.requireNonNull(outboxAudit).check(held());
             outboxAudit.checkState(replica.state(), store.shown().writes());
             stateAudit.check(replica.state(), store.shown().writes(), fleet.nowMillis());

@@ -25,11 +25,9 @@ import tideline.simulator.model.Milestone;
 import tideline.simulator.model.Violation;
 import tideline.simulator.time.VirtualLoop;
 import tideline.sync.host.Connection;
-import tideline.sync.host.FeatureLevel;
 import tideline.sync.host.Signatures;
 import tideline.sync.host.Signatures.Signature;
 import tideline.sync.host.Signatures.Signer;
-import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.Role;
 import tideline.sync.trust.SignedMap;
@@ -58,7 +56,7 @@ public final class StolenTrain implements Connection {
     private boolean hasForged;
     private boolean isClosed;
 
-    /** @param version of the protocol. The previous one has no signatures, which must not help. */
+    /** @param version of the protocol */
     public StolenTrain(Fleet fleet, Machine victim, String name, Forgery forgery, int version) {
         this.fleet = fleet;
         this.victim = victim;
@@ -73,7 +71,7 @@ public final class StolenTrain implements Connection {
 
     /** Whether a thief can do no harm at this replica. */
     public static boolean isGuarded(Fleet fleet, Machine victim) {
-        return fleet.hasCertificates() && victim.isUp() && victim.status().featureLevel() >= FeatureLevel.SIGNED;
+        return fleet.hasCertificates() && victim.isUp();
     }
 
     /** Whether it has got as far as its forgery. */
@@ -121,7 +119,6 @@ public final class StolenTrain implements Connection {
         Tag next = new Tag(head.clock(), head.tick() + (writer.equals(victim.toString()) ? 1 << 20 : 1));
         ClockMap claimed = newest.union(ClockMap.of(List.of(next)));
         var opening = new Tag(Clock.idFor(writer, fleet.random().nextLong()), 1);
-        boolean isTagged = version == ProtocolVersions.NEWEST;
         Verdict.Kind verdict = forgery == Forgery.SNAPSHOT ? Verdict.Kind.BELOW_CUTOFF : Verdict.Kind.DELTA;
         say(new Message.VerdictReply(request.stream(), new Verdict(verdict, 1), 0, 1, false));
         switch (forgery) {
@@ -129,12 +126,12 @@ public final class StolenTrain implements Connection {
             case TAKEN_CLOCK_ID -> stream(request, blockOf(opening, name));
             case SNAPSHOT -> offerSnapshot(request, claimed);
             case PARCEL -> {
-                if (isTagged && !hasForged) {
+                if (!hasForged) {
                     offerParcel(Parcel.of(newest, List.of(blockOf(next, writer))));
                 }
             }
             case NEXT_TICK, SELF_SIGNED_MAP, BAD_SIGNATURE -> {
-                if (isTagged && !hasForged && forgery != Forgery.NEXT_TICK) {
+                if (!hasForged && forgery != Forgery.NEXT_TICK) {
                     showMap(claimed);
                 }
                 stream(request, blockOf(next, writer));

@@ -10,7 +10,7 @@ import tideline.record.block.Block;
 /** Edits whose records have been read, away from the local thread. All its calls are on that thread. */
 public interface Draft extends AutoCloseable {
     /** @param tags one for each edit, which may have become several writes */
-    record Finished(List<Block> blocks, List<Tag> tags, boolean hasSparingWrite) {}
+    record Finished(List<Block> blocks, List<Tag> tags) {}
 
     /**
      * Gives the edits ticks and stamps, as {@link Store#prepare} does. Changes nothing that is shown. At most once.

@@ -91,14 +91,14 @@ public final class StoreDraft implements Draft {
             var staged = new StagedWrites(target.lineage(), target.memtables(), staging);
             List<Tag> tags = lists.write(first.tick(), stamps, staged::add);
             showing = staged::show;
-            return new Finished(staged.finish(), tags, lists.hasSparingWrite());
+            return new Finished(staged.finish(), tags);
         }
         List<Write> writes = new ArrayList<>();
         List<Tag> tags = lists.write(first.tick(), stamps, writes::add);
         List<Block> blocks = Blocks.encode(writes, target.lineage());
         showing = () -> target.applyLocal()
                 .accept(writes, blocks.stream().map(Block::ranges).toList());
-        return new Finished(blocks, tags, lists.hasSparingWrite());
+        return new Finished(blocks, tags);
     }
 
     @Override

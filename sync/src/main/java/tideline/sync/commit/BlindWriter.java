@@ -76,11 +76,6 @@ final class BlindWriter {
         } catch (RuntimeException e) {
             throw new RequestFault(e);
         }
-        if (!env.runningClock().maySpare() && fitted.writes().stream().anyMatch(Write::isSparing)) {
-            // Some member could not read a sparing write. A new clock leaves this one's values alone just as well.
-            clock.leave();
-            return commit(requests, wallMillis, chance);
-        }
         List<WriteOutcome> answers = new ArrayList<>();
         int from = 0;
         for (ClientRequest request : requests) {
@@ -109,12 +104,9 @@ final class BlindWriter {
     }
 
     private List<Write> spared(List<Write> writes, View view) {
-        List<Write> spared = writes.stream()
+        return writes.stream()
                 .map(write -> conflicts.spare(write, key -> readableIn(view, key), view.highestStamp()))
                 .toList();
-        // No peer's value can come between the writes of a clock's first commit.
-        boolean isFirstCommit = last == null;
-        return isFirstCommit && !env.runningClock().maySpare() ? writes : spared;
     }
 
     /** No client can have been shown a value in a record that is damaged. */

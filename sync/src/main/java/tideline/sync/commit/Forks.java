@@ -69,7 +69,6 @@ public final class Forks {
     private final Environment env;
     private final TickIndexer indexer;
     private final ParallelDeliveries parallel;
-    private final ClosedClocks closedClocks;
     private @Nullable Fork open;
 
     /** For each forked clock, the last tick whose other write has been dealt with. */
@@ -93,7 +92,6 @@ public final class Forks {
         this.env = env;
         indexer = new TickIndexer(env);
         parallel = new ParallelDeliveries(env);
-        closedClocks = new ClosedClocks(env);
         confirmedBefore = confirmed;
         mayBeShadowed = env.outbox().lastTags().heads().stream()
                 .anyMatch(last -> env.outbox().mayBeWrittenBy(env.name(), last.clock())
@@ -130,10 +128,6 @@ public final class Forks {
 
     public ParallelDeliveries parallel() {
         return parallel;
-    }
-
-    public ClosedClocks closedClocks() {
-        return closedClocks;
     }
 
     /** Whether the store may lack one of the two sets, and will get it. */
@@ -180,11 +174,6 @@ public final class Forks {
         return mayBeShadowed;
     }
 
-    /** Whether it must do so even on a full disk, because they may be all that a forged snapshot has left of their writes. */
-    public boolean mayHaveLastCopies() {
-        return mayBeShadowed && !forgedInOutbox().isEmpty();
-    }
-
     /** Whether the store is to be replaced as soon as the outbox has released the fork. */
     public boolean wantsNewStore() {
         return !lacked.isEmpty();
@@ -205,27 +194,18 @@ public final class Forks {
         if (mayBeShadowed && !isSeekingShadowed && open == null) {
             isSeekingShadowed = true;
             ClockMap confirmed = confirmedBefore;
-            List<Tag> forged = forgedInOutbox();
-            env.offloadRetryable(
-                    Lane.BULK, "checking parked writes", () -> findShadowed(confirmed, forged), outcome -> {
-                        isSeekingShadowed = false;
-                        if (outcome.isPresent() && open == null) {
-                            outcome.get().ifPresentOrElse(this::found, this::noteNoneShadowed);
-                        }
-                    });
+            env.offloadRetryable(Lane.BULK, "checking parked writes", () -> findShadowed(confirmed), outcome -> {
+                isSeekingShadowed = false;
+                if (outcome.isPresent() && open == null) {
+                    outcome.get().ifPresentOrElse(this::found, this::noteNoneShadowed);
+                }
+            });
         }
     }
 
-    /** The ends of the closed clocks that have parcels here, and of which the refill has claimed more. */
-    private List<Tag> forgedInOutbox() {
-        return closedClocks.overclaimedBy(env.logged()).stream()
-                .filter(last -> env.outbox().lastTags().headTick(last.clock()) > 0)
-                .toList();
-    }
-
     /** Blocks. */
-    private Optional<Fork> findShadowed(ClockMap confirmed, List<Tag> forged) {
-        TickSet untraced = ShadowedWrites.findUntraced(env, confirmed, forged);
+    private Optional<Fork> findShadowed(ClockMap confirmed) {
+        TickSet untraced = ShadowedWrites.findUntraced(env, confirmed);
         ShadowedWrites shadowed = ShadowedWrites.find(env, untraced);
         return shadowed.copies().isEmpty()
                 ? Optional.empty()

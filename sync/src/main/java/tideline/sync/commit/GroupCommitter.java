@@ -61,7 +61,6 @@ public final class GroupCommitter {
     private final Applier applier;
     private final Confirmations confirmations;
     private final HeavyRequests heavy;
-    private final SpareClocks spareClocks;
     private final OutboxWriter outbox;
     private final LostWrites lost;
     private final ShareWait shareWait;
@@ -92,7 +91,6 @@ public final class GroupCommitter {
         this.env = env;
         this.logWriter = new LogWriter(env, outbox, lost);
         this.heavy = new HeavyRequests(env);
-        this.spareClocks = new SpareClocks(env);
         this.applier = applier;
         this.shareWait = new ShareWait(env, confirmations.room(), deliveries, this::commitNext);
         this.gatherUntilMillis = env.nowMillis();
@@ -101,7 +99,7 @@ public final class GroupCommitter {
     }
 
     public void write(List<Edit> edits, @Nullable String key, Consumer<WriteOutcome> done) {
-        requests.add(new ClientRequest(spareClocks.limit(edits), key, done));
+        requests.add(new ClientRequest(edits, key, done));
         commitNext();
     }
 
@@ -222,14 +220,6 @@ public final class GroupCommitter {
                     shareWait.setAside(origins);
                 }
                 case Faulted(TooHeavyException found) -> putBack(heavy.takeHeaviest(group, found), slice);
-                case Faulted(HiddenValueException _) -> {
-                    if (heavy.holdsBackNewClock(group)) {
-                        putBack(List.of(), slice);
-                    } else {
-                        spareClocks.open();
-                        putBack(group, slice);
-                    }
-                }
                 case Faulted(var cause) -> isolate(group, slice, cause);
                 case StaleDraft _, UnshownDraft _ -> throw new IllegalStateException("there was no draft");
                 case AllCopied _ -> throw new IllegalStateException("nothing was being copied");
@@ -257,10 +247,6 @@ public final class GroupCommitter {
             switch (attempt) {
                 case Committed(var commit) -> announce(group, List.of(), commit);
                 case NoRoom(long roomBytes) -> refuse(group, List.of(), roomBytes);
-                case Faulted(HiddenValueException _) -> {
-                    spareClocks.open();
-                    heavy.retry(group);
-                }
                 case Faulted(var cause) when group.size() == 1 -> isolate(group, List.of(), cause);
                 case Faulted _ -> group.reversed().forEach(request -> heavy.retry(List.of(request)));
                 case StaleDraft _, UnshownDraft _ -> heavy.retry(group);

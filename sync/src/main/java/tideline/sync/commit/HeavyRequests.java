@@ -76,15 +76,6 @@ final class HeavyRequests {
                 && held.add(request);
     }
 
-    /**
-     * For a group that needs a new clock, which would make a draft stale. Keeps it until {@link #release} if a draft is
-     * under way. Otherwise the next draft waits for the group's turn.
-     */
-    boolean holdsBackNewClock(List<ClientRequest> group) {
-        owesATurn |= locked.isEmpty();
-        return !locked.isEmpty() && held.addAll(group);
-    }
-
     /** Only between commits, so that the draft sees every local write that there is. */
     void startNext(boolean areOthersWaiting) {
         // Those that were held back get a turn first, or a stream of heavy requests could starve them.

@@ -155,7 +155,6 @@ final class LogWriter {
             throw new RequestFault(e);
         }
         List<Write> writes = fitted.writes();
-        requireReadable(writes.stream().anyMatch(Write::isSparing));
         List<WriteOutcome> answers =
                 isSalvaged ? List.of(new WriteOutcome.Saved(fitted.tags())) : preconditions.outcomes(fitted.tags());
         if (!writes.isEmpty()) {
@@ -224,7 +223,6 @@ final class LogWriter {
         if (finished == null) {
             return null;
         }
-        requireReadable(finished.hasSparingWrite());
         List<WriteOutcome> answers = drafted.preconditions().outcomes(finished.tags());
         if (!finished.blocks().isEmpty()) {
             if (env.storage().disk().usableBytes() < Blocks.sizeBytes(finished.blocks()) + ROOM_TO_SHOW_BYTES) {
@@ -401,12 +399,6 @@ final class LogWriter {
 
     private List<Write> prepare(Preconditions preconditions, WallTime now) {
         return env.store().prepare(preconditions::admit, env.name(), nextTag(), now);
-    }
-
-    private void requireReadable(boolean hasSparingWrite) throws RequestFault {
-        if (hasSparingWrite && !running.maySpare()) {
-            throw new RequestFault(new HiddenValueException());
-        }
     }
 
     private FittedWrites copiesOf(ClientRequest request) {

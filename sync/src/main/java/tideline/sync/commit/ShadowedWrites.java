@@ -32,9 +32,8 @@ record ShadowedWrites(long clock, List<Block> copies) {
      * The shadowed writes that their own records do not show to be so. It may read the whole store.
      *
      * @param confirmed own writes that a peer had confirmed before the damage
-     * @param forged see {@link UntracedWrites#forkedAmong}
      */
-    static TickSet findUntraced(Environment env, ClockMap confirmed, List<Tag> forged) {
+    static TickSet findUntraced(Environment env, ClockMap confirmed) {
         try (View view = env.store().view()) {
             CausalContext reclaimed = env.causalContext(env.store().reclaimed());
             CausalContext applied = env.causalContext(view.applied());
@@ -46,8 +45,7 @@ record ShadowedWrites(long clock, List<Block> copies) {
                         }
                     }),
                     view,
-                    reclaimed,
-                    forged);
+                    reclaimed);
         }
     }
 

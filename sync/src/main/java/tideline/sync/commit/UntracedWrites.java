@@ -6,7 +6,6 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import tideline.clock.CausalContext;
-import tideline.clock.Tag;
 import tideline.clock.TickSet;
 import tideline.record.Key;
 import tideline.record.Write;
@@ -24,16 +23,13 @@ final class UntracedWrites {
      * Reads the whole store if there are any such writes. Blocks.
      *
      * @param forEachWrite gives the writes, all of whose tags the view shows
-     * @param forged the last real tags of clocks whose later ticks a forged snapshot has claimed, which is such a proof
      */
-    static TickSet forkedAmong(
-            Consumer<Consumer<Write>> forEachWrite, View view, CausalContext reclaimed, List<Tag> forged) {
+    static TickSet forkedAmong(Consumer<Consumer<Write>> forEachWrite, View view, CausalContext reclaimed) {
         var records = new RecordOutlines(view, List.of());
         Function<Write, Finding> finding = write -> RecordProbe.find(write, records, reclaimed);
         var untraced = new TickSet();
         var standing = new TickSet();
         Map<Long, Long> firstForkedTicks = new HashMap<>();
-        forged.forEach(last -> firstForkedTicks.put(last.clock(), last.tick() + 1));
         Consumer<Write> noteForked =
                 write -> firstForkedTicks.merge(write.tag().clock(), write.tag().tick(), Math::min);
         forEachWrite.accept(write -> {

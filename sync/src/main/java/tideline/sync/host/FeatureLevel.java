@@ -11,14 +11,15 @@ import tideline.sync.model.ReplicaEvent;
  * never falls. Each replica keeps the highest that it has heard of in its outbox. On the loop.
  */
 public final class FeatureLevel {
-    /** A fleet in which some member may run release 0.3.0, or some depot's certificate may state no role. */
-    public static final int MIXED = 0;
+    /**
+     * This release always follows the rules of this level, whatever it has saved. Under TLS, a depot must have a depot's
+     * certificate, and a train needs a signature for any write but its own. Blocks and snapshots may have
+     * {@linkplain tideline.record.Write#isSparing sparing writes} and spans. It is the highest level of release 0.4.0.
+     */
+    public static final int BASELINE = 2;
 
-    /** Under TLS, a depot must have a depot's certificate, and a train needs a signature for any write but its own. */
-    public static final int SIGNED = 1;
-
-    /** Blocks and snapshots may have {@linkplain tideline.record.Write#isSparing sparing writes} and spans. */
-    public static final int SPARING = 2;
+    /** The highest that this release supports. */
+    public static final int HIGHEST = BASELINE;
 
     public static final String KEY = "feature-level";
 
@@ -28,9 +29,9 @@ public final class FeatureLevel {
         return reached(env.outbox().root());
     }
 
-    /** From any thread. */
+    /** It is 0 if none is known. From any thread. */
     public static int reached(Root root) {
-        return root.get(KEY) instanceof byte[] saved ? (int) new ByteReader(saved).varLong() : MIXED;
+        return root.get(KEY) instanceof byte[] saved ? (int) new ByteReader(saved).varLong() : 0;
     }
 
     /** False on a new disk, which has yet to hear of any level. */
@@ -38,12 +39,9 @@ public final class FeatureLevel {
         return env.outbox().root().get(KEY) != null;
     }
 
-    /** The highest at which this replica can do its job. */
+    /** What this replica's entry in the roster says. */
     public static int supported(Environment env) {
-        boolean lacksRole = env.isDepot()
-                && env.signatures() instanceof Signatures signatures
-                && signatures.self().role() == null;
-        return lacksRole || env.settings().linkVersion() < ProtocolVersions.NEWEST ? MIXED : SPARING;
+        return env.settings().linkVersion() < ProtocolVersions.NEWEST ? BASELINE : HIGHEST;
     }
 
     /** Does nothing if that level is known to have been reached. */

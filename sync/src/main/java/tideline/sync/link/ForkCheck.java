@@ -19,7 +19,6 @@ import tideline.sync.commit.ParallelDeliveries;
 import tideline.sync.commit.RecordProbe;
 import tideline.sync.commit.TickSpan;
 import tideline.sync.host.Environment;
-import tideline.sync.host.FeatureLevel;
 import tideline.sync.host.Lane;
 import tideline.sync.link.PageDigests.Page;
 import tideline.sync.model.Role;
@@ -372,10 +371,7 @@ final class ForkCheck {
 
     /** A caller may be a thief, unless its certificate proves it a depot. Without TLS, anybody is believed to be what it says. */
     private boolean isPeerTrusted() {
-        return !peer.isCaller()
-                || (env.isDepot()
-                        && peer.role() == Role.DEPOT
-                        && (env.signatures() == null || FeatureLevel.reached(env) >= FeatureLevel.SIGNED));
+        return !peer.isCaller() || (env.isDepot() && peer.role() == Role.DEPOT);
     }
 
     /**

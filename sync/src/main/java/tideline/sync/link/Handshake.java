@@ -8,7 +8,6 @@ import tideline.base.bytes.MalformedException;
 import tideline.clock.ClockMap;
 import tideline.sync.host.Connection;
 import tideline.sync.host.Environment;
-import tideline.sync.host.FeatureLevel;
 import tideline.sync.model.ReplicaSettings;
 import tideline.sync.model.Role;
 import tideline.sync.wire.Codec;
@@ -130,10 +129,7 @@ public final class Handshake {
             return new Refused("%s calls itself a %s, and has a %s's certificate"
                     .formatted(theirs.name(), theirs.role(), provenRole));
         }
-        if (provenName != null
-                && provenRole == null
-                && theirs.role() == Role.DEPOT
-                && FeatureLevel.reached(env) >= FeatureLevel.SIGNED) {
+        if (provenName != null && provenRole == null && theirs.role() == Role.DEPOT) {
             return new Refused("the certificate of %s states no role: run `tideline certs issue --role depot %s`"
                     .formatted(provenName, provenName));
         }

@@ -105,6 +105,7 @@ public final class Link implements Connection.Listener, Peer {
     private final ArrivalReports arrivals;
     private final MembershipExchange membership;
     private final Handshake handshake;
+    private final PreviousReleaseGate gate;
     private final long openedMillis;
     private final Connection connection;
 
@@ -151,6 +152,7 @@ public final class Link implements Connection.Listener, Peer {
                 membership,
                 owner::withholdsWord,
                 address == null ? () -> owner.makeRoomFor(this) : null);
+        gate = new PreviousReleaseGate(env, this, this::receive);
         openedMillis = env.nowMillis();
         heardMillis = openedMillis;
         connection = connect.apply(this);
@@ -184,11 +186,6 @@ public final class Link implements Connection.Listener, Peer {
         return connection.certificate();
     }
 
-    /** Whether the peer is what it says, as far as this fleet's certificates can show. */
-    public boolean hasProvenRole() {
-        return connection.provenName() == null || connection.provenRole() != null;
-    }
-
     /** The version of the peer's release, if it has said. It tells only depots. */
     public @Nullable String release() {
         return release;
@@ -201,6 +198,10 @@ public final class Link implements Connection.Listener, Peer {
 
     public boolean hasBeenUp() {
         return handler != null;
+    }
+
+    boolean isClosed() {
+        return closed;
     }
 
     /** Whether anything at all has come back, which on a black-holed route nothing does. */
@@ -370,7 +371,7 @@ public final class Link implements Connection.Listener, Peer {
         if (closed) {
             return;
         }
-        guard(() -> receive(resumption.decode(frame)));
+        guard(() -> gate.on(resumption.decode(frame)));
     }
 
     /** Goes on with the handshake of a caller that has waited for its turn. False if there is no longer any need. */

@@ -20,9 +20,9 @@ import tideline.sync.roster.Roster;
 public final class RestoredLevel implements Migration {
     private static final String FILE = "restored-level";
 
-    /** A fleet that was mixed may have risen since, so such a backup leaves the replica as cautious as on a new disk. */
+    /** A fleet that was below the baseline may have risen since, so such a backup leaves the level unknown, as on a new disk. */
     public static void leaveIn(Disk logFolder, int level) {
-        if (level > FeatureLevel.MIXED) {
+        if (level >= FeatureLevel.BASELINE) {
             logFolder.replace(FILE, ChecksummedFile.toBytes(new ByteWriter().varLong(level)));
         }
     }
@@ -30,8 +30,8 @@ public final class RestoredLevel implements Migration {
     @Override
     public Map<String, byte[]> convert(Storage storage, ReplicaSettings settings) {
         return ChecksummedFile.parse(storage.disk().readIfAble(FILE), ByteReader::varLong)
-                .or(() -> rosterShowsSigned(storage, settings)
-                        ? Optional.of((long) FeatureLevel.SIGNED)
+                .or(() -> rosterShowsBaseline(storage, settings)
+                        ? Optional.of((long) FeatureLevel.BASELINE)
                         : Optional.empty())
                 .map(level ->
                         Map.of(FeatureLevel.KEY, new ByteWriter().varLong(level).toBytes()))
@@ -45,9 +45,9 @@ public final class RestoredLevel implements Migration {
 
     /**
      * For a depot whose backup an earlier build made, or that has lost its outbox. It had raised the level if it was level
-     * itself, and its roster had every writer and showed that every member supports signatures.
+     * itself, and its roster had every writer and showed that every member supports the baseline.
      */
-    private static boolean rosterShowsSigned(Storage storage, ReplicaSettings settings) {
+    private static boolean rosterShowsBaseline(Storage storage, ReplicaSettings settings) {
         if (storage.outbox().root().get(FeatureLevel.KEY) != null
                 || !(Memo.load(storage.disk()) instanceof ReplicaMetadata saved)) {
             return false;
@@ -57,6 +57,6 @@ public final class RestoredLevel implements Migration {
                 && storage.lineage().writers().stream().allMatch(roster::knows)
                 && roster.all().stream()
                         .flatMap(listing -> listing.current().stream())
-                        .allMatch(disk -> disk.featureLevel() >= FeatureLevel.SIGNED);
+                        .allMatch(disk -> disk.featureLevel() >= FeatureLevel.BASELINE);
     }
 }

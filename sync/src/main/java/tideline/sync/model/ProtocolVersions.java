@@ -9,11 +9,11 @@ import tideline.base.bytes.MalformedException;
  * that both of its ends speak. The older is that of the previous release, so that a fleet can be upgraded one replica at a time.
  *
  * <p>The number in a {@code Hello} is a varint, which may be longer than it need be. It is the oldest version that the
- * sender speaks, and each byte of padding stands for one more: {@code 06} is version 6 alone, and {@code 86 00} is 6 and 7.
+ * sender speaks, and each byte of padding stands for one more: {@code 07} is version 7 alone, and {@code 87 00} is 7 and 8.
  */
 public final class ProtocolVersions {
-    public static final int OLDEST = 6;
-    public static final int NEWEST = 7;
+    public static final int OLDEST = 7;
+    public static final int NEWEST = 8;
 
     private static final int CONTINUES = 0x80;
 

@@ -24,7 +24,7 @@ import tideline.record.Key;
  * @param linkVersion the newest version of the protocol that it speaks
  * @param minPeerVersion the oldest that it serves
  * @param featureLevel the highest that the fleet is known to have reached
- * @param featureLevelAwaits on a depot, the members that must be upgraded, or given a certificate with a role, before that rises
+ * @param featureLevelAwaits on a depot, the members that must be upgraded or retired before that rises
  * @param uplink null on a train
  * @param absent on a depot, the replicas of its {@link FleetView} that no depot has a link to
  */

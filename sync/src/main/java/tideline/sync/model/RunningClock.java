@@ -1,10 +1,8 @@
 package tideline.sync.model;
 
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.SequencedMap;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import tideline.clock.CausalContext;
-import tideline.clock.Tag;
 
 /**
  * The clock under which this replica writes. It is <em>spent</em>, and the next commit opens another, once its later
@@ -17,15 +15,14 @@ public final class RunningClock {
 
     private static final int MOST_REMEMBERED = 64;
 
-    /** The latest clocks of this process, since its wall clock last jumped, oldest first. Each has the highest tick that it may have used. */
-    private final SequencedMap<Long, Long> ofThisRun = new LinkedHashMap<>();
+    /** The latest clocks of this process, since its wall clock last jumped, oldest first. */
+    private final SequencedSet<Long> ofThisRun = new LinkedHashSet<>();
 
     private long id;
     private long usedTick;
     private boolean isSpent;
     private long wallLeadMillis;
     private long revocations;
-    private volatile boolean maySpare;
 
     /** The last two are as in {@link #review}. */
     public RunningClock(long id, long wallLeadMillis, long revocations) {
@@ -41,7 +38,6 @@ public final class RunningClock {
     /** Before the writes are logged, since a peer may have them before the commit is over. */
     public synchronized void useThrough(long tick) {
         usedTick = tick;
-        ofThisRun.computeIfPresent(id, (_, highest) -> Math.max(highest, tick));
     }
 
     /** No peer is refused for holding ticks that have yet to be used, since a reverted machine hears that from honest ones. */
@@ -68,35 +64,7 @@ public final class RunningClock {
 
     /** If so, this process has seen all that was done under it, unless the machine was reverted with no sign at all. */
     public synchronized boolean isOfThisRun(long clock) {
-        return ofThisRun.containsKey(clock);
-    }
-
-    /** Oldest first. */
-    public synchronized List<Long> allOfThisRun() {
-        return List.copyOf(ofThisRun.keySet());
-    }
-
-    /** Spends this clock, and returns the last tag that each clock of this run may have used, oldest first. Between commits. */
-    public synchronized List<Tag> closeAll() {
-        isSpent = true;
-        return ofThisRun.entrySet().stream()
-                .filter(clock -> clock.getValue() > 0)
-                .map(clock -> new Tag(clock.getKey(), clock.getValue()))
-                .toList();
-    }
-
-    /** Whether every member can read a {@linkplain tideline.record.Write#isSparing sparing write}. */
-    public boolean maySpare() {
-        return maySpare;
-    }
-
-    public void allowSparing(boolean isAllowed) {
-        maySpare = isAllowed;
-    }
-
-    /** For a write that cannot be made under this clock. */
-    public synchronized void spend() {
-        isSpent = true;
+        return ofThisRun.contains(clock);
     }
 
     public synchronized boolean isSpent() {
@@ -107,9 +75,9 @@ public final class RunningClock {
         id = newId;
         usedTick = 0;
         isSpent = false;
-        ofThisRun.put(newId, 0L);
+        ofThisRun.add(newId);
         if (ofThisRun.size() > MOST_REMEMBERED) {
-            ofThisRun.pollFirstEntry();
+            ofThisRun.removeFirst();
         }
     }
 }

@@ -169,13 +169,6 @@ public record Wait(Reason reason, @Nullable String peer, String message) {
                         + ACCEPT_LOSS + " here");
     }
 
-    public static Wait forUploads() {
-        return new Wait(
-                Reason.ROLL_CALL,
-                null,
-                "trains of the previous release are uploading writes that an earlier disk of this name may have held");
-    }
-
     public static Wait behindRestoring(String depot) {
         return new Wait(Reason.DEPOT, depot, depot + " is restoring, and its own status says why");
     }

@@ -145,7 +145,7 @@ final class ReceiptExchange implements LinkFeature, ReceiptSearches.Peer {
 
     private void take(Standing standing) {
         linkedDepots = standing.linkedDepots();
-        if (standing.keepsReceipts() && !keepsReceipts) {
+        if (!keepsReceipts) {
             keepsReceipts = true;
             peersOfItsRole().add(this);
             if (isDepot) {

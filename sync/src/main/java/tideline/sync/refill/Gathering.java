@@ -102,7 +102,7 @@ final class Gathering {
      * Returns whether it is over.
      *
      * @param asker its name, since it may link again. Null at the replica that has the command.
-     * @param canBeAsked an earlier release cannot, and is awaited only for what it has announced
+     * @param canBeAsked whether a peer has sent its standing yet
      */
     boolean advance(List<Session> linked, @Nullable String asker, Predicate<Session> canBeAsked, boolean isInstalling) {
         if (phase instanceof Refilling(ClockMap writes, long activeMillis)) {

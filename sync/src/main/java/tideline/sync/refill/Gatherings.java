@@ -41,7 +41,7 @@ public final class Gatherings {
     private final SetAsideLogs setAside;
     private final BooleanSupplier isInstalling;
 
-    /** The linked peers that understand the request. */
+    /** The linked peers that have sent their standing. */
     private final Set<Session> able = new LinkedHashSet<>();
 
     /** Whether each left writes in a {@code salvage/}. */
@@ -184,7 +184,7 @@ public final class Gatherings {
     private record GatherExchange(Gatherings gatherings, Session peer) implements LinkFeature {
         @Override
         public boolean on(Message.Tagged message) {
-            if (message instanceof Standing standing && standing.gathers()) {
+            if (message instanceof Standing) {
                 gatherings.join(peer);
             } else if (message instanceof Gather request) {
                 gatherings.on(peer, request);

@@ -175,11 +175,8 @@ public final class RollCalls {
                 missing.add(name);
             }
             for (Member contact : roster.latestDiskOf(name).stream().toList()) {
-                // A train of a release without a roster cannot answer. It is waited for only while it is linked.
                 if (taken.contains(new Answer(call, contact.disk(), true))
-                        || hasSuccessorAnswered(name, contact, call)
-                        || isAnsweredFor(name, call)
-                        || (contact.isStandIn() && !contact.isDepot())) {
+                        || hasSuccessorAnswered(name, contact, call)) {
                     continue;
                 }
                 if (!contact.isCalling() || !taken.contains(new Answer(call, contact.disk(), false))) {
@@ -197,11 +194,6 @@ public final class RollCalls {
                 && roster.disksOf(name).stream()
                         .anyMatch(disk -> disk.generation() >= latest.generation()
                                 && taken.contains(new Answer(call, disk.disk(), true)));
-    }
-
-    /** A depot answers for those beyond a depot without a roster, and may know them by name only. */
-    private boolean isAnsweredFor(String name, long call) {
-        return taken.contains(new Answer(call, Member.standInDisk(name), true));
     }
 
     private boolean takeIfHeld(Offer offer) {
@@ -225,8 +217,9 @@ public final class RollCalls {
                 || (isDepotIn(caller) && (isDepotIn(member) || mayMeetAny(member)));
     }
 
+    /** A stand-in does not say, so it may. */
     private static boolean mayMeetAny(Listing listing) {
-        return listing.current().stream().anyMatch(Member::mayMeetAny);
+        return listing.current().stream().anyMatch(disk -> disk.mayMeetAny() || disk.isStandIn());
     }
 
     private static boolean isDepotIn(Listing listing) {

@@ -7,7 +7,6 @@ import tideline.log.LogExtent;
 import tideline.sync.commit.Applier;
 import tideline.sync.commit.Confirmations;
 import tideline.sync.commit.GroupCommitter;
-import tideline.sync.commit.LostWrites;
 import tideline.sync.commit.Openings;
 import tideline.sync.commit.VisibleMap;
 import tideline.sync.host.Environment;
@@ -71,7 +70,6 @@ public final class SnapshotInstallation {
     private final VisibleMap visible;
     private final StagedTransfer staged;
     private final Listener listener;
-    private final ForgedClaims forgedClaims;
     private final LaggingSource laggingSource = new LaggingSource();
     private Phase phase = Phase.IDLE;
     private byte[] startedAtKey = {};
@@ -90,7 +88,6 @@ public final class SnapshotInstallation {
             GroupCommitter committer,
             Applier applier,
             Confirmations confirmations,
-            LostWrites lost,
             VisibleMap visible,
             Listener listener) {
         this.env = env;
@@ -101,7 +98,6 @@ public final class SnapshotInstallation {
         this.visible = visible;
         staged = new StagedTransfer(env);
         this.listener = listener;
-        forgedClaims = new ForgedClaims(env, confirmations, lost);
         uploadFirst = toUpload();
     }
 
@@ -264,9 +260,6 @@ public final class SnapshotInstallation {
     private Phase drain() {
         if (staged.isOvertaken()) {
             return discard();
-        }
-        if (staged.isJoined() && forgedClaims.reissueBefore(staged.map())) {
-            return Phase.IDLE;
         }
         committer.holdDeliveries(true);
         env.changed();

@@ -33,12 +33,7 @@ public final class ReplicaStateTracker {
      *
      * @param serving the state that it would have without its roll call, which holds up no other depot
      */
-    public record Report(ReplicaState state, ReplicaState serving, boolean cutOff, List<Lag> lags) {
-        /** Whether it is level, and yet may lack writes that its name once held. */
-        public boolean isServingWhileRestoring() {
-            return state == RESTORING && serving != RESTORING;
-        }
-    }
+    public record Report(ReplicaState state, ReplicaState serving, boolean cutOff, List<Lag> lags) {}
 
     private final Environment env;
     private final StateMemory memory;

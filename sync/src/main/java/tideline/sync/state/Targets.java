@@ -13,7 +13,6 @@ import tideline.clock.ClockMap;
 import tideline.clock.Tag;
 import tideline.sync.commit.TrackedMap;
 import tideline.sync.host.Environment;
-import tideline.sync.host.FeatureLevel;
 import tideline.sync.roster.Roster;
 import tideline.sync.wire.AwaitedRun;
 import tideline.sync.wire.Listing;
@@ -322,16 +321,7 @@ public final class Targets {
     }
 
     private boolean mayBeAThiefs(Target target) {
-        return env.host().revocations().isRevoked(target.certificate()) && !mayHaveANewKey(target.holder());
-    }
-
-    /**
-     * Until certificates prove roles a thief can pass for a depot, so only the roster's depots count. A thief that has listed
-     * itself there must be retired in any case, which ends its targets too.
-     */
-    private boolean mayHaveANewKey(String holder) {
-        return env.signatures() != null
-                && (FeatureLevel.reached(env) >= FeatureLevel.SIGNED
-                        || roster.depotNames().contains(holder));
+        // Where certificates prove roles, only a real depot gives a target, and it may be working under a new key.
+        return env.host().revocations().isRevoked(target.certificate()) && env.signatures() == null;
     }
 }

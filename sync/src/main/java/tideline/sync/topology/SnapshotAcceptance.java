@@ -4,7 +4,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import tideline.sync.host.Environment;
-import tideline.sync.host.FeatureLevel;
 import tideline.sync.link.Session;
 import tideline.sync.roster.PeerDepots;
 
@@ -21,11 +20,6 @@ final class SnapshotAcceptance {
 
     /** A depot that has just installed a snapshot has a cutoff above writes that are still on their way here. */
     private static final long DEPOT_LEAD_MILLIS = 5_000;
-
-    // In a mixed fleet a train may have only copies that are in no parcel. It waits so long for a depot that is out of
-    // reach, or for its chance to reach a depot of its own.
-    private static final long ONLY_COPIES_MILLIS = 25_000;
-    private static final long CHILD_LEAVES_MILLIS = 10_000;
 
     private static final long REMEMBERED_MILLIS = 3_600_000;
 
@@ -59,13 +53,8 @@ final class SnapshotAcceptance {
 
     /** @param offeredMillis since when this peer has had nothing but a snapshot to offer */
     boolean accepts(Session offering, long offeredMillis, List<Session> sessions) {
-        boolean isMixed = FeatureLevel.reached(env) == FeatureLevel.MIXED;
         if (!env.isDepot()) {
-            return offering.isDepot()
-                    || env.settings().peers().isEmpty()
-                    || (isMixed
-                            && NeighbourTree.isChild(offering, env.name())
-                            && env.nowMillis() - offeredMillis >= CHILD_LEAVES_MILLIS);
+            return offering.isDepot() || env.settings().peers().isEmpty();
         }
         List<Session> others = sessions.stream()
                 .filter(other -> other != offering && other.isDepot())
@@ -84,9 +73,7 @@ final class SnapshotAcceptance {
         }
         long waitedMillis =
                 env.nowMillis() - firstOfferedMillis.merge(offering.link().name(), offeredMillis, Math::min);
-        return (depots.areAllInReach()
-                        || offering.inbound().isLastResort()
-                        || (isMixed && waitedMillis >= ONLY_COPIES_MILLIS))
+        return (depots.areAllInReach() || offering.inbound().isLastResort())
                 && (others.isEmpty() || waitedMillis >= TRAIN_LEAD_MILLIS)
                 && others.stream().noneMatch(this::hasBacklog);
     }

@@ -63,7 +63,7 @@ final class CarriedSignatures {
         });
     }
 
-    /** As the fleet begins to demand signatures. Until then neighbours took this train's writes without any. */
+    /** For a folder from before its fleet demanded signatures, when neighbours took this train's writes without any. */
     void signOwnWrites(Signatures signatures) {
         ClockMap own = ClockMap.of(inLog().heads().stream()
                 .filter(tag -> Clock.isBound(tag.clock(), env.name()))

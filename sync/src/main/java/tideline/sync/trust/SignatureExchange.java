@@ -33,7 +33,6 @@ public final class SignatureExchange implements LinkFeature, WaitSource {
     private final Environment env;
     private final Trust trust;
     private final Session session;
-    private final Consumer<Message> send;
     private final SignedMapSender sender;
     private final SignedMapCoder coder;
     private final ShownMaps shown;
@@ -42,7 +41,6 @@ public final class SignatureExchange implements LinkFeature, WaitSource {
     private final SignatureWait waitHere;
     private final SignatureWait waitAtPeer;
     private int toldLevel = -1;
-    private boolean saysMixed;
     private long nextAskMillis = Long.MIN_VALUE;
     private boolean hasReportedWait;
 
@@ -50,13 +48,11 @@ public final class SignatureExchange implements LinkFeature, WaitSource {
     private ClockMap declined = ClockMap.EMPTY;
     private long declinedUntilMillis = Long.MIN_VALUE;
 
-    /** @param send takes every message for the peer */
-    public SignatureExchange(Trust trust, Session session, Consumer<Message> send) {
+    public SignatureExchange(Trust trust, Session session) {
         env = trust.env();
         this.trust = trust;
         this.session = session;
-        this.send = send;
-        sender = new SignedMapSender(env, trust, session, send);
+        sender = new SignedMapSender(env, trust, session, session.link()::send);
         coder = new SignedMapCoder(session.heard().announcement().newest());
         shown = new ShownMaps(
                 env,
@@ -88,9 +84,9 @@ public final class SignatureExchange implements LinkFeature, WaitSource {
 
     @Override
     public void pump() {
-        if (trust.isLevelKnown() && toldLevel < trust.levelReached()) {
-            toldLevel = trust.levelReached();
-            send.accept(new LevelReached(toldLevel));
+        if (toldLevel < trust.level() && FeatureLevel.isKnown(env)) {
+            toldLevel = trust.level();
+            session.link().send(new LevelReached(toldLevel));
         }
         if (env.signatures() == null) {
             return;
@@ -160,16 +156,6 @@ public final class SignatureExchange implements LinkFeature, WaitSource {
         trust.absentTrainsMaps().keep(session.link().name(), shown.unfinished(), env.logged());
     }
 
-    /** A thief must not talk a new disk into trusting it, so a train can only say that the level has risen. */
-    public void onLevel(int level) {
-        saysMixed = level == FeatureLevel.MIXED;
-        if (level > FeatureLevel.MIXED
-                || session.isDepot()
-                || (!env.isDepot() && env.settings().peers().isEmpty())) {
-            trust.raise(level);
-        }
-    }
-
     @Override
     public void listWaits(Consumer<Wait> waits) {
         if (waitHere.isLasting(env.nowMillis())) {
@@ -177,6 +163,13 @@ public final class SignatureExchange implements LinkFeature, WaitSource {
         }
         if (waitAtPeer.isLasting(env.nowMillis())) {
             waits.accept(Wait.forTrustAt(session.name(), env.name()));
+        }
+    }
+
+    /** A thief must not talk a new disk out of linking with release 0.4.0, so a train cannot say that the level is too low. */
+    private void onLevel(int level) {
+        if (level >= FeatureLevel.BASELINE || session.isDepot()) {
+            FeatureLevel.raise(env, Math.min(level, FeatureLevel.supported(env)));
         }
     }
 
@@ -226,21 +219,7 @@ public final class SignatureExchange implements LinkFeature, WaitSource {
     }
 
     private boolean isChecked() {
-        return !session.isDepot()
-                && !trust.waivers().covers(session.link())
-                && trust.requiresSignatures()
-                && !refillsDuringUpgrade();
-    }
-
-    /**
-     * An only depot that is replaced in a mixed fleet must get writes that nobody has signed. Believing this train gives a
-     * thief nothing, because its certificate could pass for a depot's until the level is known.
-     */
-    private boolean refillsDuringUpgrade() {
-        return env.isDepot()
-                && !trust.isLevelKnown()
-                && saysMixed
-                && !session.link().hasProvenRole();
+        return !session.isDepot() && !trust.waivers().covers(session.link()) && env.signatures() != null;
     }
 
     /** A neighbour's word will not do even for its own writes, since this train could not then prove them to a depot. */
@@ -249,16 +228,14 @@ public final class SignatureExchange implements LinkFeature, WaitSource {
     }
 
     private void pumpForDepot() {
-        if (!session.link().hasProvenRole() && trust.level() >= FeatureLevel.SIGNED) {
-            session.link().drop("its certificate states no role");
-        } else if (!env.isDepot() && env.nowMillis() >= nextAskMillis) {
+        if (!env.isDepot() && env.nowMillis() >= nextAskMillis) {
             boolean isFirst = nextAskMillis == Long.MIN_VALUE;
             long spentMillis = isFirst ? trust.carried().unreviewedMillis() : 0;
             nextAskMillis = env.nowMillis() + REVIEW_INTERVAL_MILLIS - spentMillis;
             // The first maps come unasked.
             ClockMap wanted = isFirst ? ClockMap.EMPTY : trust.carried().review();
             if (!wanted.isEmpty()) {
-                send.accept(new SignatureWanted(wanted));
+                session.link().send(new SignatureWanted(wanted));
             }
         }
     }
@@ -268,7 +245,7 @@ public final class SignatureExchange implements LinkFeature, WaitSource {
             nextAskMillis = env.nowMillis() + ASK_INTERVAL_MILLIS;
             // Writes that a pending map covers have their signatures, and wait only for the usual sources.
             if (!shown.arePending(unsigned)) {
-                send.accept(new SignatureWanted(unsigned));
+                session.link().send(new SignatureWanted(unsigned));
                 waitHere.noteAsked(unsigned, env.nowMillis());
             }
             trust.waivers()

@@ -109,10 +109,10 @@ class RollCallsTest {
     }
 
     @Test
-    void anAnswerThatADepotGaveForAContactWhoseDiskItDoesNotKnowCounts() {
+    void anAnswerThatADepotGaveForAContactWhoseDiskItDoesNotKnowDoesNotCount() {
         calls.take(new Answer(CALL, Member.standInDisk("depot-2"), true));
 
-        awaits("near");
+        awaits("depot-2", "near");
     }
 
     @Test

@@ -31,14 +31,7 @@ class CodecFuzzTest {
                         new Message.MapAnnouncement(map, false, true, false),
                         new Message.CommonHeads(map, ClockMap.EMPTY),
                         new Message.Request(1, map, map, 0, 0)),
-                link(
-                        new Message.MapAtHeartbeat(map),
-                        new Message.Overdue(map),
-                        new Message.AbsentDepots(List.of("depot-2")),
-                        new Message.Fellows(List.of("depot-2")),
-                        new Message.Awaiting(List.of(new Message.Awaiting.Run("depot-2", 3))),
-                        new Message.LetOff(new Message.Awaiting.Run("depot-2", 3)),
-                        new Message.StoreUnsound()),
+                link(new Message.MapAtHeartbeat(map), new Message.StoreUnsound()),
                 link(
                         new Message.FleetClock(1_000, true),
                         new Message.DiskDoubted(1_000),
@@ -49,11 +42,6 @@ class CodecFuzzTest {
                         new Message.CompareWrites(1, 20, List.of(7L)),
                         new Message.ProbeWrites(new byte[] {1}),
                         new Message.WritesCompared(1, 1, List.of(new byte[] {1}))),
-                link(new Message.SalvageOffer(1, map), new Message.SalvageHeld(1, map)),
-                link(
-                        new Message.UploadsAwaited(List.of(1L, -2L)),
-                        new Message.UploadsDelivered(List.of(1L)),
-                        new Message.EarlierRun(1_000)),
                 link(
                         new Message.Fingerprints(List.of(new Message.Fingerprints.Fingerprint(1, 7))),
                         new Message.Ancestors(List.of(1L), map),

@@ -17,25 +17,25 @@ class ProtocolVersionsTest {
         ProtocolVersions.write(ProtocolVersions.NEWEST, out);
 
         ByteReader in = new ByteReader(out.toBytes());
-        assertEquals(6, in.varLong());
+        assertEquals(7, in.varLong());
         in.expectEnd();
         assertEquals(ProtocolVersions.NEWEST, ProtocolVersions.read(new ByteReader(out.toBytes())));
     }
 
     @Test
     void theNewestVersionInCommonIsChosen() {
-        assertEquals(6, read("8280808000"), "0.3.0, which speaks 2 to 6");
-        assertEquals(6, read("06"));
-        assertEquals(7, read("8600"));
-        assertEquals(7, read("8700"), "a later release that speaks 7 and 8");
+        assertEquals(7, read("8600"), "0.4.0, which speaks 6 and 7");
+        assertEquals(7, read("07"));
+        assertEquals(8, read("8700"));
+        assertEquals(8, read("8800"), "a later release that speaks 8 and 9");
     }
 
     @Test
     void withNoVersionInCommonBothRangesAreNamed() {
         assertEquals(
-                "versions 2 to 3 of the protocol cannot link with versions 6 to 7: upgrade the older replica, one release at a time",
-                assertThrows(MalformedException.class, () -> read("8200")).getMessage());
-        assertThrows(MalformedException.class, () -> read("8800"));
+                "versions 2 to 6 of the protocol cannot link with versions 7 to 8: upgrade the older replica, one release at a time",
+                assertThrows(MalformedException.class, () -> read("8280808000")).getMessage());
+        assertThrows(MalformedException.class, () -> read("8900"));
     }
 
     private static int read(String hex) {

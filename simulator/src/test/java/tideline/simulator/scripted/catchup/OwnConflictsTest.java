@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
 import tideline.clock.Clock;
 import tideline.clock.Lineage;
@@ -16,25 +16,19 @@ import tideline.record.Edit;
 import tideline.record.Field;
 import tideline.record.Key;
 import tideline.record.Merge;
-import tideline.record.Merged;
 import tideline.record.Op;
 import tideline.record.Precondition;
-import tideline.simulator.scripted.ExpectedToFail;
 import tideline.simulator.scripted.Script;
 import tideline.simulator.store.MemoryDraft;
 import tideline.simulator.world.Machine;
-import tideline.sync.host.Lane;
-import tideline.sync.model.ProtocolVersions;
-import tideline.sync.model.WriteOutcome;
 
 /** A write spares a conflicting value that it does not name, even if its own replica made that value. */
 class OwnConflictsTest extends Script {
     private Machine depot;
     private Machine train;
 
-    /** A fleet with members of an older release cannot use sparing writes. */
-    private void link(int version) {
-        fleet.speak(version);
+    @BeforeEach
+    void link() {
         depot = fleet.addDepot("depot-1");
         train = fleet.addTrain("train-1", "depot-1");
         fleet.converge();
@@ -43,44 +37,12 @@ class OwnConflictsTest extends Script {
 
     @RepeatedTest(SEEDS)
     void underTheSameClockWhetherOrNotItIsDrafted() {
-        link(ProtocolVersions.NEWEST);
         spareALightAndADraftedValue();
         assertEquals(2, train.process().lineage().size());
     }
 
-    @RepeatedTest(SEEDS)
-    void byANewClockUntilTheLastMemberIsUpgraded() {
-        link(ProtocolVersions.OLDEST);
-        train.restartSpeaking(ProtocolVersions.NEWEST);
-        fleet.converge();
-        spareALightAndADraftedValue();
-        assertEquals(2 + 2, train.process().lineage().size());
-
-        depot.restartSpeaking(ProtocolVersions.NEWEST);
-        fleet.runFor(ofSeconds(30));
-        loseAConflictIn("later");
-        rate("later", Precondition.NONE);
-
-        Merged record = read(train, "later");
-        assertEquals(record.tag().clock(), record.conflicts().getFirst().tag().clock());
-    }
-
-    @RepeatedTest(SEEDS)
-    void byANewClockAgainIfAnOlderReleaseJoinsLater() {
-        link(ProtocolVersions.NEWEST);
-        fleet.speak(ProtocolVersions.OLDEST);
-        fleet.addTrain("old", "depot-1");
-        fleet.runFor(ofSeconds(30));
-
-        spareALightAndADraftedValue();
-
-        assertEquals(2 + 2, train.process().lineage().size());
-        assertEquals(List.of("old"), depot.status().featureLevelAwaits());
-    }
-
     @RepeatedTest(1)
     void amongManyClocksEveryValueThatLosesStaysAndNoClockIsOpened() {
-        link(ProtocolVersions.NEWEST);
         Lineage lineage = addManyClocks();
 
         for (int i = 1; i <= 12; i++) {
@@ -101,25 +63,7 @@ class OwnConflictsTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
-    void aNewClockWaitsForADraftAndDoesNotStartItAgain() {
-        link(ProtocolVersions.OLDEST);
-        loseAConflictIn("light");
-        train.slowDown(Lane.DRAFT, 10_000, 10_001);
-        List<WriteOutcome> outcomes = new ArrayList<>();
-        for (String id : List.of(MemoryDraft.HEAVY_ID, "light")) {
-            var edit =
-                    new Edit(Op.PUT, Merge.KEEP, new Key("notes", id), List.of(Field.of("severity", "2")), List.of());
-            train.loop().run(() -> train.replica().write(List.of(edit), outcomes::add));
-            fleet.runFor(ofSeconds(6));
-        }
-
-        assertEquals(2, outcomes.size());
-        assertEquals(List.of("5"), conflictsIn("light"));
-    }
-
-    @RepeatedTest(SEEDS)
     void afterARestart() {
-        link(ProtocolVersions.NEWEST);
         loseAConflictIn("1");
         train.kill();
         fleet.converge();
@@ -129,40 +73,11 @@ class OwnConflictsTest extends Script {
 
     @RepeatedTest(SEEDS)
     void aWriteThatNamesTheValueRemovesItAndOpensNoClock() {
-        link(ProtocolVersions.OLDEST);
         loseAConflictIn("1");
         Tag lost = read(train, "1").conflicts().getFirst().tag();
         rate("1", Precondition.NONE, lost);
         assertEquals(List.of(), conflictsIn("1"));
         assertEquals(lost.clock(), read(depot, "1").tag().clock());
-    }
-
-    @RepeatedTest(1)
-    void beforeTheUpgradePlainWritesOpenOnlyAFewClocksAndAConditionalWriteStillSparesTheValue() {
-        link(ProtocolVersions.OLDEST);
-        Lineage lineage = addManyClocks();
-        for (int i = 0; i < 12; i++) {
-            loseAConflictIn("plain-" + i);
-            rate("plain-" + i, Precondition.NONE);
-        }
-        assertEquals(1_000 + 2 + 8, lineage.size());
-
-        loseAConflictIn("conditional");
-        rate("conditional", new Precondition.Present());
-        assertEquals(List.of("5"), conflictsIn("conditional"));
-    }
-
-    @RepeatedTest(1)
-    @ExpectedToFail(bug = "N2", saying = "the ninth conflict")
-    void beforeTheUpgradeAPlainWriteSparesTheValueEvenBeyondTheDailyAllowance() {
-        link(ProtocolVersions.OLDEST);
-        addManyClocks();
-        for (int i = 1; i <= 9; i++) {
-            loseAConflictIn("plain-" + i);
-            rate("plain-" + i, Precondition.NONE);
-        }
-        assertEquals(List.of("5"), conflictsIn("plain-8"));
-        assertEquals(List.of("5"), conflictsIn("plain-9"), "the ninth conflict");
     }
 
     private Lineage addManyClocks() {

@@ -7,6 +7,7 @@ import org.junit.jupiter.api.RepeatedTest;
 import tideline.simulator.scripted.Script;
 import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Machine;
+import tideline.sync.host.FeatureLevel;
 
 /** A backup that an earlier build made has no feature level. */
 class EarlierBackupTest extends Script {
@@ -19,14 +20,14 @@ class EarlierBackupTest extends Script {
         fleet.runFor(ofSeconds(40));
         save(away, 3);
         fleet.converge();
-        assertEquals(1, depot.status().featureLevel());
+        assertEquals(FeatureLevel.HIGHEST, depot.status().featureLevel());
         away.kill();
 
         restoreWithoutLevel(depot);
         restoreWithoutLevel(train);
         fleet.runFor(ofSeconds(60));
 
-        assertEquals(1, depot.status().featureLevel(), "the feature level has fallen");
+        assertEquals(FeatureLevel.HIGHEST, depot.status().featureLevel(), "the feature level has fallen");
     }
 
     private static void restoreWithoutLevel(Machine machine) {

@@ -5,23 +5,28 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
+import tideline.base.bytes.ByteWriter;
 import tideline.simulator.scripted.Script;
 import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Machine;
-import tideline.sync.host.Lane;
+import tideline.sync.host.FeatureLevel;
 import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.ReplicaEvent;
+import tideline.sync.model.ReplicaState;
+import tideline.sync.wire.Codec;
+import tideline.sync.wire.StateMessage.Standing;
 
 /** A fleet with certificates begins on the previous release, and is upgraded while it writes. */
 class FeatureLevelTest extends Script {
     private List<Machine> depots;
     private Machine engine;
-    private Machine coach;
     private Machine parked;
 
     @BeforeEach
@@ -32,221 +37,124 @@ class FeatureLevelTest extends Script {
         parked = fleet.addTrain("parked", "depot-2");
         fleet.neighbours(List.of("engine", "coach"));
         engine = fleet.addTrain("engine", "depot-1");
-        coach = fleet.addTrain("coach", "depot-1");
+        fleet.addTrain("coach", "depot-1");
         fleet.converge();
+        fleet.runFor(ofSeconds(5));
     }
 
     @RepeatedTest(10)
-    void theLevelRisesWithTheLastUpgradeInAnyOrder() {
-        keepWriting(engine, coach, depots.getLast());
+    void theLevelIsTheHighestAfterTheLastUpgradeInAnyOrder() {
+        keepWriting(engine, fleet.at("coach"), depots.getLast());
         List<Machine> order = new ArrayList<>(fleet.machines());
         Collections.shuffle(order, fleet.random());
 
         for (Machine machine : order) {
-            assertEveryLevelIs(0);
+            assertEveryLevelIs(FeatureLevel.BASELINE);
             upgrade(machine);
         }
 
-        assertEveryLevelIs(1);
+        assertEveryLevelIs(FeatureLevel.HIGHEST);
         finish();
         assertFalse(wasReported(ReplicaEvent.WritesUnsigned.class));
     }
 
     @RepeatedTest(SEEDS)
-    void aTrainThatIsAwayIsNamedAndHoldsTheLevelBackUntilItIsRetired() {
-        fleet.network().isolate(parked);
-        List.of(depots.getFirst(), depots.getLast(), engine, coach).forEach(this::upgrade);
-        fleet.runFor(ofSeconds(15));
-        assertEquals(List.of("parked"), depots.getFirst().status().featureLevelAwaits());
-
-        fleet.retire("parked", depots.getLast());
-        fleet.runFor(ofSeconds(10));
-
-        assertEquals(1, coach.status().featureLevel());
-    }
-
-    @RepeatedTest(SEEDS)
-    void aRetiredTrainOfThePreviousReleaseStillDeliversItsOwnWritesAndIsServed() {
-        aTrainThatIsAwayIsNamedAndHoldsTheLevelBackUntilItIsRetired();
-        save(parked, 5);
-        save(engine, 5);
-
-        finish();
-    }
-
-    /** The engine takes the coach's writes unsigned while the fleet is mixed, and the coach then stays away. */
-    @RepeatedTest(SEEDS)
-    void theLevelWaitsForATrainThatMayBeCarryingUnsignedWrites() {
-        List.of(depots.getFirst(), depots.getLast(), engine, coach).forEach(this::upgrade);
-        fleet.cutOffFromDepots(List.of(coach));
-        Runnable leaveTunnel = fleet.cutOffFromDepots(List.of(engine));
-        save(coach, 3);
-        runUntilCaughtUp(engine);
-        fleet.network().isolate(coach);
-        save(engine, 3);
-        upgrade(parked);
-        assertEquals(List.of("coach", "engine"), depots.getFirst().status().featureLevelAwaits());
-
-        leaveTunnel.run();
-        fleet.runFor(ofSeconds(30));
-
-        assertTrue(depots.getLast().shown().containsAll(engine.held()), fleet::toString);
-        assertEquals(List.of("coach"), depots.getFirst().status().featureLevelAwaits());
-    }
-
-    /** The engine took them unsigned, and the coach never meets a depot. */
-    @RepeatedTest(SEEDS)
-    void theWritesOfARetiredCoachThatMissedTheRiseStillReachTheDepots() {
-        List.of(depots.getFirst(), depots.getLast(), engine, coach).forEach(this::upgrade);
-        fleet.cutOffFromDepots(List.of(coach));
-        Runnable leaveTunnel = fleet.cutOffFromDepots(List.of(engine));
-        save(coach, 3);
-        upgrade(parked);
-        fleet.runFor(ofSeconds(15));
-        List.of("engine", "coach").forEach(name -> fleet.retire(name, depots.getFirst()));
-        fleet.runFor(ofSeconds(5));
-        assertEquals(1, depots.getFirst().status().featureLevel());
-
-        leaveTunnel.run();
-        fleet.runFor(ofSeconds(30));
-
-        assertTrue(depots.getLast().shown().containsAll(coach.held()), fleet::toString);
-    }
-
-    /** The old depot signed nothing, and the train has no neighbours. */
-    @RepeatedTest(SEEDS)
-    void theLevelWaitsForATrainThatMayBeCarryingADeadDepotsWrites() {
-        Machine old = depots.getFirst();
-        Machine survivor = depots.getLast();
-        fleet.neighbours(List.of());
-        Machine carrier = fleet.addTrain("carrier", "depot-1", "depot-2");
-        fleet.converge();
-        List.of(engine, coach).forEach(train -> scrapAndRetire(train, old));
-        Runnable returnToOld = fleet.network().separate(carrier, old);
-        List.of(survivor, parked, carrier).forEach(this::upgrade);
-        assertEquals(List.of("depot-1"), survivor.status().featureLevelAwaits());
-
-        fleet.network().separate(survivor, old);
-        fleet.network().separate(survivor, carrier);
-        returnToOld.run();
-        save(old, 3);
-        fleet.runUntil(() -> carrier.held().containsAll(old.held()));
-        scrapAndRetire(old, survivor);
-        save(carrier, 3);
-
-        finish();
-        fleet.runFor(ofSeconds(10));
-        assertEveryLevelIs(1);
-    }
-
-    /** It took them on the previous release, so it has no parcels of them. Its upload takes several seconds. */
-    @RepeatedTest(SEEDS)
-    void theLevelWaitsForWhatATrainCarriedBeforeItsUpgrade() {
-        Runnable leaveYard = fleet.cutOffFromDepots(List.of(engine, coach));
-        save(coach, 30);
-        fleet.runUntil(() -> engine.held().containsAll(coach.held()));
-        List.of(depots.getFirst(), depots.getLast(), parked).forEach(this::upgrade);
-        scrapAndRetire(coach, depots.getFirst());
-        upgrade(engine);
-
-        List.of(Lane.LIVE, Lane.BULK).forEach(lane -> engine.slowDown(lane, 5_000, 6_000));
-        leaveYard.run();
-        fleet.runUntil(() -> depots.getFirst().status().featureLevel() == 1);
-
-        assertTrue(depots.getFirst().held().containsAll(engine.held()), fleet::toString);
-        finish();
-    }
-
-    @RepeatedTest(SEEDS)
-    void theLevelWaitsForAnOldTrainThatIsKnownOnlyByItsWrites() {
-        Machine wagon = upgradeAllButAnUncoupledWagon();
-        assertEquals(List.of("wagon"), depots.getFirst().status().featureLevelAwaits());
-
-        save(wagon, 3);
-        fleet.network().heal();
-        fleet.runUntil(() -> depots.getLast().shown().containsAll(wagon.held()));
-
-        upgrade(wagon);
-        fleet.runFor(ofSeconds(10));
-        assertEveryLevelIs(1);
-    }
-
-    @RepeatedTest(SEEDS)
-    void anOldTrainThatIsKnownOnlyByItsWritesCanBeRetired() {
-        scrapAndRetire(upgradeAllButAnUncoupledWagon(), depots.getFirst());
-
-        assertEveryLevelIs(1);
-    }
-
-    @RepeatedTest(SEEDS)
-    void anOldDepotHoldsTheLevelBackWhileItWaitsForANewKey() {
-        List.of(depots.getFirst(), engine, coach).forEach(this::upgrade);
-        scrapAndRetire(parked, depots.getFirst());
-
-        fleet.revokeWithNewDigest(depots.getLast().certificate());
-        fleet.runFor(ofSeconds(15));
-
-        assertEquals(List.of("depot-2"), depots.getFirst().status().featureLevelAwaits());
-        scrapAndRetire(depots.getLast(), depots.getFirst());
-        assertEveryLevelIs(1);
-    }
-
-    @RepeatedTest(SEEDS)
     void theLevelComesBackToADepotThatHasLostItsDisk() {
-        List.copyOf(fleet.machines()).forEach(this::upgrade);
+        upgrade(depots.getFirst());
 
         depots.getFirst().restore(DiskImage.blank());
         finish();
 
-        assertEveryLevelIs(1);
+        assertEveryLevelIs(FeatureLevel.BASELINE);
     }
 
     @RepeatedTest(SEEDS)
-    void anOnlyDepotThatIsReplacedDuringTheUpgradeIsRefilledByAnUpgradedTrain() {
-        startAfresh();
-        fleet.issueCertificates();
-        fleet.speak(ProtocolVersions.OLDEST);
-        Machine depot = fleet.addDepot("depot-1");
-        Machine train = fleet.addTrain("train-1", "depot-1");
-        fleet.converge();
-        save(depot, 5);
-        fleet.converge();
-        train.stateRole(false);
-        upgrade(train);
-
-        depot.restore(DiskImage.blank());
-        upgrade(depot);
-
-        finish();
-        assertEquals(5, depot.held().size());
-        fleet.runFor(ofSeconds(10));
-        assertEveryLevelIs(1);
-    }
-
-    /** The wagon lists no depot, so no depot has ever met it. */
-    private Machine upgradeAllButAnUncoupledWagon() {
-        Machine wagon = fleet.addTrain("wagon");
-        fleet.runFor(ofSeconds(10));
-        save(wagon, 3);
-        fleet.runUntil(() -> depots.getFirst().held().containsAll(wagon.held()));
-        fleet.network().isolate(wagon);
-        // Unlike a real train of the previous release, a simulated one saves a roster.
-        List.of(engine, coach).forEach(train -> train.restore(DiskImage.blank()));
-        fleet.runFor(ofSeconds(10));
-        List.of(depots.getFirst(), depots.getLast(), engine, coach, parked).forEach(this::upgrade);
-        return wagon;
-    }
-
-    private void scrapAndRetire(Machine machine, Machine depot) {
-        fleet.scrap(machine);
+    void aTrainThatIsUpgradedTooEarlyKeepsItsWritesUntilTheLevelHasRisen() {
+        saveLevel(1, fleet.machines());
+        upgrade(parked);
+        save(parked, 5);
+        save(depots.getLast(), 3);
         fleet.runFor(ofSeconds(30));
-        fleet.retire(machine.settings().name(), depot);
-        fleet.runFor(ofSeconds(10));
+
+        assertEquals(ReplicaState.OFFLINE, parked.state());
+        assertEquals(5, parked.held().size());
+        assertEquals(5, parked.status().unsentWrites());
+        assertEquals(3, depots.getLast().held().size());
+        assertEveryLevelIs(1);
+        assertSays(parked, "parked was upgraded before the fleet reached feature level 2");
+
+        saveLevel(FeatureLevel.BASELINE, depots);
+        finish();
+        assertEquals(8, parked.held().size());
+        assertEveryLevelIs(FeatureLevel.BASELINE);
+    }
+
+    @RepeatedTest(SEEDS)
+    void aDepotThatIsUpgradedTooEarlyNeverRaisesTheLevel() {
+        saveLevel(0, fleet.machines());
+        upgrade(depots.getLast());
+        upgrade(parked);
+        save(parked, 5);
+        fleet.runFor(ofSeconds(30));
+
+        assertEquals(5, depots.getLast().held().size());
+        assertEquals(0, depots.getFirst().held().size());
+        assertEveryLevelIs(0);
+    }
+
+    @RepeatedTest(SEEDS)
+    void aNewDiskTakesNoWritesFromAFleetBelowTheBaseline() {
+        saveLevel(1, fleet.machines());
+        save(depots.getLast(), 3);
+        fleet.speak(ProtocolVersions.NEWEST);
+        Machine newcomer = fleet.addTrain("newcomer", "depot-2");
+        fleet.runFor(ofSeconds(30));
+
+        assertEquals(0, newcomer.held().size());
+        assertSays(newcomer, "feature_level_awaits");
+    }
+
+    @RepeatedTest(SEEDS)
+    void noWritePassesToOrFromABuildBeforeThePreviousRelease() {
+        fleet.network().rewrite((from, message, frame) -> {
+            if (!from.equals(depots.getLast()) || !(message instanceof Standing sent)) {
+                return frame;
+            }
+            var earlier = new ByteArrayOutputStream();
+            var standing = new Standing(sent.sequence(), false, List.of(), List.of(), false, sent.yourCertificate());
+            Arrays.stream(new Codec().encode(standing)).forEach(earlier::writeBytes);
+            return earlier.toByteArray();
+        });
+        upgrade(parked);
+        save(parked, 5);
+        save(depots.getLast(), 3);
+        fleet.runFor(ofSeconds(30));
+
+        assertEquals(5, parked.held().size());
+        assertEquals(3, depots.getLast().held().size());
+        assertSays(parked, "depot-2 runs a build from before release 0.4.0");
+    }
+
+    /** As release 0.4.0 would have. */
+    private void saveLevel(int level, List<Machine> machines) {
+        for (Machine machine : machines) {
+            fleet.network().isolate(machine);
+            var root = machine.process().outbox().root();
+            root.stage(FeatureLevel.KEY, new ByteWriter().varLong(level).toBytes());
+        }
+        fleet.runFor(ofSeconds(15));
+        fleet.network().heal();
+        fleet.runFor(ofSeconds(15));
     }
 
     private void upgrade(Machine machine) {
         machine.restartSpeaking(ProtocolVersions.NEWEST);
         fleet.runFor(ofSeconds(8));
+    }
+
+    private static void assertSays(Machine machine, String words) {
+        String links = machine.status().links().toString();
+        assertTrue(links.contains(words), links);
     }
 
     private void assertEveryLevelIs(int level) {

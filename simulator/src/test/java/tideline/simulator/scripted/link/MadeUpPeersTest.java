@@ -18,14 +18,11 @@ import tideline.sync.wire.Message;
 import tideline.sync.wire.ReportChanges;
 import tideline.sync.wire.Sighting;
 
-/** Where no certificate states a role, a caller can claim any, and to be a new process on every link. */
+/** A caller with a stolen key can claim what it likes of the fleet, and to be a new process on every link. */
 class MadeUpPeersTest extends Script {
     @RepeatedTest(1)
     void madeUpNamesAreNotListedWithoutEndAndPushOutNoRealOne() {
-        // A depot whose certificate states no role keeps the fleet from refusing such callers.
-        fleet.issueCertificates();
         List<Machine> depots = addDepots(2);
-        depots.forEach(depot -> depot.stateRole(false));
         fleet.addTrain("train-1", "depot-2");
         fleet.converge();
         fleet.runFor(ofSeconds(2));

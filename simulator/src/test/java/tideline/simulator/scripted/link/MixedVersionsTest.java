@@ -22,12 +22,12 @@ class MixedVersionsTest extends Script {
                 agreed.put(machine, up.version());
             }
         });
-        fleet.speak(6);
+        fleet.speak(7);
         Machine depot = fleet.addDepot("depot-1");
         Machine train = fleet.addTrain("train-1", "depot-1");
         fleet.converge();
 
-        for (int[] versions : new int[][] {{7, 6}, {7, 7}, {6, 7}}) {
+        for (int[] versions : new int[][] {{8, 7}, {8, 8}, {7, 8}}) {
             save(depot, 1);
             save(train, 1);
             depot.restartSpeaking(versions[0]);
@@ -48,11 +48,11 @@ class MixedVersionsTest extends Script {
             }
         });
         Machine depot = fleet.addDepot("depot-1");
-        fleet.speak(6);
+        fleet.speak(7);
         Machine train = fleet.addTrain("train-1", "depot-1");
         fleet.converge();
         Runnable leaveTunnel = fleet.network().isolate(train);
-        depot.restartWith(depot.settings().withMinPeerVersion(7));
+        depot.restartWith(depot.settings().withMinPeerVersion(8));
         save(depot, 1);
         keepWriting(train);
         fleet.runFor(Duration.ofSeconds(20));
@@ -65,12 +65,12 @@ class MixedVersionsTest extends Script {
         fleet.runUntil(() -> train.status().unsentWrites() == 0);
 
         String why =
-                "depot-1 serves link version 7 and up, and train-1 speaks 6: upgrade it. Its writes are still taken";
+                "depot-1 serves link version 8 and up, and train-1 speaks 7: upgrade it. Its writes are still taken";
         assertEquals(Map.of(depot, why, train, "it says: " + why), reasons);
         assertEquals(0, train.status().received().writes());
         assertNotEquals(ReplicaState.CURRENT, train.state());
 
-        train.restartSpeaking(7);
+        train.restartSpeaking(8);
         finish();
     }
 }

@@ -15,6 +15,7 @@ final class Thief implements Connection {
     private final Codec codec = new Codec();
     private final Machine victim;
     private final String name;
+    private final Role role;
     private boolean isAnswered;
     private Listener listener;
     private Message.Hello greeting;
@@ -32,6 +33,7 @@ final class Thief implements Connection {
     private Thief(Machine victim, String name, Role role, long instance) {
         this.victim = victim;
         this.name = name;
+        this.role = role;
         victim.loop().run(() -> listener = victim.replica().accept(this));
         say(new Message.Hello(greeting.version(), name, role, instance, greeting.membership()));
         say(new Message.MapAnnouncement(ClockMap.EMPTY, false, false, false));
@@ -76,6 +78,11 @@ final class Thief implements Connection {
     @Override
     public String provenName() {
         return name;
+    }
+
+    @Override
+    public Role provenRole() {
+        return role;
     }
 
     @Override

@@ -20,7 +20,6 @@ import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
 import tideline.sync.commit.Receipt;
-import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.ReplicaSettings;
 import tideline.sync.model.Role;
 import tideline.sync.model.WriteOutcome;
@@ -188,23 +187,6 @@ class SharedReceiptsTest extends Script {
         depot.kill();
         settle();
         requireAllBack(depot);
-    }
-
-    @RepeatedTest(SEEDS)
-    void evenIfTheWriterIsRefilledByAnEarlierRelease() {
-        Machine keeper = addDepots(2).getFirst();
-        Machine train = fleet.addTrain("train-1", "depot-1");
-        fleet.converge();
-        saveKeyed(train, 3);
-        settle();
-        keeper.restartSpeaking(ProtocolVersions.OLDEST);
-        train.restore(DiskImage.blank());
-        settle();
-        assertEquals(List.of(), train.replica().returnedReceipts().startingWith("k"));
-
-        keeper.restartSpeaking(ProtocolVersions.NEWEST);
-        settle();
-        requireAllBack(train);
     }
 
     @RepeatedTest(SEEDS)

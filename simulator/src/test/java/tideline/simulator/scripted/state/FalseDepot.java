@@ -11,7 +11,7 @@ import tideline.sync.model.Role;
 import tideline.sync.wire.Codec;
 import tideline.sync.wire.Message;
 
-/** A stolen train that has linked as a depot, and says just what a test gives it. */
+/** A thief with a depot's key that has linked, and says just what a test gives it. */
 final class FalseDepot implements Connection {
     static final String NAME = "stolen";
     static final long INSTANCE = 7;
@@ -69,6 +69,11 @@ final class FalseDepot implements Connection {
     @Override
     public String provenName() {
         return NAME;
+    }
+
+    @Override
+    public Role provenRole() {
+        return Role.DEPOT;
     }
 
     @Override

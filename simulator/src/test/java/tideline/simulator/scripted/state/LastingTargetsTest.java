@@ -16,7 +16,6 @@ import org.junit.jupiter.api.RepeatedTest;
 import tideline.clock.ClockMap;
 import tideline.clock.Tag;
 import tideline.simulator.model.WriteSet;
-import tideline.simulator.scripted.ExpectedToFail;
 import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
@@ -193,12 +192,6 @@ class LastingTargetsTest extends StateScript {
         hearOfAnEarlierRunWithALaterDate();
     }
 
-    @RepeatedTest(SEEDS)
-    void evenAtADepotOfAnEarlierBuild() {
-        fleet.network().rewrite(new EarlierBuild("depot-2"));
-        hearOfAnEarlierRunWithALaterDate();
-    }
-
     private void hearOfAnEarlierRunWithALaterDate() {
         depots = addDepots(3);
         addTrain();
@@ -239,13 +232,6 @@ class LastingTargetsTest extends StateScript {
 
     @RepeatedTest(SEEDS)
     void norDoesTheBacklogOfAnEarlierRunTakeItsPlace() {
-        hearOfAnEarlierRunsBacklog();
-    }
-
-    @ExpectedToFail(bug = "N64", saying = "expected: <catching-up> but was: <current>")
-    @RepeatedTest(SEEDS)
-    void evenIfAnEarlierBuildRelaysItWithoutItsRun() {
-        fleet.network().rewrite(new EarlierBuild("depot-2"));
         hearOfAnEarlierRunsBacklog();
     }
 
@@ -400,39 +386,6 @@ class LastingTargetsTest extends StateScript {
         become(CURRENT, depots.get(1));
 
         become(CURRENT, train);
-    }
-
-    @RepeatedTest(SEEDS)
-    void atADepotOfAnEarlierBuildALostBacklogEndsWhenTheTrainMeetsItsHolder() {
-        awaitALostBacklogAtAnEarlierBuild();
-
-        fleet.network().heal();
-        fleet.network().separate(train, depots.get(1));
-
-        fleet.runUntil(() -> sourceOf(train).equals("depot-1"));
-        become(CURRENT, train);
-    }
-
-    @RepeatedTest(SEEDS)
-    void orWhenThatDepotIsUpgraded() {
-        awaitALostBacklogAtAnEarlierBuild();
-
-        fleet.network().rewrite((_, _, frame) -> frame);
-        restart(depots.get(1));
-
-        become(CURRENT, train);
-    }
-
-    private void awaitALostBacklogAtAnEarlierBuild() {
-        fleet.network().rewrite(new EarlierBuild("depot-2"));
-        addFleet(3);
-        cutShort(holder, train);
-        wipe(holder);
-        fleet.network().heal();
-        fleet.network().separate(train, holder);
-        become(CURRENT, depots.get(1));
-        become(CATCHING_UP, train);
-        stay(CATCHING_UP, ofSeconds(30), train);
     }
 
     @RepeatedTest(SEEDS)

@@ -1,13 +1,10 @@
 package tideline.simulator.scripted.state;
 
-import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
-import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
 import tideline.record.Field;
@@ -16,7 +13,6 @@ import tideline.record.Op;
 import tideline.simulator.scripted.ExpectedToFail;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
-import tideline.sync.model.ReplicaEvent;
 import tideline.sync.model.ReplicaSettings;
 import tideline.sync.wire.Message;
 
@@ -67,49 +63,6 @@ class OnlyCopiesTest extends StateScript {
         fleet.runFor(ofSeconds(120));
 
         assertNotNull(read(depot, "later"));
-    }
-
-    @RepeatedTest(SEEDS)
-    void oldChildNamesUnsent() {
-        fleet.loseOutboxesWithLogs();
-        fleet.speak(6);
-        Runnable couple = damageUncoupledCoach();
-        Machine engine = fleet.at("engine");
-        engine.restartSpeaking(7);
-        fleet.runFor(ofSeconds(10));
-        couple.run();
-        fleet.runFor(ofSeconds(5));
-        fleet.network().setRoute(engine, depot, new NetworkRoute(4_000, 10_000, 65_536));
-        List<Long> unsentAtInstalls = new ArrayList<>();
-        fleet.listen((machine, event) -> {
-            if (machine == engine && event instanceof ReplicaEvent.InstallBegun) {
-                unsentAtInstalls.add(engine.status().unsentWrites());
-            }
-        });
-        fleet.runFor(ofSeconds(3));
-
-        save(engine, 1);
-        fleet.runFor(ofSeconds(90));
-
-        assertEquals(List.of(0L), unsentAtInstalls);
-        assertNotNull(read(depot, "crack"));
-    }
-
-    @RepeatedTest(SEEDS)
-    void aParentThatAlwaysHasUnsentWritesStillInstallsItsOldChildsSnapshot() {
-        fleet.loseOutboxesWithLogs();
-        fleet.speak(6);
-        Runnable couple = damageUncoupledCoach();
-        Machine engine = fleet.at("engine");
-        engine.restartSpeaking(7);
-        fleet.network().setRoute(engine, depot, new NetworkRoute(500, 10_000, 65_536));
-        writeEvery(ofMillis(100));
-        keepWriting(engine);
-        couple.run();
-
-        fleet.runFor(ofSeconds(45));
-
-        assertNotNull(read(engine, "crack"));
     }
 
     @RepeatedTest(SEEDS)

@@ -63,14 +63,6 @@ class ReplacedKeyTest extends StateScript {
         replaceTheKeyOfABacklogsHolder(addDepots(3));
     }
 
-    @RepeatedTest(SEEDS)
-    void evenWhileSomeDepotsCertificateStatesNoRole() {
-        fleet.issueCertificates();
-        List<Machine> depots = addDepots(3);
-        depots.getLast().stateRole(false);
-        replaceTheKeyOfABacklogsHolder(depots);
-    }
-
     private void replaceTheKeyOfABacklogsHolder(List<Machine> depots) {
         Machine holder = depots.getFirst();
         Machine taker = depots.get(1);

@@ -14,7 +14,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.RepeatedTest;
 import tideline.simulator.model.Milestone;
 import tideline.simulator.model.WriteSet;
-import tideline.simulator.scripted.ExpectedToFail;
 import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
@@ -42,9 +41,8 @@ class RollCallTest extends StateScript {
         assertEquals(1, fleet.milestones().of(Milestone.ROLL_CALL_CHECKED));
     }
 
-    @ExpectedToFail(bug = "W24", saying = "expected: <restoring> but was: <current>")
     @RepeatedTest(SEEDS)
-    void evenIfThatTrainSpeaksVersion6() {
+    void evenIfThatTrainRunsThePreviousRelease() {
         Machine lost = addDepots(2).getFirst();
         fleet.speak(ProtocolVersions.OLDEST);
         Machine train = fleet.addTrain("train-1", "depot-1");
@@ -79,13 +77,6 @@ class RollCallTest extends StateScript {
 
     @RepeatedTest(SEEDS)
     void aWipedDepotWaitsForATrainWhoseOnlyAddressFailedOverToIt() {
-        wipeADepotThatATrainsAddressFailedOverTo();
-    }
-
-    @ExpectedToFail(bug = "N281", saying = "expected: <restoring> but was: <current>")
-    @RepeatedTest(SEEDS)
-    void evenIfThatTrainRunsAnEarlierBuild() {
-        fleet.network().rewrite(new EarlierBuild("train-1"));
         wipeADepotThatATrainsAddressFailedOverTo();
     }
 

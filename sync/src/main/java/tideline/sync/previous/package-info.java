@@ -1,2 +1,0 @@
-/** Everything that exists only for links with the previous release. The next release replaces all of it. */
-package tideline.sync.previous;
