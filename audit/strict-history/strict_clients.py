@@ -15,6 +15,7 @@ QUERY = dict(selector={"a": {"$gte": 0}}, sort=["a"], limit=1000)
 class Clients:
     def __init__(self, fleet, seed):
         self.fleet, self.seed, self.events, self.ids = fleet, seed, [], itertools.count(1)
+        self.first_sent, self.named_disks = {}, {}
         self.writing, self.over, self.tags, self.busy = True, False, [], set()
 
     def note(self, kind, node, **event):
@@ -27,6 +28,8 @@ class Clients:
             a = node.call(method, url, body, 15, headers)
             got = [json.loads(line) for line in a.raw.splitlines() if b"-ballast" not in line[:40]] if kind == "export" and a.status == 200 else a.json()
             more |= dict(status=a.status, state=a.headers["Tideline-State"], etag=a.headers["ETag"], got=got)
+            if a.headers["Tideline-Disk-Id"]:
+                more |= dict(doubting_disk=a.headers["Tideline-Disk-Id"], kept=int(a.headers["Tideline-Keys-Kept-Millis"]) / 1000)
         except (OSError, http.client.HTTPException) as error:
             more |= dict(status=-1 if isinstance(error, ConnectionRefusedError) else 0, state=None, got=explain(error))
         return self.note(kind, node, t0=t0, url=url, disk=disk, life=node.life, **more)
@@ -86,7 +89,22 @@ class Clients:
             request = "POST", "/v1/batch" + "?" * bool(query) + urllib.parse.urlencode(query), ndjson(lines)
         else:
             request = w["op"].upper(), path(w["collection"], w["id"], merge=w["merge"], **query), w.get("body")
-        return lambda: self.call("write", node, *request, headers, **more)
+        return lambda: self.send(node, request, headers, more)
+
+    def send(self, node, request, headers, more):
+        """As docs/api.md says, a key names a disk that doubts it only if it was first sent after that disk's keys begin."""
+        key = more.get("key")
+        for _ in range(2):
+            named = {"Tideline-Disk-Id": self.named_disks[key]} if key in self.named_disks else {}
+            is_first = key not in self.first_sent
+            first = self.first_sent.setdefault(key, now())
+            answer = self.call("write", node, *request, headers | named, named_disk=named.get("Tideline-Disk-Id"), **more)
+            if is_first and answer["status"] == -1:
+                del self.first_sent[key]
+            if "doubting_disk" not in answer or answer["kept"] <= now() - first:
+                break
+            self.named_disks[key] = answer["doubting_disk"]
+        return answer
 
     def retry(self, node, r, ask, answer):
         """Repeats a keyed request until it is answered. Now and then it repeats an earlier one, as if that answer had been lost."""

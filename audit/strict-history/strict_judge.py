@@ -13,6 +13,7 @@ class Judge:
         if void := self.of("void"):
             raise ValueError(f"a fault could not be made: {void[0]}")
         self.full, self.damaged = self.of("full"), self.of("damaged")
+        self.last_served = {(e["node"], e["disk"]): e["t0"] for e in self.of("write") if is_saved(e)}
         self.model = Model(events, self.must)
         self.replay = Replay(events, self.model, self.must)
         self.check_reads()
@@ -34,6 +35,19 @@ class Judge:
     def may_lack_data(self, e):
         """Whether this is a 503 from a replica that was damaged, or is restoring a new disk."""
         return e["status"] == 503 and (self.was_damaged(e["node"], e["t1"]) or e["disk"] and "restoring" in str(e["got"]))
+
+    def may_lack_key(self, e):
+        """Whether a replaced disk refuses a key that does not name it, and vouches for no time in which the old disk could answer."""
+        if "doubting_disk" not in e:
+            return False
+        old_answers = [t for (node, disk), t in self.last_served.items() if node == e["node"] and disk < e["disk"]]
+        self.must("a new disk vouches only for its own time", e["t1"] - e["kept"] > max(old_answers, default=-NEVER), *where(e))
+        is_replaced = e["disk"] or self.was_damaged(e["node"], e["t1"])
+        return e["status"] == 503 and "key" in e and is_replaced and e["named_disk"] != e["doubting_disk"]
+
+    def may_lack_first_try(self, e):
+        """Whether a restoring disk refuses the retry of a request that an earlier disk may have saved."""
+        return self.may_lack_data(e) and any(x["disk"] < e["disk"] for x in self.model.requests.get(e["request"], ()))
 
     def may_lack_room(self, e):
         return e["status"] == 507 and any(f["node"] == e["node"] and f["t0"] < e["t1"] and e["t0"] < f["t1"] for f in self.full)
@@ -64,6 +78,7 @@ class Judge:
         for e in (e for e in self.of("write") if e["status"] > 0):
             reads_first = "cond" in e or self.was_damaged(e["node"], e["t1"])
             may_refuse = "cond" in e and e["status"] == 412 or reads_first and self.may_lack_data(e) or self.may_lack_room(e)
+            may_refuse = self.may_lack_key(e) or self.may_lack_first_try(e) or may_refuse
             self.must("B14 a write is taken", is_saved(e) or may_refuse, *where(e), e["got"])
             if first := answered.get((e["request"], e["disk"])):
                 overlaps = not is_saved(e) and e["t0"] < first["t1"]

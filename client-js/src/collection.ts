@@ -237,7 +237,7 @@ export class Collection<T extends object = Body> {
     requireKnown(options, SAVE_OPTIONS);
     const { signal } = options;
     const params = { path: { collection: this.name, name }, query: waitingToWrite(options) };
-    const { data, response } = await sendOnce(options, (headers) => send({ params, headers, signal }));
+    const { data, response } = await sendOnce(this.#http, options, (headers) => send({ params, headers, signal }));
     return { tag: data.tag, onPeer: isOnPeer(options, response) };
   }
 

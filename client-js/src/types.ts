@@ -65,8 +65,15 @@ export interface BatchOptions extends MergeOptions {
   /**
    * Makes it safe to call again after a `NoAnswer`. If the replica has saved the same writes under this key, it answers
    * with their tags and saves nothing more. It remembers its latest 10,000 keys or so. Use random ASCII text, such as a UUID.
+   * A replica whose disk was replaced in between may be unable to tell, and the retry then ends in `NoAnswer` too. Retry
+   * within 15 minutes.
    */
   idempotencyKey?: string;
+  /**
+   * A time before the key was first sent. Give it if another program or page load may have sent the key, as with a queue
+   * that outlives a restart. Without it, a key that this program has not sent is taken for new.
+   */
+  keyCreated?: Date;
 }
 
 export interface WriteOptions extends BatchOptions {

@@ -1,6 +1,7 @@
-import { NoAnswer, Refused } from "./errors.js";
+import { NoAnswer, NotSent, Refused } from "./errors.js";
 import { allowing, answerTo, type Http, requireKnown } from "./http.js";
 import { writesAsJson } from "./json.js";
+import { keyFor } from "./keys.js";
 import type { components } from "./schema.js";
 import type { BatchLine, BatchOptions, SaveOptions, Tag } from "./types.js";
 
@@ -24,42 +25,63 @@ export async function save(
   lines: readonly BatchLine[],
   options: BatchOptions,
 ): Promise<{ tags: Tag[]; onPeer: boolean }> {
-  requireKnown(options, [...MERGE_OPTIONS, "idempotencyKey"]);
+  requireKnown(options, [...MERGE_OPTIONS, "idempotencyKey", "keyCreated"]);
   const { merge, signal } = options;
   const query = { merge, ...waitingToWrite(options) };
   const body = lines as components["schemas"]["BatchLine"][];
   const text = asJson(lines);
-  const { data, response } = await sendOnce(options, (header) =>
+  const { data, response } = await sendOnce(http, options, (header) =>
     http.POST("/v1/batch", { params: { query, header }, body, bodySerializer: () => text, signal }),
   );
   return { tags: data.tags, onPeer: isOnPeer(options, response) };
 }
 
-/** Sends a write under its key. A refusal that may be that of a copy, whose original was saved, is a `NoAnswer`. */
+/** A slow answer makes a key look older than it is, which matters just after the replica's start. */
+const MOST_SENDS = 4;
+
+/** Names no disk, so that a retry is not taken for new even if it allows partial answers. */
+const UNKNOWN_DISK = "unknown";
+
+/** The last disk that has named itself to each client. A new key names it at once, which saves a refusal. */
+const lastDisks = new WeakMap<Http, string>();
+
+/**
+ * Sends a write under its key. A disk that may lack keys refuses one that it does not know, and names itself. If no other
+ * disk can have got the key, the write is sent again with that name. A refusal that may be that of a copy, whose original
+ * was saved, is a `NoAnswer`.
+ */
 export async function sendOnce<T>(
+  http: Http,
   options: BatchOptions,
-  send: (headers: { "Idempotency-Key": string }) => Promise<{ data?: T; error?: unknown; response: Response }>,
+  send: (headers: {
+    "Idempotency-Key": string;
+    "Tideline-Disk-Id"?: string;
+  }) => Promise<{ data?: T; error?: unknown; response: Response }>,
 ): Promise<{ data: T; response: Response }> {
+  const key = keyFor(options, lastDisks.get(http));
   const sentMillis = Date.now();
-  const call = send({ "Idempotency-Key": keyOf(options) });
-  return answerTo(call, options.signal).catch(async (error) => {
-    if (error instanceof Refused && mayHaveForgotten((await call).response, sentMillis))
-      throw new NoAnswer(`it cannot tell whether it had saved this before. It now says: ${error.message}`);
-    throw error;
-  });
-}
-
-/** A replica takes an empty key for none, and a header cannot carry every character. */
-function keyOf({ idempotencyKey }: BatchOptions): string {
-  if (idempotencyKey === undefined) return crypto.getRandomValues(new Uint32Array(4)).join("-");
-  if (typeof idempotencyKey !== "string" || !/^[!-~]{1,255}$/.test(idempotencyKey))
-    throw new TypeError("Nothing was sent, because an idempotencyKey is 1 to 255 ASCII characters, without spaces.");
-  return idempotencyKey;
-}
-
-/** Whether the replica has started again, or dropped keys, since the request was first sent, or has seen its key before. */
-function mayHaveForgotten({ headers }: Response, sentMillis: number): boolean {
-  return Number(headers.get("Tideline-Keys-Kept-Millis") ?? Infinity) <= Date.now() - sentMillis;
+  for (let sends = 1; ; sends++) {
+    const diskId = key.diskId ?? (key.isRetry ? UNKNOWN_DISK : undefined);
+    const call = send({ "Idempotency-Key": key.text, ...(diskId && { "Tideline-Disk-Id": diskId }) });
+    try {
+      const answer = await answerTo(call, options.signal);
+      key.note("saved");
+      return answer;
+    } catch (error) {
+      if (error instanceof NotSent && sends === 1) key.note("not sent");
+      if (!(error instanceof Refused)) throw error;
+      const { headers } = (await call).response;
+      const keptMillis = Number(headers.get("Tideline-Keys-Kept-Millis") ?? Infinity);
+      const refusingDisk = headers.get("Tideline-Disk-Id");
+      // Otherwise the replica has started again, or dropped keys, since this call began, or has seen its key before.
+      if (!refusingDisk && keptMillis > Date.now() - sentMillis) throw error;
+      if (refusingDisk) lastDisks.set(http, refusingDisk);
+      const isNew = refusingDisk && keptMillis > key.ageMillis();
+      if (isNew) key.diskId = refusingDisk;
+      if (!refusingDisk || sends === MOST_SENDS || (key.isRetry && !isNew))
+        throw new NoAnswer(`it cannot tell whether it had saved this before. It now says: ${error.message}`);
+    }
+  }
 }
 
 /** JSON would leave out a condition that is `undefined`. */

@@ -81,6 +81,7 @@ function everyCall(replica: Tideline): Promise<unknown>[] {
     notes.live(query, read).next(),
     notes.liveCount({}, match).next(),
     notes.put("1", {}, { ...write, merge: "latest", resolves: [], ifMatch: "e", idempotencyKey: "k" }),
+    notes.delete("1", { idempotencyKey: "k2", keyCreated: new Date() }),
     replica.batch([{ op: "patch", collection: "notes", id: "1", nulls: [], merge: "keep", if_none_match: "*" }]),
     notes.putIndex("i", ["a"], write),
     notes.deleteIndex("i", write),

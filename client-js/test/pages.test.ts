@@ -32,6 +32,15 @@ test("neither page calls a write refused if the replica may have forgotten its k
   }
 });
 
+test("the status page sends a new key again with the id of a disk that doubts it", async () => {
+  const doubt = { ...headers, "Tideline-Disk-Id": "new", "Tideline-Keys-Kept-Millis": "3600000" };
+  await runIn(STATUS_PAGE, "await write({})", (request) =>
+    new Headers(request.headers).get("Tideline-Disk-Id") === "new"
+      ? Response.json({}, { headers })
+      : Response.json({ detail: "No." }, { status: 503, headers: doubt }),
+  );
+});
+
 test("the crews' page writes back a large integer as it read it", async () => {
   const record = '{"serial":9007199254740993,"line":7}';
   const live = `resultReader()({ data: new TextEncoder().encode('data:${record}\\n') })`;

@@ -1,8 +1,8 @@
 # N6. A retry after a restore is saved twice
 
-Status: partly mended
+Status: mended
 
-Scripts: `retry-after-a-restore-is-saved-twice --empty --early`
+Regression scripts: `retry-after-a-restore-is-saved-twice --empty --early`
 
 Found by: a model that tested d8a37b6d, on real processes.
 
@@ -26,7 +26,11 @@ The first draft made each keyed write wait for up to 5 s whenever a question was
 
 The mend caused one bug. A retry got 500 if its write had come back as a parcel whose clock was not yet known. It now gets the usual 503 (`KeyedRetriesTest.aRetryWaitsWhile…`). The tester's script was lost before it could be run again.
 
-## What is left
+## The last mend
+
+A disk that may lack keys now refuses an unknown one, unless the client can show that the key is younger than the disk. [The decision](../retry-window.md) has the options and what remains. `ReceiptWait` is gone, and `EarlyRetryTest` passes. The sections below describe the state before that.
+
+## What was left
 
 A retry is still saved again if the keys have not come back. That is so before the replica has linked, if their keepers are out of reach or run an earlier build, or if the disk was lost after the write had left and before its receipt had. A train links with one depot at a time, so it usually has one keeper, although its writes settle on two depots. A keeper that is a train is asked only when it links with the writer. A depot passes a train's question on to depots that link later only while that train's link lasts.
 

@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * And if the replica promises keep-alives, they must come. Thread-safe.
  */
 final class CheckingExecutor extends HttpRequestExecutor {
+    /** The attribute of a call's context that has its {@link KeyedWrite}, if it is one. */
+    static final String KEYED_WRITE = "tideline.keyed-write";
+
     private static final int MOST_MISSED_KEEP_ALIVES = 3;
 
     /** The connection was refused for its certificate, before any of the request was written. */
@@ -62,6 +65,9 @@ final class CheckingExecutor extends HttpRequestExecutor {
             requireInForce(connection.getSSLSession());
         } catch (CertificateException e) {
             throw new NotSent(e, connection.getEndpointDetails().getRequestCount() > 0);
+        }
+        if (context.getAttribute(KEYED_WRITE) instanceof KeyedWrite write) {
+            write.beforeSending(request);
         }
         ClassicHttpResponse response = super.execute(request, connection, callback, context);
         Header keepAlive = response.getFirstHeader("Tideline-Keep-Alive-Millis");

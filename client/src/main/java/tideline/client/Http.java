@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Pattern;
 import org.apache.hc.client5.http.classic.methods.HttpUriRequestBase;
 import org.apache.hc.client5.http.config.ConnectionConfig;
@@ -47,6 +48,7 @@ final class Http implements AutoCloseable {
     private final CheckingExecutor executor;
     private final PoolingHttpClientConnectionManager pool;
     private final CloseableHttpClient client;
+    private final AtomicReference<@Nullable String> lastDisk = new AtomicReference<>();
 
     Http(Endpoint endpoint) {
         this.endpoint = endpoint;
@@ -72,23 +74,23 @@ final class Http implements AutoCloseable {
     }
 
     Answer get(Target target, Wait wait) {
-        return exchange(request("GET", target, wait));
+        return exchange(request("GET", target, wait), null);
     }
 
-    Answer post(Target target, Wait wait, String ndjson, @Nullable String idempotencyKey) {
-        var request = keyedRequest("POST", target, wait, idempotencyKey);
+    Answer post(Target target, Wait wait, String ndjson, @Nullable IdempotencyKey key) {
+        var request = request("POST", target, wait);
         request.setEntity(new StringEntity(encodable(ndjson), NDJSON));
-        return exchange(request);
+        return exchange(request, key);
     }
 
-    Answer send(String method, Target target, Wait wait, Json body, @Nullable String idempotencyKey) {
-        var request = keyedRequest(method, target, wait, idempotencyKey);
+    Answer send(String method, Target target, Wait wait, Json body, @Nullable IdempotencyKey key) {
+        var request = request(method, target, wait);
         request.setEntity(new StringEntity(encodable(body.toString()), ContentType.APPLICATION_JSON));
-        return exchange(request);
+        return exchange(request, key);
     }
 
-    Answer delete(Target target, Wait wait, @Nullable String idempotencyKey) {
-        return exchange(keyedRequest("DELETE", target, wait, idempotencyKey));
+    Answer delete(Target target, Wait wait, @Nullable IdempotencyKey key) {
+        return exchange(request("DELETE", target, wait), key);
     }
 
     /** Opens an answer that is too long to hold, or never ends. */
@@ -97,7 +99,7 @@ final class Http implements AutoCloseable {
         headers.forEach(request::setHeader);
         try {
             var context = HttpClientContext.create();
-            var entity = open(request, context).getEntity();
+            var entity = accepted(request, sendOnce(request, context)).getEntity();
             // Whatever lost this connection has probably lost the idle ones too, and the next stream would wait on one.
             var checked = new CheckedBody(
                     entity.getContent(),
@@ -132,14 +134,6 @@ final class Http implements AutoCloseable {
         client.close(CloseMode.IMMEDIATE);
     }
 
-    private HttpUriRequestBase keyedRequest(String method, Target target, Wait wait, @Nullable String idempotencyKey) {
-        var request = request(method, target, wait);
-        if (idempotencyKey != null) {
-            request.setHeader("Idempotency-Key", idempotencyKey);
-        }
-        return request;
-    }
-
     private HttpUriRequestBase request(String method, Target target, Wait wait) {
         var request = new HttpUriRequestBase(method, endpoint.url());
         request.setPath(endpoint.pathPrefix() + wait.addTo(target));
@@ -167,12 +161,26 @@ final class Http implements AutoCloseable {
                 : PATIENCE;
     }
 
-    private Answer exchange(HttpUriRequestBase request) {
+    private Answer exchange(HttpUriRequestBase request, @Nullable IdempotencyKey key) {
         try {
-            ClassicHttpResponse response = open(request, HttpClientContext.create());
+            ClassicHttpResponse response = accepted(
+                    request, key == null ? sendOnce(request, HttpClientContext.create()) : sendKeyed(request, key));
             return new Answer(response.getCode(), readAndClose(response), entityTagOf(response));
         } catch (IOException e) {
             throw new NoAnswer(endpoint, e);
+        }
+    }
+
+    private ClassicHttpResponse sendKeyed(HttpUriRequestBase request, IdempotencyKey key) throws IOException {
+        var write = new KeyedWrite(SentKeys.OF_PROCESS, key, lastDisk);
+        while (true) {
+            var context = HttpClientContext.create();
+            context.setAttribute(CheckingExecutor.KEYED_WRITE, write);
+            ClassicHttpResponse response = sendOnce(request, context);
+            if (!write.goesOnAfter(response)) {
+                return response;
+            }
+            readAndClose(response);
         }
     }
 
@@ -193,8 +201,7 @@ final class Http implements AutoCloseable {
         }
     }
 
-    private ClassicHttpResponse open(HttpUriRequestBase request, HttpClientContext context) throws IOException {
-        ClassicHttpResponse response = sendOnce(request, context);
+    private ClassicHttpResponse accepted(HttpUriRequestBase request, ClassicHttpResponse response) throws IOException {
         // A proxy may have passed a write on before it failed, and its 404 or its empty 200 says nothing of any record.
         if (!response.containsHeader("Tideline-State")) {
             request.cancel();
@@ -211,8 +218,7 @@ final class Http implements AutoCloseable {
         }
         if (response.getCode() != 200 && response.getCode() != 202) {
             Refused refused = refusal(response.getCode(), readAndClose(response));
-            Header keysKept = response.getFirstHeader("Tideline-Keys-Kept-Millis");
-            if (keysKept != null && keysKept.getValue().equals("0")) {
+            if (KeyedWrite.mayHaveBeenSaved(response)) {
                 throw noAnswer("it may have saved this key's first request. It now says: " + refused.getMessage());
             }
             throw refused;

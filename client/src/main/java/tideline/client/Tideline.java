@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.InputStream;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -28,9 +29,9 @@ public final class Tideline implements AutoCloseable {
 
     private final Http http;
     private final Reads reads;
-    private final @Nullable String idempotencyKey;
+    private final @Nullable IdempotencyKey idempotencyKey;
 
-    private Tideline(Http http, Wait beforeReads, @Nullable String idempotencyKey) {
+    private Tideline(Http http, Wait beforeReads, @Nullable IdempotencyKey idempotencyKey) {
         this.http = http;
         this.idempotencyKey = idempotencyKey;
         this.reads = new Reads(http, beforeReads);
@@ -73,14 +74,23 @@ public final class Tideline implements AutoCloseable {
      * the same edits under this key, it answers with their tags and saves nothing more. It remembers its latest 10,000
      * keys or so. {@link Records#update} and {@link Records#resolve} refuse such a view.
      *
+     * <p>A replica whose disk was replaced in between may be unable to tell, and the retry then ends in {@code NoAnswer} too.
+     * Retry within 15 minutes. A key that this process has not sent is taken for new.
+     *
      * @param key random text for this one write or batch, such as a UUID
      */
     public Tideline withIdempotencyKey(String key) {
-        // A replica takes an empty key for none, and a header cannot carry every character.
-        if (!key.matches("[!-~]{1,255}")) {
-            throw new IllegalArgumentException("an idempotency key is 1 to 255 ASCII characters, without spaces");
-        }
-        return new Tideline(http, reads.condition(), key);
+        return new Tideline(http, reads.condition(), new IdempotencyKey(key, null));
+    }
+
+    /**
+     * As {@link #withIdempotencyKey(String)}, for a key that another process may have sent, such as one from a queue that
+     * outlives a restart.
+     *
+     * @param created a time before the key was first sent
+     */
+    public Tideline withIdempotencyKey(String key, Instant created) {
+        return new Tideline(http, reads.condition(), new IdempotencyKey(key, Objects.requireNonNull(created)));
     }
 
     /** A collection whose records Jackson maps to {@code type}. {@link Json} takes any record. */
@@ -206,7 +216,7 @@ public final class Tideline implements AutoCloseable {
     }
 
     @Nullable
-    String idempotencyKey() {
+    IdempotencyKey idempotencyKey() {
         return idempotencyKey;
     }
 

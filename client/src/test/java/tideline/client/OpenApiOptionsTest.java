@@ -11,6 +11,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -58,7 +59,8 @@ class OpenApiOptionsTest {
                 () -> notes.conflicts().close(),
                 () -> notes.putIndexThrough("i", List.of("a"), second),
                 () -> notes.deleteIndexThrough("i", second),
-                () -> replica.withIdempotencyKey("k").writeThrough(List.of(edit.ifUnchanged("e")), second),
+                () -> replica.withIdempotencyKey("k", Instant.now())
+                        .writeThrough(List.of(edit.ifUnchanged("e")), second),
                 () -> replica.write(edit.ifAbsent()),
                 () -> replica.writeSalvaged(List.of("{\"salvaged\":{}}")),
                 () -> replica.changes(ChangeFeed.OLDEST, "notes").close(),

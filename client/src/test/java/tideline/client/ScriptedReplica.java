@@ -31,7 +31,11 @@ final class ScriptedReplica implements AutoCloseable {
         NEVER
     }
 
-    private record Answer(int status, String body, End end, boolean isProxys) {}
+    private record Answer(int status, String body, End end, boolean isProxys, Map<String, String> headers) {
+        Answer(int status, String body, End end, boolean isProxys) {
+            this(status, body, end, isProxys, Map.of());
+        }
+    }
 
     final List<Request> requests = new CopyOnWriteArrayList<>();
     volatile String etagPrefix = "";
@@ -49,6 +53,11 @@ final class ScriptedReplica implements AutoCloseable {
 
     void answers(int status, String body) {
         answers.add(new Answer(status, body, End.WHOLE, false));
+    }
+
+    void doubtsTheKey(String disk, long keysKeptMillis) {
+        var headers = Map.of("Tideline-Disk-Id", disk, "Tideline-Keys-Kept-Millis", Long.toString(keysKeptMillis));
+        answers.add(new Answer(503, "{}", End.WHOLE, false, headers));
     }
 
     void aProxyAnswers(int status) {
@@ -72,6 +81,7 @@ final class ScriptedReplica implements AutoCloseable {
         Answer answer = answers.remove();
         exchange.getResponseHeaders().set("ETag", etagPrefix + "e" + requests.size());
         extraHeaders.forEach(exchange.getResponseHeaders()::set);
+        answer.headers().forEach(exchange.getResponseHeaders()::set);
         if (!answer.isProxys()) {
             exchange.getResponseHeaders().set("Tideline-State", "current");
         }

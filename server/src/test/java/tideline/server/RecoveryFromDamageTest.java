@@ -193,6 +193,7 @@ class RecoveryFromDamageTest {
         try (var depot = TestServer.depot(dir, "depot")) {
             String tag;
             try (var train = train(depot.listenAddress())) {
+                train.get("/v1/status?wait_for=current&timeout=60s").expect(200);
                 tag = train.call("PUT", path + "?wait_for=peer&timeout=60s", "{}", "Idempotency-Key", "k")
                         .tag();
             }

@@ -77,9 +77,8 @@ function withQuery(path, parameters) {
 
 const call = async (...request) => (await send(...request)).text();
 
-async function send(url, request = {}, headers = {}) {
+async function send(url, request = {}, headers = {}, sentMillis = Date.now()) {
   const token = sessionStorage.getItem("token");
-  const sentMillis = Date.now();
   const answer = await fetch(url, {
     ...request,
     headers: token ? { ...headers, Authorization: `Bearer ${token}` } : headers,
@@ -92,6 +91,9 @@ async function send(url, request = {}, headers = {}) {
   const { detail } = await answer.json();
   // This may be the refusal of a copy, by a replica that has forgotten that it saved the original.
   if (Number(answer.headers.get("Tideline-Keys-Kept-Millis") ?? Infinity) <= Date.now() - sentMillis) throw new Error(detail);
+  // A disk that may lack keys names itself, and by the check above no other disk has got this one.
+  const disk = answer.headers.get("Tideline-Disk-Id");
+  if (disk && !headers["Tideline-Disk-Id"]) return send(url, request, { ...headers, "Tideline-Disk-Id": disk }, sentMillis);
   throw new Refusal(detail, answer.status);
 }
 

@@ -100,7 +100,6 @@ final class ReceiptExchange implements LinkFeature, ReceiptSearches.Peer {
         if (!isAsking && returned.areWantedFrom(link.name())) {
             isAsking = true;
             hasAsked = true;
-            returned.patience().noteAsked();
             link.send(new ReceiptsWanted(env.name(), returned.questionId(), false));
         }
         // Sending may have closed the link.
@@ -207,10 +206,6 @@ final class ReceiptExchange implements LinkFeature, ReceiptSearches.Peer {
                 isDepot ? hasAsked : isAsking && returnedBytes < 2L * ReceiptCopy.KEPT_BYTES,
                 "more receipts than were asked for");
         if (!copies.isEmpty()) {
-            // A stolen train could hold writes up by answering slowly.
-            if (isDepot) {
-                returned.patience().allowMoreTime();
-            }
             copies.forEach(copy -> returnedBytes += copy.length);
             returned.add(copies.stream().map(ReceiptCopy::parse).toList());
         } else if (isAsking) {

@@ -20,7 +20,6 @@ public final class ReturnedReceipts {
     private final BooleanSupplier mayLackAny;
     private final CopySaver saver;
     private final CopyFile file;
-    private final ReceiptWait patience;
     private final Set<String> answered = new HashSet<>();
 
     private long questionId;
@@ -32,7 +31,6 @@ public final class ReturnedReceipts {
         this.env = env;
         this.mayLackAny = mayLackAny;
         this.saver = saver;
-        patience = new ReceiptWait(env::nowMillis);
         file = new CopyFile(env.storage().disk(), ReceiptFile.RETURNED);
         copies = file.read();
         byKey = indexOf(copies);
@@ -42,15 +40,6 @@ public final class ReturnedReceipts {
         return byKey.subMap(keyPrefix, keyPrefix + Character.MAX_VALUE).values().stream()
                 .flatMap(List::stream)
                 .toList();
-    }
-
-    /** Whether a keyed write should wait a little. */
-    public boolean areWorthWaitingFor() {
-        return patience.goesOn(mayLackAny.getAsBoolean());
-    }
-
-    ReceiptWait patience() {
-        return patience;
     }
 
     /** From now on each peer is asked until it has answered, even if restoring has ended by then. */
@@ -71,12 +60,10 @@ public final class ReturnedReceipts {
     void noteQuestionLost() {
         // The depots beyond that peer would not answer the same question twice.
         questionId = 0;
-        patience.noteQuestionEnded();
     }
 
     void noteAnswered(String peer) {
         answered.add(peer);
-        patience.noteQuestionEnded();
     }
 
     void add(List<ReceiptCopy> returned) {

@@ -9,6 +9,7 @@ import tideline.sync.commit.ReceiptFile;
 import tideline.sync.host.Environment;
 import tideline.sync.link.LinkFeature;
 import tideline.sync.link.Session;
+import tideline.sync.roster.OwnEntry;
 
 /**
  * Gives each of this replica's receipts to its <em>keepers</em>, which are two linked depots, or else one train. A
@@ -18,17 +19,21 @@ import tideline.sync.link.Session;
  */
 public final class SharedReceipts {
     private final Environment env;
+    private final OwnEntry entry;
     private final BooleanSupplier isRestoring;
     private final boolean mayLackEarlierDisks;
     private final CopySaver saver;
     private final ReceiptSearches searches;
     private final ReturnedReceipts returned;
+    private final RetryWindow window;
     private final OwnReceipts own = new OwnReceipts();
     private final ReceiptExchange.Peers peers = new ReceiptExchange.Peers(new ArrayList<>(), new ArrayList<>());
 
     /** @param delivered the writes that depots had confirmed in earlier runs */
-    public SharedReceipts(Environment env, ReceiptFile file, ClockMap delivered, BooleanSupplier isRestoring) {
+    public SharedReceipts(
+            Environment env, ReceiptFile file, ClockMap delivered, OwnEntry entry, BooleanSupplier isRestoring) {
         this.env = env;
+        this.entry = entry;
         this.isRestoring = isRestoring;
         mayLackEarlierDisks = !file.hasOnlyItsOwn();
         saver = new CopySaver(env);
@@ -41,11 +46,17 @@ public final class SharedReceipts {
                 own.noteDelivered(number);
             }
         }
+        window = new RetryWindow(env, entry, file);
     }
 
-    /** @param followsAnotherDisk whether this replica's name has had an earlier disk */
-    public void tick(boolean followsAnotherDisk) {
-        returned.patience().noteRunning();
+    /** After anything that may have changed the disk's stage. */
+    public void settle() {
+        window.review();
+    }
+
+    public void tick() {
+        window.save();
+        boolean followsAnotherDisk = entry.entry().generation() > 1;
         if (isRestoring.getAsBoolean() || (followsAnotherDisk && mayLackEarlierDisks)) {
             returned.want();
         }
@@ -58,6 +69,10 @@ public final class SharedReceipts {
 
     public ReturnedReceipts returned() {
         return returned;
+    }
+
+    public RetryWindow window() {
+        return window;
     }
 
     public LinkFeature exchangeOn(Session session) {

@@ -2,6 +2,7 @@ package tideline.server.api.auth;
 
 import io.netty.handler.codec.http.HttpHeaders;
 import java.io.IOException;
+import tideline.server.api.json.DiskIdHeader;
 import tideline.server.api.json.KeysKeptHeader;
 import tideline.server.api.json.StateHeader;
 import tideline.server.http.Handler;
@@ -18,7 +19,7 @@ public record CrossOrigin(Handler api, AllowedOrigins allowed) implements Handle
     private static final String PREFLIGHT_SECONDS = "7200";
 
     private static final String EXPOSED_HEADERS =
-            String.join(", ", "ETag", "Retry-After", StateHeader.NAME, KeysKeptHeader.NAME);
+            String.join(", ", "ETag", "Retry-After", StateHeader.NAME, KeysKeptHeader.NAME, DiskIdHeader.NAME);
 
     @Override
     public Response handle(Request request) throws IOException {

@@ -34,6 +34,7 @@ import tideline.sync.model.ReplicaState;
 import tideline.sync.model.ReplicaStatus;
 import tideline.sync.model.Wait;
 import tideline.sync.model.WriteOutcome;
+import tideline.sync.receipts.RetryWindow;
 import tideline.sync.receipts.ReturnedReceipts;
 import tideline.sync.trust.BackupProofs;
 
@@ -101,6 +102,10 @@ public final class BlockingReplica {
 
     public ReturnedReceipts returnedReceipts() {
         return replica.returnedReceipts();
+    }
+
+    public Optional<RetryWindow.Open> retryWindow() {
+        return replica.retryWindow();
     }
 
     public ReplicaState state() {

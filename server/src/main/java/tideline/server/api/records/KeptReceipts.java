@@ -25,15 +25,20 @@ final class KeptReceipts {
     private final ReceiptFile file;
     private final SequencedMap<Receipt, Long> savedNanos = new LinkedHashMap<>();
     private final Map<String, List<Receipt>> byKeyHash = new HashMap<>();
-    private final long startNanos = System.nanoTime();
+    private final long startNanos;
 
     private int heapBytes;
-    private long keptSinceNanos = startNanos;
-    private long nextProbeNanos = startNanos;
+    private long keptSinceNanos;
+    private long nextProbeNanos;
 
-    KeptReceipts(ReceiptFile file) {
+    /** @param runMillis for how long the replica has been open, which counts although it has taken no request yet */
+    KeptReceipts(ReceiptFile file, long runMillis) {
         this.file = file;
-        file.readKept().forEach(this::add);
+        startNanos = System.nanoTime();
+        nextProbeNanos = startNanos;
+        long openedNanos = startNanos - TimeUnit.MILLISECONDS.toNanos(runMillis);
+        keptSinceNanos = openedNanos;
+        file.readKept().forEach(receipt -> add(receipt, openedNanos));
     }
 
     /** Receipts that the disk has refused are not missing, so this first tries to read them again. */
@@ -50,13 +55,17 @@ final class KeptReceipts {
         return byKeyHash.containsKey(keyHash);
     }
 
-    /** How far back no receipt is missing. */
+    /** How far back no receipt of this run is missing. */
     synchronized long reachMillis() {
         return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - keptSinceNanos);
     }
 
-    synchronized void add(Receipt receipt) {
-        if (savedNanos.putLast(receipt, System.nanoTime()) == null) {
+    void add(Receipt receipt) {
+        add(receipt, System.nanoTime());
+    }
+
+    private synchronized void add(Receipt receipt, long nanos) {
+        if (savedNanos.putLast(receipt, nanos) == null) {
             byKeyHash
                     .computeIfAbsent(RequestIdentity.keyHashIn(receipt.key()), _ -> new ArrayList<>(1))
                     .add(receipt);

@@ -141,7 +141,7 @@ public final class RecordWrites {
         if (edits.isEmpty()) {
             return List.of();
         }
-        return repeats.saveOnce(RepeatedWrites.keyOf(call.request()), edits, identity -> commit(edits, identity, call));
+        return repeats.saveOnce(call, edits, identity -> commit(edits, identity, call));
     }
 
     private List<Tag> commit(List<Edit> edits, @Nullable String identity, Call call) throws IOException {

@@ -4,15 +4,16 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import tideline.base.budget.LimitExceededException;
 import tideline.clock.Tag;
 import tideline.record.Edit;
 import tideline.server.api.call.BlockingReplica;
+import tideline.server.api.call.Call;
+import tideline.server.api.json.DiskIdHeader;
 import tideline.server.api.json.KeysKeptHeader;
 import tideline.server.http.Problem;
 import tideline.server.http.Request;
@@ -20,7 +21,7 @@ import tideline.server.http.Response;
 import tideline.sync.commit.Receipt;
 import tideline.sync.commit.ReceiptFile;
 import tideline.sync.model.ReplicaState;
-import tideline.sync.receipts.ReturnedReceipts;
+import tideline.sync.receipts.RetryWindow;
 
 /**
  * Gives a request that comes again, with the same {@code Idempotency-Key} and the same edits, the tags that it got the
@@ -28,12 +29,14 @@ import tideline.sync.receipts.ReturnedReceipts;
  * would fail its own condition.
  *
  * <p>Keys outlive a restart, in the {@link ReceiptFile}, but the oldest give way. So a refusal says how far back they
- * surely reach, and a client that first sent its request before then knows that it may have been saved. Thread-safe.
+ * surely reach, and a client that first sent its request before then knows that it may have been saved.
+ *
+ * <p>A disk that may lack keys refuses an unknown one during its {@link RetryWindow}, unless the request names this disk.
+ * A client does so only if the keys reach back to its first attempt. A header that said "first attempt" would not do, since
+ * a browser or a proxy resends it unchanged. Thread-safe.
  */
 public final class RepeatedWrites {
     private static final String KEY_HEADER = "Idempotency-Key";
-
-    private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
     interface Saving {
         /** @param identity of the request and its copies, or null if it has no key */
@@ -55,7 +58,9 @@ public final class RepeatedWrites {
 
     public RepeatedWrites(BlockingReplica replica) {
         this.replica = replica;
-        receipts = new KeptReceipts(replica.receipts());
+        receipts = new KeptReceipts(
+                replica.receipts(),
+                replica.retryWindow().map(RetryWindow.Open::ageMillis).orElse(0L));
         earlier = new EarlierReceipts(replica.storage());
         earlierAttempts = new EarlierAttempts(
                 replica.storage().lineage(), replica.storage().outbox());
@@ -88,7 +93,8 @@ public final class RepeatedWrites {
     }
 
     /** @param edits not empty */
-    List<Tag> saveOnce(@Nullable String key, List<Edit> edits, Saving saving) throws IOException {
+    List<Tag> saveOnce(Call call, List<Edit> edits, Saving saving) throws IOException {
+        String key = keyOf(call.request());
         if (key == null) {
             return saving.run(null);
         }
@@ -99,13 +105,16 @@ public final class RepeatedWrites {
             twin.join();
         }
         try {
+            // It comes first, since it closes when receipts that could not be read are back.
+            Optional<RetryWindow.Open> window = replica.retryWindow();
             List<Receipt> underKey = new ArrayList<>(receipts.under(keyHash));
-            underKey.addAll(awaitReturned().startingWith(keyHash));
+            underKey.addAll(replica.returnedReceipts().startingWith(keyHash));
             List<Receipt> attempts = new ArrayList<>(earlier.matching(keyHash, edits, underKey));
             underKey.stream().filter(receipt -> receipt.key().equals(identity)).forEach(attempts::add);
             if (!attempts.isEmpty() && savedAmong(attempts) instanceof List<Tag> saved) {
                 return saved;
             }
+            window.ifPresent(open -> requireNewKey(call, open));
             List<Tag> tags = saving.run(identity);
             if (!tags.isEmpty()) {
                 receipts.add(Receipt.of(identity, tags));
@@ -117,12 +126,19 @@ public final class RepeatedWrites {
         }
     }
 
-    private ReturnedReceipts awaitReturned() {
-        ReturnedReceipts returned = replica.returnedReceipts();
-        while (returned.areWorthWaitingFor()) {
-            LockSupport.parkNanos(POLL_NANOS);
+    private static void requireNewKey(Call call, RetryWindow.Open window) {
+        String named = call.request().header(DiskIdHeader.NAME);
+        if (named == null ? !call.allowsPartial() : !named.equals(window.diskId())) {
+            throw Problem.unavailable(
+                            "This replica's disk is new, restored or damaged, so it cannot tell whether it had"
+                                    + " saved a request with this Idempotency-Key before, and has saved nothing now. If you"
+                                    + " first sent the key less than " + KeysKeptHeader.NAME
+                                    + " ago, send it again with this"
+                                    + " answer's " + DiskIdHeader.NAME
+                                    + " header. Otherwise try again once the replica is"
+                                    + " current, or read the record and write under a new key.")
+                    .withHeader(DiskIdHeader.NAME, window.diskId());
         }
-        return returned;
     }
 
     private @Nullable List<Tag> savedAmong(List<Receipt> attempts) {
@@ -135,6 +151,10 @@ public final class RepeatedWrites {
         boolean isCopy = uses.getOrDefault(keyHash, 0) > 1
                 || receipts.has(keyHash)
                 || !replica.returnedReceipts().startingWith(keyHash).isEmpty();
-        return refusal.withHeader(KeysKeptHeader.NAME, Long.toString(isCopy ? 0 : receipts.reachMillis()));
+        // A request that has come as far as the window is known not to be the copy of one that this disk has saved.
+        boolean vouches = !isCopy || refusal.headers().containsKey(DiskIdHeader.NAME);
+        long ageMillis = replica.retryWindow().map(RetryWindow.Open::ageMillis).orElse(Long.MAX_VALUE);
+        return refusal.withHeader(
+                KeysKeptHeader.NAME, Long.toString(vouches ? Math.min(ageMillis, receipts.reachMillis()) : 0));
     }
 }

@@ -19,7 +19,7 @@ class KeptReceiptsTest {
         disk.sectorBytes(256);
         ReceiptFile.restore(disk, receipts);
         disk.list().forEach(name -> disk.refuseReadsAt(name, 0));
-        var kept = new KeptReceipts(new ReceiptFile(disk, _ -> true));
+        var kept = new KeptReceipts(new ReceiptFile(disk, _ -> true), 0);
         assertFalse(kept.has(keyHash));
 
         disk.stopRefusingReads();

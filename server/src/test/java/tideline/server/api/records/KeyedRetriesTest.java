@@ -1,10 +1,13 @@
 package tideline.server.api.records;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tideline.base.bytes.ByteWriter;
@@ -33,6 +36,7 @@ import tideline.sync.commit.ReceiptFrames;
 /** A retry gets the tags of its first attempt, whatever has become of its spelling or of the replica. */
 class KeyedRetriesTest {
     private static final String PATH = "/v1/records/c/1";
+    private static final String DISK_ID = "Tideline-Disk-Id";
     private static final String NO_DEPOT = "127.0.0.1:1";
     private static final String BODY = "{\"b\":{\"y\":1,\"x\":[2,3]},\"a\":4}";
     private static final String RESPELLED = "{ \"a\": 4,\n \"b\": { \"x\": [2, 3], \"y\": 1 } }";
@@ -76,7 +80,7 @@ class KeyedRetriesTest {
         leaveTrainWithAReceiptForAnUnloggedWrite();
 
         try (var train = TestServer.train(dir, "train-1", NO_DEPOT)) {
-            assertEquals("restoring", put(train, "{}").expect(200).header("Tideline-State"));
+            assertEquals("restoring", putAsNew(train).expect(200).header("Tideline-State"));
         }
     }
 
@@ -86,7 +90,46 @@ class KeyedRetriesTest {
         FileTrees.copy(dir.resolve("train-1"), other.resolve("train-1"));
 
         try (var train = TestServer.train(other, "train-1", NO_DEPOT)) {
-            put(train, "{}").expect(503);
+            assertFalse(namesADisk(put(train, "{}").expect(503)));
+        }
+    }
+
+    @Test
+    void anEmptyDiskSavesAnUnknownKeyOnlyIfTheRequestNamesIt(@TempDir Path other) throws Exception {
+        String oldDisk;
+        try (var train = TestServer.train(dir, "train-1", NO_DEPOT)) {
+            oldDisk = put(train, "{}").expect(503).header(DISK_ID);
+            putNaming(train, PATH, oldDisk).expect(200);
+        }
+        long startNanos = System.nanoTime();
+        try (var train = TestServer.train(other, "train-1", NO_DEPOT)) {
+            Answer refusal = put(train, "{}").expect(503);
+            putNaming(train, PATH, oldDisk).expect(503);
+            putNaming(train, PATH + "?allow_partial=true", oldDisk).expect(503);
+
+            assertTrue(train.storage().store().applied().isEmpty());
+            long keptMillis = Long.parseLong(refusal.header("Tideline-Keys-Kept-Millis"));
+            assertTrue(keptMillis <= TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+        }
+    }
+
+    @Test
+    void orAllowsPartialAnswersOrHasNoKey() throws Exception {
+        try (var train = TestServer.train(dir, "train-1", NO_DEPOT)) {
+            train.call("PUT", PATH + "?allow_partial=true", "{}", "Idempotency-Key", "k")
+                    .expect(200);
+            train.put(PATH, "{}").expect(200);
+        }
+    }
+
+    @Test
+    void aNewFleetRefusesNoKey() throws Exception {
+        try (var depot = TestServer.depot(dir, "depot-1");
+                var train = TestServer.train(dir, "train-1", depot.listenAddress())) {
+            train.get(PATH + "?timeout=60s&wait_for=current").expect(404);
+
+            put(train, BODY).expect(200);
+            put(depot, BODY).expect(200);
         }
     }
 
@@ -109,6 +152,7 @@ class KeyedRetriesTest {
         try (var depot = TestServer.depot(dir, "depot-1")) {
             String first;
             try (var train = TestServer.train(dir, "train-1", depot.listenAddress())) {
+                train.get(PATH + "?timeout=60s&wait_for=current").expect(404);
                 first = put(train, BODY).tag();
                 depot.get(PATH + "?timeout=60s&wait_for=" + first).expect(200);
                 TestServer.eventually(
@@ -121,6 +165,7 @@ class KeyedRetriesTest {
             String deleted = depot.call("DELETE", PATH, "").tag();
             try (var train = TestServer.train(other, "train-1", depot.listenAddress())) {
                 train.get(PATH + "?timeout=60s&wait_for=current").expect(404);
+                TestServer.eventually("the key is back", () -> put(train, BODY).status() != 503);
                 assertEquals(first, put(train, BODY).tag());
                 train.get(PATH + "?wait_for=" + deleted).expect(404);
             }
@@ -130,7 +175,7 @@ class KeyedRetriesTest {
     @Test
     void aRetryWaitsWhileItsWriteIsParkedUnderAnUnknownClock() throws Exception {
         try (var train = trainWithAStrandedPut()) {
-            put(train, "{}").expect(503);
+            assertFalse(namesADisk(put(train, "{}").expect(503)));
         }
     }
 
@@ -190,6 +235,18 @@ class KeyedRetriesTest {
     private void leave(String replica, Receipt receipt) {
         new FileDisk(dir.resolve(replica).resolve("log"))
                 .replace("receipts", ReceiptFrames.framed(List.of(ReceiptFrames.Frame.of(List.of(receipt)))));
+    }
+
+    private static boolean namesADisk(Answer answer) {
+        return answer.raw().headers().firstValue(DISK_ID).isPresent();
+    }
+
+    private static Answer putAsNew(TestServer replica) throws Exception {
+        return putNaming(replica, PATH, put(replica, "{}").expect(503).header(DISK_ID));
+    }
+
+    private static Answer putNaming(TestServer replica, String path, String disk) throws Exception {
+        return replica.call("PUT", path, "{}", "Idempotency-Key", "k", DISK_ID, disk);
     }
 
     private static Answer put(TestServer replica, String body) throws Exception {

@@ -13,7 +13,6 @@ import tideline.record.Key;
 import tideline.record.Merge;
 import tideline.record.Merged;
 import tideline.record.Op;
-import tideline.simulator.scripted.ExpectedToFail;
 import tideline.simulator.scripted.Script;
 import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Machine;
@@ -25,7 +24,6 @@ class EarlyRetryTest extends Script {
     private Machine train;
 
     @RepeatedTest(SEEDS)
-    @ExpectedToFail(bug = "N6", saying = "limit=80")
     void aDeletedRecordStaysDeleted() {
         saveFirst(Merge.KEEP);
         save(depot, Op.DELETE, Merge.KEEP, "crack");
@@ -37,7 +35,6 @@ class EarlyRetryTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
-    @ExpectedToFail(bug = "N6", saying = "limit=80")
     void aLaterReadingIsKept() {
         saveFirst(Merge.LATEST);
         save(depot, Op.PATCH, Merge.LATEST, "crack", Field.of("limit", "20"));
@@ -49,7 +46,6 @@ class EarlyRetryTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
-    @ExpectedToFail(bug = "N6", saying = "limit=80")
     void soIsALaterWriteOnTheNewDisk() {
         saveFirst(Merge.KEEP);
         Runnable exit = wipeInATunnel();
@@ -61,7 +57,6 @@ class EarlyRetryTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
-    @ExpectedToFail(bug = "N6", saying = "limit=80")
     void andOneThatCameBackBeforeTheKey() {
         saveFirst(Merge.KEEP);
         save(depot, Op.PATCH, Merge.KEEP, "crack", Field.of("limit", "20"));
@@ -82,6 +77,7 @@ class EarlyRetryTest extends Script {
         fleet.runUntil(() -> "depot-1".equals(train.status().source()));
         sendKeyed(merge);
         settle();
+        requireShown(Field.of("limit", "80"));
     }
 
     private Runnable wipeInATunnel() {
@@ -92,9 +88,12 @@ class EarlyRetryTest extends Script {
         return exit;
     }
 
-    /** The server passes a request on like this if it finds no receipt. */
+    /** The server passes a request on like this if it finds no receipt, and the retry window is closed. */
     private void sendKeyed(Merge merge) {
         assertEquals(List.of(), train.replica().returnedReceipts().startingWith("k"));
+        if (train.replica().retryWindow().isPresent()) {
+            return;
+        }
         var edit = new Edit(Op.PATCH, merge, new Key("notes", "crack"), List.of(Field.of("limit", "80")), List.of());
         List<WriteOutcome> outcomes = new ArrayList<>();
         train.loop().run(() -> train.replica().write(List.of(edit), "k", outcomes::add));

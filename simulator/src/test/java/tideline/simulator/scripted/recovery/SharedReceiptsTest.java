@@ -1,9 +1,7 @@
 package tideline.simulator.scripted.recovery;
 
-import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
@@ -214,23 +212,7 @@ class SharedReceiptsTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
-    void keyedWritesDoNotWaitForEachNewPeer() {
-        Machine depot = addDepotWithWitness();
-        fleet.converge();
-        saveKeyed(depot, 3);
-        settle();
-        depot.restore(DiskImage.blank());
-        settle();
-
-        fleet.addTrain("train-9", "depot-1").start();
-        for (int step = 0; step < 5_000; step++) {
-            fleet.runFor(ofMillis(1));
-            assertFalse(depot.replica().returnedReceipts().areWorthWaitingFor());
-        }
-    }
-
-    @RepeatedTest(SEEDS)
-    void keyedWritesWaitWhileASlowAnswerKeepsComing() {
+    void evenOverASlowLink() {
         Machine depot = addDepots(2).getFirst();
         Machine train = fleet.addTrain("train-1", "depot-1");
         fleet.converge();
@@ -240,12 +222,11 @@ class SharedReceiptsTest extends Script {
         train.restore(DiskImage.blank());
         train.start();
 
-        fleet.runUntil(() -> !train.replica().returnedReceipts().areWorthWaitingFor());
-        assertEquals(made, Set.copyOf(train.replica().returnedReceipts().startingWith("k")));
+        requireRefusalsUntilAllAreBack(train);
     }
 
     @RepeatedTest(SEEDS)
-    void keyedWritesWaitForAKeeperThatLinksJustAfterAnotherPeerHasAnswered() {
+    void evenFromAKeeperThatLinksJustAfterAnotherPeerHasAnswered() {
         Machine depot = fleet.addDepot("depot-1", "depot-2", "depot-3");
         Machine keeper = fleet.addDepot("depot-2");
         Machine other = fleet.addDepot("depot-3");
@@ -258,8 +239,7 @@ class SharedReceiptsTest extends Script {
         other.start();
         depot.start();
 
-        fleet.runUntil(() -> !depot.replica().returnedReceipts().areWorthWaitingFor());
-        requireAllBack(depot);
+        requireRefusalsUntilAllAreBack(depot);
     }
 
     @RepeatedTest(SEEDS)
@@ -322,6 +302,12 @@ class SharedReceiptsTest extends Script {
             }
         });
         return heard;
+    }
+
+    private void requireRefusalsUntilAllAreBack(Machine machine) {
+        fleet.runUntil(() -> machine.replica().retryWindow().isEmpty()
+                || machine.replica().returnedReceipts().startingWith("k").size() == made.size());
+        requireAllBack(machine);
     }
 
     private void requireAllBack(Machine machine) {
