@@ -21,7 +21,23 @@ export interface Connection {
 /** The API as the OpenAPI file has it, so that the compiler checks every path, parameter and answer. */
 export type Http = Client<paths>;
 
-export function connect({ url, token, fetch }: Connection): Http {
+interface Dispatcher {
+  dispatch(options: object, handler: object): boolean;
+}
+
+/** Where Node's `fetch` keeps its connections, once it has been loaded. A program may have put its own there. */
+const NODE_DISPATCHER = Symbol.for("undici.globalDispatcher.1");
+
+/** Node's `fetch` gives up after five minutes of silence, which a long `timeout` or a large scan may need. */
+function fetchWithoutLimit(request: Request): Promise<Response> {
+  const shared = (globalThis as { [NODE_DISPATCHER]?: Dispatcher })[NODE_DISPATCHER];
+  const dispatcher: Dispatcher | undefined = shared && {
+    dispatch: (options, handler) => shared.dispatch({ ...options, headersTimeout: 0, bodyTimeout: 0 }, handler),
+  };
+  return fetch(request, { dispatcher } as RequestInit);
+}
+
+export function connect({ url, token, fetch = fetchWithoutLimit }: Connection): Http {
   // Older replicas let a browser keep their answers, and show them again after its Back button.
   const http = createClient<paths>({ baseUrl: url, fetch, cache: "no-store" });
   http.use({

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides whether a connection may still be used. Its certificate must be neither revoked nor expired. A handshake is no
  * place for that check, since a pooled connection makes none, and one that resumes a session looks at no certificate.
- * And if the replica promises keep-alives, they must come. Thread-safe.
+ * And if the replica promises keep-alives, they must come, and it must go on taking a request's body. Thread-safe.
  */
 final class CheckingExecutor extends HttpRequestExecutor {
     /** The attribute of a call's context that has its {@link KeyedWrite}, if it is one. */
@@ -68,6 +68,9 @@ final class CheckingExecutor extends HttpRequestExecutor {
         }
         if (context.getAttribute(KEYED_WRITE) instanceof KeyedWrite write) {
             write.beforeSending(request);
+        }
+        if (request.getEntity() != null) {
+            request.setEntity(new TimedBody(request.getEntity(), connection));
         }
         ClassicHttpResponse response = super.execute(request, connection, callback, context);
         Header keepAlive = response.getFirstHeader("Tideline-Keep-Alive-Millis");

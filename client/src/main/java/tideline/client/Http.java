@@ -11,6 +11,7 @@ import java.util.regex.Pattern;
 import org.apache.hc.client5.http.classic.methods.HttpUriRequestBase;
 import org.apache.hc.client5.http.config.ConnectionConfig;
 import org.apache.hc.client5.http.config.RequestConfig;
+import org.apache.hc.client5.http.config.TlsConfig;
 import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
 import org.apache.hc.client5.http.impl.classic.HttpClients;
 import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManager;
@@ -45,18 +46,27 @@ final class Http implements AutoCloseable {
     private static final ContentType NDJSON = ContentType.create("application/x-ndjson", UTF_8);
 
     private final Endpoint endpoint;
+    private final Duration patience;
     private final CheckingExecutor executor;
     private final PoolingHttpClientConnectionManager pool;
     private final CloseableHttpClient client;
     private final AtomicReference<@Nullable String> lastDisk = new AtomicReference<>();
 
     Http(Endpoint endpoint) {
+        this(endpoint, PATIENCE);
+    }
+
+    Http(Endpoint endpoint, Duration patience) {
         this.endpoint = endpoint;
+        this.patience = patience;
         executor = new CheckingExecutor(endpoint);
         pool = PoolingHttpClientConnectionManagerBuilder.create()
                 .setMaxConnTotal(MOST_CONNECTIONS)
                 .setMaxConnPerRoute(MOST_CONNECTIONS)
                 .setTlsSocketStrategy(ReplicaTrust.of(endpoint))
+                .setDefaultTlsConfig(TlsConfig.custom()
+                        .setHandshakeTimeout(Timeout.of(patience))
+                        .build())
                 .setDefaultConnectionConfig(ConnectionConfig.custom()
                         .setConnectTimeout(Timeout.ofSeconds(5))
                         .setValidateAfterInactivity(TimeValue.ofMilliseconds(100))
@@ -155,10 +165,10 @@ final class Http implements AutoCloseable {
                 .replaceAll(half -> "\\\\u%04X".formatted((int) half.group().charAt(0)));
     }
 
-    private static Duration patienceFor(Target target) {
+    private Duration patienceFor(Target target) {
         return target.path().startsWith("/v1/query") || target.path().equals("/v1/conflicts")
                 ? SCAN_PATIENCE
-                : PATIENCE;
+                : patience;
     }
 
     private Answer exchange(HttpUriRequestBase request, @Nullable IdempotencyKey key) {
