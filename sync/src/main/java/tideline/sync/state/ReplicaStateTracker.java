@@ -46,6 +46,8 @@ public final class ReplicaStateTracker {
     /** The worst first. */
     private volatile List<Pending> pending = List.of(Pending.restoring(Wait::forSaving));
 
+    private volatile long restoreId;
+
     private boolean relaysWrites;
     private @Nullable ReplicaState reported;
     private @Nullable Long currentAsOfMillis;
@@ -80,6 +82,11 @@ public final class ReplicaStateTracker {
 
     public boolean isRestoring() {
         return state() == RESTORING;
+    }
+
+    /** As {@link StateMemory#restoreId}, but it lasts until the state has left restoring. From any thread. */
+    public long restoreId() {
+        return restoreId;
     }
 
     public boolean isCurrentButForAFork() {
@@ -171,6 +178,9 @@ public final class ReplicaStateTracker {
         }
         waits.sort(Comparator.comparingInt(each -> WORST_FIRST.indexOf(each.state())));
         pending = waits;
+        if (memory.restoreId() != 0 || !isRestoring()) {
+            restoreId = memory.restoreId();
+        }
 
         boolean hasCaughtUp = memory.backlogs().all().stream().noneMatch(target -> around.isLinked(target.holder()));
         relaysWrites = memory.isLevel() && !isCutOff() && (relaysWrites || hasCaughtUp);

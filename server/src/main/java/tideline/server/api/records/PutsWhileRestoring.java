@@ -46,6 +46,28 @@ public final class PutsWhileRestoring {
 
     private static final int PIECE_BYTES = 64 << 10;
 
+    /** @param since the first tick of each clock in this spell, or none if the record was not put in it */
+    record OwnPut(Map<Long, Long> since) {
+        static final OwnPut NONE = new OwnPut(Map.of());
+
+        /** Whether the record was put here since restoring began, and has only values that were written here since. */
+        boolean accountsFor(StoredRecord record) {
+            if (since.isEmpty()) {
+                return false;
+            }
+            Reduction entries = record.reduceQuickly();
+            for (var piece = new ByteWriter(); entries.appendSome(PIECE_BYTES, piece); piece.clear()) {
+                for (var entry = new EntryScanner(piece.buffer(), 0, piece.size()); entry.next(); ) {
+                    boolean hasValues = !entry.isTombstone() && entry.end > entry.valuesFrom;
+                    if (hasValues && entry.tick < since.getOrDefault(entry.clock, Long.MAX_VALUE)) {
+                        return false;
+                    }
+                }
+            }
+            return true;
+        }
+    }
+
     private final Path file;
     private final LongSupplier presentSpell;
     private final SequencedSet<Key> keys = new LinkedHashSet<>();
@@ -97,26 +119,8 @@ public final class PutsWhileRestoring {
         }
     }
 
-    /** Whether the record was put here since restoring began, and has only values that were written here since. */
-    boolean accountFor(Key key, StoredRecord record) {
-        Map<Long, Long> since = firstTicksIfPut(key);
-        if (since.isEmpty()) {
-            return false;
-        }
-        Reduction entries = record.reduceQuickly();
-        for (var piece = new ByteWriter(); entries.appendSome(PIECE_BYTES, piece); piece.clear()) {
-            for (var entry = new EntryScanner(piece.buffer(), 0, piece.size()); entry.next(); ) {
-                boolean hasValues = !entry.isTombstone() && entry.end > entry.valuesFrom;
-                if (hasValues && entry.tick < since.getOrDefault(entry.clock, Long.MAX_VALUE)) {
-                    return false;
-                }
-            }
-        }
-        return true;
-    }
-
-    private synchronized Map<Long, Long> firstTicksIfPut(Key key) {
-        return isPresent(spell) && keys.contains(key) ? Map.copyOf(firstTicks) : Map.of();
+    synchronized OwnPut find(Key key) {
+        return isPresent(spell) && keys.contains(key) ? new OwnPut(Map.copyOf(firstTicks)) : OwnPut.NONE;
     }
 
     /** Forgets what it knows of a spell that has ended. */

@@ -28,6 +28,7 @@ import tideline.server.api.json.InputChecks;
 import tideline.server.api.json.JsonOutput;
 import tideline.server.api.json.RecordWriter;
 import tideline.server.api.json.StateHeader;
+import tideline.server.api.records.PutsWhileRestoring.OwnPut;
 import tideline.server.http.Problem;
 import tideline.server.http.Quota;
 import tideline.server.http.ReadConditions;
@@ -72,9 +73,18 @@ public final class RecordReads {
     public Response get(Call call) throws IOException {
         Key key = call.key();
         ReplicaState state = awaitCondition(call);
+        if (state != ReplicaState.RESTORING) {
+            return get(key, state, OwnPut.NONE, call);
+        }
+        // The state comes last, since the puts are forgotten once restoring is over.
+        OwnPut put = ownPuts.find(key);
+        return get(key, replica.state(), put, call);
+    }
+
+    private Response get(Key key, ReplicaState state, OwnPut put, Call call) throws IOException {
         try (View view = store.view()) {
             if (view.find(key) instanceof RecordState entries && entries.bytes().length <= MAYBE_SMALL_BYTES) {
-                Merged record = shown(key, entries, state, call);
+                Merged record = shown(key, entries, state, put, call);
                 if (isSmall(record)) {
                     String entityTag = checkedEntityTag(record, state, call);
                     Response response =
@@ -83,7 +93,7 @@ public final class RecordReads {
                 }
             }
         }
-        return StateHeader.stamp(getLarge(key, state, call), state);
+        return StateHeader.stamp(getLarge(key, state, put, call), state);
     }
 
     public Response scan(Call call) throws IOException {
@@ -216,12 +226,12 @@ public final class RecordReads {
     }
 
     /** The record is read again, since holding it while waiting for the scheduler would defeat the purpose. */
-    private Response getLarge(Key key, ReplicaState state, Call call) throws IOException {
+    private Response getLarge(Key key, ReplicaState state, OwnPut put, Call call) throws IOException {
         Request request = call.request();
         HttpHeaders headers = new DefaultHttpHeaders().set("Content-Type", JsonOutput.JSON_TYPE);
         boolean headOnly = request.method().equals("HEAD");
         Reading reading = Reading.ofView((view, out) -> {
-            Merged record = shown(key, view.find(key), state, call);
+            Merged record = shown(key, view.find(key), state, put, call);
             headers.set("ETag", checkedEntityTag(record, state, call));
             if (!headOnly) {
                 JsonOutput.writeObject(out, json -> new RecordWriter(json, lineage).writeMembers(record));
@@ -266,7 +276,7 @@ public final class RecordReads {
     }
 
     /** @param state from before the read, which a refusal carries too */
-    private Merged shown(Key key, StoredRecord stored, ReplicaState state, Call call) {
+    private Merged shown(Key key, StoredRecord stored, ReplicaState state, OwnPut put, Call call) {
         if (!(stored.visible(key) instanceof Merged record)) {
             throw state == ReplicaState.RESTORING
                     ? PartialAnswers.inPlaceOfMissing(replica)
@@ -275,7 +285,7 @@ public final class RecordReads {
                                     "This replica holds no such record. Add wait_for=TAG if you expect a recent write.")
                             .withHeader(StateHeader.NAME, state.toString());
         }
-        if (PartialAnswers.areWithheld(state, call) && !ownPuts.accountFor(key, stored)) {
+        if (PartialAnswers.areWithheld(state, call) && !put.accountsFor(stored)) {
             throw PartialAnswers.refusal(replica);
         }
         return record;
