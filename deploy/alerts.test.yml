@@ -82,3 +82,15 @@ tests:
         exp_alerts:
           - exp_labels: { instance: depot-1, severity: ticket }
             exp_annotations: { summary: depot-1 has not read all of its store for a week. Raise its scrub-rate. }
+  - interval: 1m
+    input_series:
+      - { series: 'tideline_straggler{instance="depot-1", replica="depot-3"}', values: 1x5 }
+      - { series: 'tideline_straggler{instance="depot-2", replica="depot-3"}', values: 1x5 }
+      # A depot that pauses once is a straggler for under a minute.
+      - { series: 'tideline_straggler{instance="depot-1", replica="depot-4"}', values: _ _ _ _ 1 stale }
+    alert_rule_test:
+      - eval_time: 5m
+        alertname: TidelineDepotStraggling
+        exp_alerts:
+          - exp_labels: { replica: depot-3, severity: ticket }
+            exp_annotations: { summary: "depot-3 answers so late that 2 depots say current without waiting for its writes. Check its processor, disk and network." }

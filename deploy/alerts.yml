@@ -55,6 +55,13 @@ groups:
         annotations:
           summary: "{{ $value }} depots get no news from {{ $labels.replica }}, and cannot see its trains. It is down, cut off, or of release 0.1.0."
 
+      - alert: TidelineDepotStraggling
+        expr: count by (replica) (tideline_straggler)
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.replica }} answers so late that {{ $value }} depots say current without waiting for its writes. Check its processor, disk and network."
+
       - alert: TidelineTrainCertificateExpiring
         expr: min by (replica) (tideline_fleet_certificate_expiry_seconds)
         for: 5m

@@ -9,16 +9,19 @@ import org.jspecify.annotations.Nullable;
  *
  * @param unreportedDepots those that the answering depot gets no news from
  * @param featureLevelAwaits the members that must be upgraded or retired before the level rises
+ * @param stragglers the depots that answer so late that the answering depot does not wait for their writes
  */
 public record FleetStatus(
         String depot,
         @JsonProperty("unreported_depots") List<String> unreportedDepots,
         @JsonProperty("feature_level") int featureLevel,
         @JsonProperty("feature_level_awaits") List<String> featureLevelAwaits,
-        List<Entry> replicas) {
-    /** A depot of release 0.3.0 sends none. */
+        List<Entry> replicas,
+        List<String> stragglers) {
+    /** A depot of an earlier release may send neither list. */
     public FleetStatus {
         featureLevelAwaits = featureLevelAwaits == null ? List.of() : List.copyOf(featureLevelAwaits);
+        stragglers = stragglers == null ? List.of() : List.copyOf(stragglers);
     }
 
     /** If it is not linked, the other fields are as last heard. */

@@ -62,6 +62,9 @@ final class FleetReport {
             lines.add("WARNING: there is no news from %s, so any trains there may be missing or shown as last heard."
                     .formatted(String.join(", ", fleet.unreportedDepots())));
         }
+        if (!fleet.stragglers().isEmpty()) {
+            lines.add("WARNING: " + StatusReport.stragglers(fleet.stragglers()) + ".");
+        }
         if (!fleet.featureLevelAwaits().isEmpty()) {
             lines.add(awaitedByLevel(fleet, mostRows));
         }

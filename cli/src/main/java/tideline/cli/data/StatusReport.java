@@ -82,6 +82,11 @@ final class StatusReport {
                 : "";
     }
 
+    static String stragglers(List<String> depots) {
+        return "this depot does not wait for the writes of these stragglers, which answer late: "
+                + String.join(", ", depots);
+    }
+
     private static List<String> warnings(JsonNode status) {
         var warnings = new ArrayList<String>();
         if (status.path("disk_full").asBoolean()) {
@@ -92,6 +97,11 @@ final class StatusReport {
         }
         if (status.path("depot_cut_off").asBoolean()) {
             warnings.add(line("WARNING", "the depot is itself cut off from the other depots"));
+        }
+        List<String> stragglers =
+                status.path("stragglers").valueStream().map(JsonNode::asText).toList();
+        if (!stragglers.isEmpty()) {
+            warnings.add(line("WARNING", stragglers(stragglers)));
         }
         Stream.of("security_warning", "network_warning")
                 .filter(field -> status.path(field).isTextual())

@@ -20,13 +20,15 @@ class FleetReportTest {
                         linked("train-2", "catching-up", 1_500, "disk-low"),
                         silent("train-3", 0, 0),
                         silent("train-4", 0, 90),
-                        silent("train-5", 7, 0)));
+                        silent("train-5", 7, 0)),
+                List.of("depot-3"));
 
         assertEquals("""
                 As depot-1 sees the fleet: 3 silent, 1 behind, 1 current
                 Releases: 3 on 0.1.0, 2 on 0.2.0
                 WARNING: there is no news from depot-2, so any trains there may be missing or shown as last heard.
-                Feature level 1 waits for train-3, train-4. Upgrade or retire each, let it link with an upgraded depot, and give each depot a certificate with its role.
+                WARNING: this depot does not wait for the writes of these stragglers, which answer late: depot-3.
+                Feature level 2 waits for train-3, train-4. Upgrade each and let it link with a depot, or retire it.
                 WARNING: certificate expiring on train-1
                 WARNING: disk low on train-1, train-2
 

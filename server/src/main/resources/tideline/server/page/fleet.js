@@ -35,9 +35,12 @@ export function showFleet(fleet, status) {
   ]);
   const releases = [...Map.groupBy(fleet.replicas, (replica) => replica.version ?? "unknown")].sort(([a], [b]) => names.compare(b, a));
   byId("fleet-releases").textContent = releases.map(([version, running]) => `${count(running.length)} on ${version}`).join(" · ");
-  byId("fleet-warning").hidden = !fleet.unreported_depots.length;
-  byId("fleet-warning").textContent =
-    `There is no news from ${fleet.unreported_depots.join(", ")}, so any trains there may be missing or shown as last heard.`;
+  const warnings = [
+    fleet.unreported_depots.length && `There is no news from ${fleet.unreported_depots.join(", ")}, so any trains there may be missing or shown as last heard.`,
+    fleet.stragglers.length && `Stragglers: ${fleet.stragglers.join(", ")}. They answer so late that this depot does not wait for their writes.`,
+  ].filter(Boolean);
+  byId("fleet-warning").hidden = !warnings.length;
+  byId("fleet-warning").textContent = warnings.join(" ");
 }
 
 export function showLinks(status) {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import tideline.simulator.model.WriteSet;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.Role;
@@ -20,6 +21,9 @@ import tideline.sync.wire.StateMessage;
 public final class PeerClaims {
     private static final long SILENCE_MILLIS = 10_000;
     private static final long GRACE_MILLIS = 5_000;
+
+    /** By then a depot that was still heard has made its overdue writes a target, whichever way it announced them. */
+    private static final long TARGET_MILLIS = 2_000;
 
     /** @param needsStream whether it lapses when the link goes on standby */
     private record Owed(WriteSet writes, long dueMillis, boolean needsStream, boolean vouches) {}
@@ -48,6 +52,13 @@ public final class PeerClaims {
     private boolean awaitsTargets;
 
     private boolean hasHadStanding;
+    private boolean weTakeShares;
+    private boolean peerTakesShares;
+    private long heartbeatMillis = Long.MIN_VALUE;
+
+    /** Writes that fall due from then on are not owed while the peer is a straggler. */
+    private long excusedFromMillis = Long.MAX_VALUE;
+
     private boolean vouched;
 
     PeerClaims(
@@ -84,8 +95,13 @@ public final class PeerClaims {
             peerIsCutOff = heartbeat.status().cutOff();
 
             owed.add(new Owed(announced, nowMillis + GRACE_MILLIS, true, false));
-
+            if (!tapped.share().isEmpty()) {
+                owed.add(new Owed(tapped.share(), nowMillis + GRACE_MILLIS, false, false));
+            }
+            heartbeatMillis = nowMillis;
             lapse();
+        } else if (message instanceof StateMessage.Standing standing) {
+            peerTakesShares = standing.takesShares();
         }
         awaitsTargets = (message instanceof StateMessage.Standing && !hasHadStanding)
                 || (awaitsTargets && !(message instanceof StateMessage.Listings));
@@ -97,7 +113,26 @@ public final class PeerClaims {
         if (message instanceof Heartbeat heartbeat) {
             weWantStream = heartbeat.status().wantsStream();
             lapse();
+        } else if (message instanceof StateMessage.Standing standing) {
+            weTakeShares = standing.takesShares();
         }
+    }
+
+    public boolean carriesShares() {
+        return weTakeShares && peerTakesShares && !isStreaming();
+    }
+
+    /** @param sinceMillis null if the peer is no straggler */
+    void noteStraggling(@Nullable Long sinceMillis) {
+        excusedFromMillis = sinceMillis == null ? Long.MAX_VALUE : sinceMillis - TARGET_MILLIS;
+    }
+
+    boolean isToStraggler() {
+        return excusedFromMillis != Long.MAX_VALUE;
+    }
+
+    boolean hasHadHeartbeatAfter(long millis) {
+        return heartbeatMillis > millis;
     }
 
     public void end() {
@@ -145,7 +180,7 @@ public final class PeerClaims {
 
     /** The backlog that the depot at the other end was owed by a third, as of its last heartbeat. */
     TappedMessage.Lacked lackedByDepot() {
-        return isToDepot() && isStreaming() && (isTrainsOwnDepot || !awaitsTargets)
+        return isToDepot() && !isToStraggler() && isStreaming() && (isTrainsOwnDepot || !awaitsTargets)
                 ? lackedByPeer
                 : TappedMessage.Lacked.NOTHING;
     }
@@ -165,7 +200,9 @@ public final class PeerClaims {
     }
 
     boolean isOverdue(long nowMillis) {
-        return !owed.isEmpty() && owed.getFirst().dueMillis() <= nowMillis;
+        return !owed.isEmpty()
+                && owed.getFirst().dueMillis() <= nowMillis
+                && owed.getFirst().dueMillis() < excusedFromMillis;
     }
 
     WriteSet overdue(long nowMillis) {

@@ -5,8 +5,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import tideline.simulator.audit.TappedMessage.Lacked;
@@ -25,6 +27,9 @@ public final class StateAudit {
     /** For the news that a link has ended to reach another depot, and for that one's answer. */
     private static final long TELLING_MILLIS = 5_000;
 
+    /** A heartbeat that came longer ago is not punctual. */
+    private static final long PUNCTUAL_MILLIS = 2_500;
+
     private final Ledger ledger;
     private final ReplicaSettings settings;
     private final List<PeerClaims> links = new ArrayList<>();
@@ -34,6 +39,7 @@ public final class StateAudit {
     private final Map<String, Debt> debts = new LinkedHashMap<>();
 
     private final Map<String, Long> lastUpMillis = new LinkedHashMap<>();
+    private final Map<String, Long> stragglingSinceMillis = new TreeMap<>();
     private boolean neverRestored;
     private final Set<String> fellows = new TreeSet<>();
     private final Set<String> retired;
@@ -61,7 +67,15 @@ public final class StateAudit {
 
     /** @param own this replica's writes that the peer holds, and that it does not */
     public void onLinkUp(PeerClaims link, WriteSet own) {
-        debts.put(link.peerName(), new Debt(link, link.isToDepot() ? link.backlog() : WriteSet.EMPTY, own));
+        if (!stragglingSinceMillis.containsKey(link.peerName())) {
+            debts.put(link.peerName(), new Debt(link, link.isToDepot() ? link.backlog() : WriteSet.EMPTY, own));
+        } else if (!own.isEmpty()) {
+            // A straggler's new backlog is not owed, but the one that it had before still is.
+            debts.merge(
+                    link.peerName(),
+                    new Debt(link, WriteSet.EMPTY, own),
+                    (before, _) -> new Debt(before.link(), before.backlog(), own));
+        }
         if (link.isToDepot()) {
             fellows.add(link.peerName());
         }
@@ -84,6 +98,7 @@ public final class StateAudit {
             if (link != excepted
                     && !link.mayHaveLapsed()
                     && link.isToDepot()
+                    && !link.isToStraggler()
                     && link.isUp(nowMillis)
                     && link.isOverdue(nowMillis)) {
                 link.crossOff(shown);
@@ -104,6 +119,34 @@ public final class StateAudit {
             all.forEach(link -> link.crossOff(shown));
             neverRestored = all.stream().noneMatch(PeerClaims::hasVouched);
         }
+    }
+
+    /**
+     * A replica's word is taken for which depots it has stopped waiting for, but it must hear a majority on time.
+     *
+     * @param depots how many its roster has, with itself
+     */
+    public void checkStragglers(List<String> stragglers, IntSupplier depots, long nowMillis) {
+        if (stragglers.isEmpty() && stragglingSinceMillis.isEmpty()) {
+            return;
+        }
+        if (!stragglingSinceMillis.keySet().containsAll(stragglers)) {
+            Set<String> punctual = new TreeSet<>();
+            for (PeerClaims link : links) {
+                if (link.isToDepot() && link.hasHadHeartbeatAfter(nowMillis - PUNCTUAL_MILLIS)) {
+                    punctual.add(link.peerName());
+                }
+            }
+            punctual.removeAll(stragglers);
+            Violation.unless(
+                    settings.role() == Role.DEPOT && 2 * (punctual.size() + 1) > depots.getAsInt(),
+                    "it has the stragglers %s, but hears only %s on time",
+                    stragglers,
+                    punctual);
+        }
+        stragglingSinceMillis.keySet().retainAll(stragglers);
+        stragglers.forEach(name -> stragglingSinceMillis.putIfAbsent(name, nowMillis));
+        links.forEach(link -> link.noteStraggling(stragglingSinceMillis.get(link.peerName())));
     }
 
     public void check(ReplicaState state, WriteSet shown, long nowMillis) {
@@ -153,6 +196,7 @@ public final class StateAudit {
         // A depot that hears the holder itself is held to what that has announced to it. Clones share one target.
         boolean hearsHolder = settings.role() == Role.DEPOT
                 && (lastUpMillis.getOrDefault(lacked.holder(), Long.MIN_VALUE) > nowMillis - TELLING_MILLIS
+                        || stragglingSinceMillis.containsKey(lacked.holder())
                         || link.mayHaveLapsed());
         if (!hearsHolder) {
             ledger.requireWithin(lacked.writes().get(), shown, "it says current while its depot lacks a backlog");

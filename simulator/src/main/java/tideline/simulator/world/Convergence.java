@@ -12,12 +12,16 @@ import tideline.simulator.model.StoreContents;
 import tideline.simulator.model.Violation;
 import tideline.simulator.model.WriteSet;
 import tideline.sync.model.ReplicaState;
+import tideline.sync.model.Role;
 
 /** The checks that end a run: promise 4, and what should follow it. */
 public record Convergence(Fleet fleet) {
     private static final String DIFFER = "replicas differ";
     private static final Duration PROMISED = Duration.ofSeconds(60);
     private static final Duration SETTLING = Duration.ofSeconds(12);
+
+    /** In a large fleet, a depot that was slow gets its place in the tree back after this long. */
+    private static final Duration SLOWNESS_REMEMBERED = Duration.ofSeconds(30);
 
     /**
      * Within a minute, every replica must show every write that any surviving disk holds, with the same records, and
@@ -76,11 +80,19 @@ public record Convergence(Fleet fleet) {
 
     /** A fleet that has converged must fall quiet: a loop of requests or redials would otherwise go unnoticed. */
     public void requireRest() {
-        fleet.runFor(SETTLING);
+        int depots = fleet.machinesThatAre(Role.DEPOT).size();
+        boolean isLarge =
+                depots >= fleet.machines().getFirst().settings().tuning().largeFleetDepots();
+        fleet.runFor(isLarge ? SETTLING.plus(SLOWNESS_REMEMBERED) : SETTLING);
         long verdictsBefore = fleet.milestones().verdicts();
         fleet.runFor(Duration.ofSeconds(3));
         Violation.unless(
                 fleet.milestones().verdicts() == verdictsBefore, "verdicts are still being given at rest:%n%s", fleet);
+        Violation.unless(
+                fleet.machines().stream()
+                        .allMatch(machine -> machine.replica().stragglers().isEmpty()),
+                "there are stragglers at rest:%n%s",
+                fleet);
         unsettled().ifPresent(problem -> {
             throw new Violation("at rest, %s:%n%s".formatted(problem, fleet));
         });

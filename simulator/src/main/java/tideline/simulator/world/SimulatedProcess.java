@@ -25,6 +25,7 @@ import tideline.sync.host.Connection;
 import tideline.sync.host.Host;
 import tideline.sync.host.Storage;
 import tideline.sync.model.ReplicaEvent;
+import tideline.sync.roster.Roster;
 import tideline.testkit.MemoryDisk;
 
 /** One run of a replica, from its start to its death: the shipped code, wired to a simulated machine and audited. */
@@ -45,6 +46,7 @@ public final class SimulatedProcess {
     private @Nullable OutboxAudit outboxAudit;
     private @Nullable Replica replica;
     private WriteSet saved = WriteSet.EMPTY;
+    private WriteSet uploaded = WriteSet.EMPTY;
     private boolean ended;
 
     SimulatedProcess(Fleet fleet, Machine machine, DiskImage atStart) {
@@ -102,6 +104,7 @@ public final class SimulatedProcess {
         if (replica != null) {
             Objects.requireNonNull(outboxAudit).check(held());
             outboxAudit.checkState(replica.state(), store.shown().writes());
+            stateAudit.checkStragglers(replica.stragglers(), this::countSavedDepots, fleet.nowMillis());
             stateAudit.check(replica.state(), store.shown().writes(), fleet.nowMillis());
         }
     }
@@ -129,6 +132,16 @@ public final class SimulatedProcess {
     /** The writes that this process has acknowledged. */
     WriteSet saved() {
         return saved;
+    }
+
+    /** For writes that a train's stream has brought. */
+    void noteUploaded(WriteSet writes) {
+        uploaded = uploaded.plus(writes.minus(held()));
+    }
+
+    /** Those of them that it shows, and its own. */
+    WriteSet shownFirstHand() {
+        return uploaded.within(store.shown().writes()).plus(saved.within(held()));
     }
 
     void excuse(WriteSet lost) {
@@ -183,6 +196,10 @@ public final class SimulatedProcess {
 
     Replica replica() {
         return Objects.requireNonNull(replica);
+    }
+
+    private int countSavedDepots() {
+        return new Roster(machine.savedState().roster()).depotNames().size();
     }
 
     private MemoryStore inMemory(StoreContents flushed) {

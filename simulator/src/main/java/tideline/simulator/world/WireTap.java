@@ -2,6 +2,7 @@ package tideline.simulator.world;
 
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import tideline.clock.Tag;
 import tideline.clock.TickRanges;
@@ -90,11 +91,11 @@ final class WireTap {
             case Message.Heartbeat heartbeat -> {
                 checkUnsent(heartbeat.unsentWrites());
                 return new TappedMessage(
-                        message, process.storageAudit().inLog(), process.backlogOwedByOthersThan(claims));
+                        message, process.storageAudit().inLog(), process.backlogOwedByOthersThan(claims), share());
             }
             default -> {}
         }
-        return new TappedMessage(message, process.held(), TappedMessage.Lacked.NOTHING);
+        return new TappedMessage(message, process.held(), TappedMessage.Lacked.NOTHING, WriteSet.EMPTY);
     }
 
     void receivedBytes(long nowMillis) {
@@ -107,6 +108,9 @@ final class WireTap {
         }
         if (tapped.message() instanceof Message.Request) {
             requesterHolds = tapped.announced();
+        }
+        if (isToTrain && tapped.message() instanceof Message.Writes writes) {
+            writes.blocks().forEach(block -> process.noteUploaded(writesOf(Block.parse(block))));
         }
         claims.heard(tapped, nowMillis);
         if (tapped.message() instanceof Message.CommonHeads) {
@@ -126,6 +130,29 @@ final class WireTap {
         int causes = peer.causesToLapse();
         return () ->
                 run == null || fleet.isCloned(peer.toString()) || (run.hasEnded() && peer.causesToLapse() > causes);
+    }
+
+    /** Writes that another depot holds may have come from there first, so they are left out. */
+    private WriteSet share() {
+        if (!claims.carriesShares()) {
+            return WriteSet.EMPTY;
+        }
+        return fleet.machinesThatAre(Role.DEPOT).stream()
+                .filter(depot -> !(depot.isUp() && depot.process().equals(process)))
+                .map(Machine::held)
+                .reduce(process.shownFirstHand(), WriteSet::minus);
+    }
+
+    private WriteSet writesOf(Block block) {
+        TickRanges ranges = block.ranges();
+        return WriteSet.union(IntStream.range(0, ranges.size())
+                .mapToObj(i -> writesOf(ranges, i))
+                .toList());
+    }
+
+    private WriteSet writesOf(TickRanges ranges, int index) {
+        return WriteSet.of(LongStream.rangeClosed(ranges.firstTick(index), ranges.lastTick(index))
+                .mapToInt(tick -> ledger.numberOf(new Tag(ranges.clock(index), tick))));
     }
 
     private void checkVerdict(Verdict verdict) {
@@ -149,9 +176,7 @@ final class WireTap {
     private void checkIsMissing(Block block) {
         TickRanges ranges = block.ranges();
         for (int i = 0; i < ranges.size(); i++) {
-            long clock = ranges.clock(i);
-            WriteSet sent = WriteSet.of(LongStream.rangeClosed(ranges.firstTick(i), ranges.lastTick(i))
-                    .mapToInt(tick -> ledger.numberOf(new Tag(clock, tick))));
+            WriteSet sent = writesOf(ranges, i);
             WriteSet needless = sent.within(shared);
             WriteSet echoed =
                     needless.size() * 100 <= block.writeCount() ? ledger.writtenBy(peerName, needless) : WriteSet.EMPTY;

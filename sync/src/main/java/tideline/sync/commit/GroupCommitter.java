@@ -59,6 +59,7 @@ public final class GroupCommitter {
     private final Environment env;
     private final LogWriter logWriter;
     private final Applier applier;
+    private final Share share;
     private final Confirmations confirmations;
     private final HeavyRequests heavy;
     private final OutboxWriter outbox;
@@ -92,6 +93,7 @@ public final class GroupCommitter {
         this.logWriter = new LogWriter(env, outbox, lost);
         this.heavy = new HeavyRequests(env);
         this.applier = applier;
+        share = new Share(env);
         this.shareWait = new ShareWait(env, confirmations.room(), deliveries, this::commitNext);
         this.gatherUntilMillis = env.nowMillis();
         this.confirmations = confirmations;
@@ -147,6 +149,10 @@ public final class GroupCommitter {
     }
 
     /** Whether the last attempt to log something found no room, and no more has come free since. */
+    public Share share() {
+        return share;
+    }
+
     public boolean isDiskFull() {
         return diskFull;
     }
@@ -488,6 +494,7 @@ public final class GroupCommitter {
     private void announce(List<ClientRequest> group, List<RemoteBatch> slice, LogWriter.Commit commit) {
         if (!commit.spans().isEmpty()) {
             confirmations.wrote(commit.spans().getLast().lastTags().getLast());
+            share.add(commit.spans().getLast().lastTags());
         }
         if (!commit.spans().isEmpty()
                 || slice.stream().anyMatch(batch -> !batch.blocks().isEmpty())) {
@@ -496,6 +503,9 @@ public final class GroupCommitter {
         for (int i = 0; i < slice.size(); i++) {
             if (commit.outcomes().get(i) instanceof RemoteBatch.Logged logged) {
                 applier.add(logged.fresh(), logged.logEnd(), slice.get(i).backlog());
+                if (!slice.get(i).origin().isFromDepot()) {
+                    logged.fresh().forEach(block -> share.add(block.ranges().lastTags()));
+                }
             }
         }
         // Callbacks may start the next commit, so they come only once the applier has all of this one.

@@ -18,6 +18,11 @@ public record RemoteBatch(
     public interface Origin {
         boolean isClosed();
 
+        /** Whether another depot has logged them, and so has announced them already. */
+        default boolean isFromDepot() {
+            return false;
+        }
+
         /** False if this replica made them or has taken them back from a damaged log. */
         default boolean isFromPeer() {
             return false;

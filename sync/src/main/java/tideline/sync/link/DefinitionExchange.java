@@ -52,8 +52,12 @@ final class DefinitionExchange {
         dueMillis = hole != null ? env.nowMillis() : isBetweenDepots() ? env.nowMillis() + waitMillis : NEVER;
     }
 
-    /** Before each request, so that the source judges it by the latest word. */
-    void pump() {
+    /**
+     * Before each request, so that the source judges it by the latest word.
+     *
+     * @param isFar the fingerprints then wait, since the tree's links join all depots and compare them
+     */
+    void pump(boolean isFar) {
         lacking = lacking.isEmpty() ? lacking : unheldAmong(lacking);
         if (!lacking.equals(told)) {
             told = lacking;
@@ -68,7 +72,7 @@ final class DefinitionExchange {
             waitMillis = FIRST_WAIT_MILLIS;
             dueMillis = Math.min(dueMillis, env.nowMillis() + waitMillis);
         }
-        if (env.nowMillis() >= dueMillis) {
+        if (env.nowMillis() >= dueMillis && !isFar) {
             waitMillis = Math.min(2 * waitMillis, LONGEST_WAIT_MILLIS);
             dueMillis = isBetweenDepots() ? env.nowMillis() + waitMillis : NEVER;
             sendFingerprints();

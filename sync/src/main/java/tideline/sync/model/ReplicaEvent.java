@@ -1,5 +1,6 @@
 package tideline.sync.model;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.Verdict;
 
@@ -67,6 +68,9 @@ public sealed interface ReplicaEvent {
     record OldDisk(String peer) implements ReplicaEvent {}
 
     record Waiting(Wait awaited) implements ReplicaEvent {}
+
+    /** @param depots all the slow depots that this one no longer waits for */
+    record StragglersChanged(List<String> depots) implements ReplicaEvent {}
 
     /** An operator has ended the wait for some writes. */
     record LossAccepted(String what) implements ReplicaEvent {}
@@ -147,6 +151,11 @@ public sealed interface ReplicaEvent {
                 "a peer holds other writes under some of the same tags, as after a revert of their writer's machine."
                         + " Those writes are written again under a new clock";
             case StateChanged(var state) -> "state is " + state;
+            case StragglersChanged(var depots) ->
+                depots.isEmpty()
+                        ? "no depot is a straggler any more"
+                        : "no longer waiting for these stragglers, which answer far later than the other depots: "
+                                + String.join(", ", depots);
             case OldDisk(var peer) -> "this disk is old: " + peer + " holds writes of this replica's that it lacks";
             case Waiting(var awaited) -> "waiting: " + awaited.message();
             case LossAccepted(var what) -> "an operator has accepted the loss of " + what;

@@ -14,6 +14,7 @@ import tideline.record.Key;
  *
  * @param currentAsOfMillis wall time up to which it holds all that its depots announced, or null if never yet
  * @param waitingFor what keeps it from being current, apart from backlogs that are on their way
+ * @param stragglers on a depot, the slow depots whose announcements it does not wait for
  * @param depotCutOff whether a train's depot has peers and can reach none of them
  * @param source the peer that a train gets the fleet's writes from, which is its depot or a neighbour
  * @param unsentWrites this replica's writes of which no peer has custody, not counting a train's neighbours
@@ -34,6 +35,7 @@ public record ReplicaStatus(
         ReplicaState state,
         @Nullable Long currentAsOfMillis,
         List<Wait> waitingFor,
+        List<String> stragglers,
         boolean depotCutOff,
         @Nullable String source,
         int clockMapEntries,

@@ -109,7 +109,11 @@ final class ParcelSender {
     }
 
     void pump() {
-        if (env.isDepot() && session.isDepot() && unsettled.isSettlingLate() && env.nowMillis() >= reviewMillis) {
+        if (env.isDepot()
+                && session.isDepot()
+                && unsettled.isSettlingLate()
+                && env.nowMillis() >= reviewMillis
+                && !session.state().isFar()) {
             // A train may bring writes that the peer announced long ago. This needs no offer to get through.
             reviewMillis = env.nowMillis() + INTERVAL_MILLIS;
             confirmations.noteLoggedByPeerDepot(session.heldByPeer());

@@ -19,6 +19,7 @@ public final class PeerDepots {
     private List<String> names = List.of();
     private long revisionSeen;
     private List<String> linked = List.of();
+    private List<Long> linkedRuns = List.of();
     private List<String> heard = List.of();
     private List<Long> heardRuns = List.of();
     private Set<String> reported = Set.of();
@@ -59,7 +60,16 @@ public final class PeerDepots {
         return !linked.isEmpty();
     }
 
-    /** Those that are linked and are not silent. The same list until it changes. */
+    /** The same list until it changes, as are the next three. */
+    public List<String> linked() {
+        return linked;
+    }
+
+    public List<Long> linkedRuns() {
+        return linkedRuns;
+    }
+
+    /** Those that are linked and are not silent. */
     public List<String> heard() {
         return heard;
     }
@@ -80,10 +90,14 @@ public final class PeerDepots {
         return outOfReach().isEmpty();
     }
 
-    public void noteLinks(List<String> nowLinked, List<String> nowHeard, List<Long> theirRuns) {
-        heardRuns = theirRuns;
-        linked = nowLinked;
-        heard = nowHeard.equals(heard) ? heard : nowHeard;
+    public void noteLinks(List<String> names, List<Long> runs) {
+        linked = names.equals(linked) ? linked : names;
+        linkedRuns = runs.equals(linkedRuns) ? linkedRuns : runs;
+    }
+
+    public void noteHeard(List<String> names, List<Long> runs) {
+        heard = names.equals(heard) ? heard : names;
+        heardRuns = runs.equals(heardRuns) ? heardRuns : runs;
     }
 
     /**

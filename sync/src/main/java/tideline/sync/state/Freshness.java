@@ -100,8 +100,7 @@ final class Freshness {
         }
         for (LinkedPeer depot : around.depots()) {
             PeerAnnouncements heard = depot.heard();
-            if (!backlogs.isAnyHeldBy(depot.name())
-                    && heard.deadlines().overdueWrite(env.nowMillis()) instanceof Tag late) {
+            if (!backlogs.isAnyHeldBy(depot.name()) && heard.overdueWrite() instanceof Tag late) {
                 lags.add(new Lag(Lag.Kind.NAMED, depot.name(), new UpstreamLag(late, 1)));
             }
             if (heard.isQueued(depot.heardMillis())) {

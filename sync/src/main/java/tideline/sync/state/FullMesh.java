@@ -3,6 +3,7 @@ package tideline.sync.state;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import tideline.sync.state.Surroundings.LinkedPeer;
 
 /**
@@ -23,10 +24,14 @@ final class FullMesh {
         this.ownRun = ownRun;
     }
 
-    boolean isWhole(List<? extends LinkedPeer> depots) {
-        List<Long> runs = depots.stream().map(LinkedPeer::run).toList();
-        List<Set<Long>> heard =
-                depots.stream().map(depot -> depot.state().heardRuns()).toList();
+    /** What a straggler says may be long out of date, and it counts as linked even while its link is down. */
+    boolean isWhole(List<? extends LinkedPeer> depots, Stragglers stragglers) {
+        List<Long> runs = Stream.concat(depots.stream().map(LinkedPeer::run), stragglers.runs())
+                .toList();
+        List<Set<Long>> heard = depots.stream()
+                .filter(depot -> !stragglers.has(depot.run()))
+                .map(depot -> depot.state().heardRuns())
+                .toList();
         if (!runs.equals(linkedRuns) || !heard.equals(heardByPeers)) {
             Set<Long> firstHand = new HashSet<>(runs);
             firstHand.add(ownRun);

@@ -18,6 +18,21 @@ import tideline.sync.wire.UpstreamLag;
 /** What one peer has said about itself, and what follows from that for this replica's own state. */
 public final class PeerAnnouncements {
 
+    /**
+     * How much of a depot's word counts. Only in a large fleet is that less than all.
+     *
+     * @param isFar see {@link PeerState#isFar}
+     * @param isStraggler see {@link Stragglers}
+     * @param isInFullMesh see {@link FullMesh}
+     */
+    record Regard(boolean isFar, boolean isStraggler, boolean isInFullMesh) {
+        static final Regard FULL = new Regard(false, false, false);
+
+        boolean takesLags() {
+            return !isStraggler && !isInFullMesh;
+        }
+    }
+
     /** We promise 5 s. The rest is slack for a state that is read a moment after it is worked out. */
     private static final long GRACE_MILLIS = 4_500;
 
@@ -31,14 +46,18 @@ public final class PeerAnnouncements {
     private final Applier applier;
     private final long openedMillis;
 
-    private CatchUpDeadlines deadlines = new CatchUpDeadlines();
-    private DueBacklog backlog = new DueBacklog();
+    private final CatchUpDeadlines deadlines = new CatchUpDeadlines();
+    private final CatchUpDeadlines shareDeadlines = new CatchUpDeadlines();
+    private final DueMaps dueMaps = new DueMaps();
     private MapAnnouncement announcement;
 
-    /** The latest of a depot's maps to have fallen due, and the sequence under which it was last made a target. */
-    private ClockMap due = ClockMap.EMPTY;
+    /** What was lacking of all the peer's shares, when the last came. */
+    private ClockMap share = ClockMap.EMPTY;
 
-    private long dueSequence = -1;
+    /** Whether that one is waiting for the heartbeat that dates it. */
+    private boolean isShareUndated;
+
+    private Regard regard = Regard.FULL;
 
     /** Whether the last heartbeat has been judged as a stream's. Its sender may have been put on standby only for its silence since. */
     private boolean wereLagsStreamed;
@@ -49,7 +68,6 @@ public final class PeerAnnouncements {
     /** The peer's map as it stopped telling that lag. */
     private ClockMap mapAfterLag = ClockMap.EMPTY;
 
-    private boolean ignoresLags;
     private long missingFromMap;
     private long recountMillis;
     private @Nullable Heartbeat heartbeat;
@@ -62,8 +80,8 @@ public final class PeerAnnouncements {
     /** The last heartbeat and all that follows it left no earlier than this. It is the link's opening until an echo dates one. */
     private long earliestSentMillis;
 
-    /** That time, as of the last time that nothing which the peer had announced was missing. */
-    private long quietMillis = Long.MIN_VALUE;
+    /** That time, as of the last time that no map or position was missing, or that of the last share that was met by then. */
+    private long completeMillis = Long.MIN_VALUE;
 
     /** The most that this replica's clock is known to be ahead of the peer's. */
     private @Nullable Long offsetMillis;
@@ -95,7 +113,17 @@ public final class PeerAnnouncements {
         long leftMillis = heartbeat == null ? nowMillis : Math.min(nowMillis, sentMillis + Heartbeat.INTERVAL_MILLIS);
         long dueMillis = latest.urgent() ? nowMillis : leftMillis + GRACE_MILLIS;
         deadlines.announce(latest.newest(), !latest.restoring(), earliestSentMillis, nowMillis, dueMillis);
-        keepIfDue(latest.newest(), latest.urgent() ? Long.MIN_VALUE : dueMillis);
+        if (regard.isFar() && !latest.urgent()) {
+            dueMaps.addFarMap(latest.newest(), dueMillis);
+        } else {
+            keepIfDue(latest.newest(), latest.urgent() ? DueMaps.AT_ONCE : dueMillis);
+        }
+    }
+
+    /** For the heads of a depot's share that have moved. It counts from the heartbeat that follows it. */
+    public void onShare(ClockMap heads) {
+        share = share.where(head -> !readable.covers(head)).union(heads);
+        isShareUndated = true;
     }
 
     public void on(MapAtHeartbeat named) {
@@ -107,6 +135,11 @@ public final class PeerAnnouncements {
         sentMillis = departureOf(latest);
         if (offsetMillis != null) {
             earliestSentMillis = Math.clamp(latest.sentMillis() + offsetMillis, earliestSentMillis, nowMillis);
+        }
+        if (isShareUndated) {
+            isShareUndated = false;
+            shareDeadlines.announce(share, false, earliestSentMillis, nowMillis, sentMillis + GRACE_MILLIS);
+            dueMaps.addShare(share, sentMillis + GRACE_MILLIS);
         }
         if (streaming) {
             // What a depot has just caught up on is no fresh news, and gets no grace.
@@ -124,10 +157,9 @@ public final class PeerAnnouncements {
         reviewLastShared(streaming);
     }
 
-    /** See {@link FullMesh}. */
-    void ignoreLags(boolean ignores) {
-        ignoresLags = ignores;
-        if (ignores) {
+    void regardAs(Regard now) {
+        regard = now;
+        if (!regard.takesLags()) {
             lastShared = null;
             mapAfterLag = ClockMap.EMPTY;
         }
@@ -139,16 +171,18 @@ public final class PeerAnnouncements {
             deadlines.forgetPositions();
         }
         deadlines.update(logged, readable, applier);
+        shareDeadlines.update(logged, readable, applier);
         wereLagsStreamed |= streaming;
         reviewLastShared(streaming);
         if (heartbeat != null && deadlines.areAllMet()) {
-            quietMillis = earliestSentMillis;
+            long metMillis = shareDeadlines.areAllMet() ? earliestSentMillis : shareDeadlines.metMillis();
+            completeMillis = Math.max(completeMillis, metMillis);
         }
     }
 
     /** All that the peer had announced by then is readable here. It is the least long until its first map is. */
     long completeMillis() {
-        return Math.max(quietMillis, deadlines.metMillis());
+        return Math.max(completeMillis, deadlines.metMillis());
     }
 
     /** Whether all that the peer held as the link came up is readable here. */
@@ -158,11 +192,45 @@ public final class PeerAnnouncements {
 
     /** Whether all that the peer had announced by that time is readable here. */
     public boolean hasDeliveredAsOf(long millis) {
-        return deadlines.areAllMet() || completeMillis() >= millis;
+        return (deadlines.areAllMet() && shareDeadlines.areAllMet()) || completeMillis() >= millis;
     }
 
     public CatchUpDeadlines deadlines() {
         return deadlines;
+    }
+
+    /** Announced writes that have not even reached the log, if there are any. */
+    public @Nullable StallDetector stallDetector() {
+        StallDetector ofMaps = deadlines.stallDetector();
+        StallDetector ofShares = shareDeadlines.stallDetector();
+        return ofMaps == null || (ofShares != null && ofShares.sinceMillis() < ofMaps.sinceMillis())
+                ? ofShares
+                : ofMaps;
+    }
+
+    /** An overdue write that is not yet readable, if there is one. */
+    @Nullable
+    Tag overdueWrite() {
+        if (regard.isStraggler()) {
+            return null;
+        }
+        return deadlines.overdueWrite(env.nowMillis()) instanceof Tag late
+                ? late
+                : shareDeadlines.overdueWrite(env.nowMillis());
+    }
+
+    /** If not, the peer's heartbeats and routine maps can do no more than set a {@linkplain #dueMillis deadline}. */
+    public boolean takesLags() {
+        return regard.takesLags();
+    }
+
+    boolean isStraggler() {
+        return regard.isStraggler();
+    }
+
+    /** Whether its last heartbeat left a moment ago. */
+    boolean isPunctual() {
+        return wasAliveAfter(env.nowMillis() - QUEUED_MILLIS);
     }
 
     public MapAnnouncement announcement() {
@@ -220,7 +288,7 @@ public final class PeerAnnouncements {
     }
 
     public void makeLatestMapDue() {
-        keepIfDue(announcement.newest(), Long.MIN_VALUE);
+        keepIfDue(announcement.newest(), DueMaps.AT_ONCE);
     }
 
     long openedMillis() {
@@ -228,25 +296,18 @@ public final class PeerAnnouncements {
     }
 
     boolean hasYieldedTarget() {
-        return dueSequence >= 0;
+        return dueMaps.hasYieldedAny();
     }
 
-    /** A map that must become a target: one that has just fallen due, or the last again if its holder's entry has changed. */
-    @Nullable
-    ClockMap takeTarget(long heardMillis, long sequence) {
-        if (backlog.take(heardMillis) instanceof ClockMap later) {
-            due = later;
-        } else if (sequence == dueSequence) {
-            return null;
-        }
-        dueSequence = sequence;
-        return due;
+    /** See {@link DueMaps#take}. What a straggler has announced waits until it has recovered. */
+    DueMaps.@Nullable Due takeTarget(long heardMillis, long sequence, boolean hasTargets) {
+        return regard.isStraggler() ? null : dueMaps.take(heardMillis, sequence, hasTargets);
     }
 
     /** When a depot's announcements stop this replica from being current, unless more arrives. */
     public long dueMillis(long heardMillis) {
-        return Math.min(
-                deadlines.dueMillis(), heartbeat == null ? CatchUpDeadlines.NEVER : queuedDueMillis(heardMillis));
+        long announcedMillis = Math.min(deadlines.dueMillis(), shareDeadlines.dueMillis());
+        return regard.isStraggler() ? CatchUpDeadlines.NEVER : Math.min(announcedMillis, queuedDueMillis(heardMillis));
     }
 
     /**
@@ -298,18 +359,20 @@ public final class PeerAnnouncements {
 
     /** Whether the peer is a depot whose heartbeats are stuck behind data, so that it may hold more than anyone can name. */
     boolean isQueued(long heardMillis) {
-        return role == Role.DEPOT && heartbeat != null && queuedDueMillis(heardMillis) <= env.nowMillis();
+        return role == Role.DEPOT && !regard.isStraggler() && queuedDueMillis(heardMillis) <= env.nowMillis();
     }
 
     private void keepIfDue(ClockMap map, long dueMillis) {
         if (role == Role.DEPOT) {
-            backlog.add(map, dueMillis);
+            dueMaps.addMap(map, dueMillis);
         }
     }
 
     /** What a queued heartbeat announces is unknown, so it must be taken to be something. */
     private long queuedDueMillis(long heardMillis) {
-        return heardMillis - sentMillis >= QUEUED_MILLIS ? sentMillis + GRACE_MILLIS : CatchUpDeadlines.NEVER;
+        return heartbeat != null && heardMillis - sentMillis >= QUEUED_MILLIS
+                ? sentMillis + GRACE_MILLIS
+                : CatchUpDeadlines.NEVER;
     }
 
     /** An echo errs early by however long it queued on the way out, so the best one counts, fading for drift. */
@@ -327,7 +390,7 @@ public final class PeerAnnouncements {
     /** A depot that is overdue with a position in its peer's log can name no lag, but it does say that it is catching up. */
     boolean hasLags() {
         return role == Role.DEPOT
-                && !ignoresLags
+                && regard.takesLags()
                 && status() instanceof PeerStatus status
                 && (!status.lags().isEmpty() || (!env.isDepot() && status.state() == ReplicaState.CATCHING_UP));
     }
@@ -342,7 +405,7 @@ public final class PeerAnnouncements {
 
     /** Whether the last heartbeat left before then, and said that the peer was catching up. */
     boolean wasLastBehindBefore(long millis) {
-        return !ignoresLags
+        return regard.takesLags()
                 && wasLastSentBefore(millis)
                 && status() instanceof PeerStatus status
                 && status.state() == ReplicaState.CATCHING_UP;

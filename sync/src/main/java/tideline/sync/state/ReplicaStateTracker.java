@@ -11,11 +11,13 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tideline.sync.commit.Forks;
+import tideline.sync.commit.Share;
 import tideline.sync.host.Environment;
 import tideline.sync.metadata.FleetMembership;
 import tideline.sync.model.ReplicaEvent;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.Wait;
+import tideline.sync.state.Surroundings.LinkedPeer;
 import tideline.sync.wire.Message.Heartbeat;
 
 /**
@@ -39,6 +41,7 @@ public final class ReplicaStateTracker {
     private final StateMemory memory;
     private final Freshness freshness;
     private final Forks forks;
+    private final Share share;
     private final AwaitedWrites awaitedWrites;
     private final WaitLog waitLog;
     private final SleepDetector sleep;
@@ -52,7 +55,8 @@ public final class ReplicaStateTracker {
     private @Nullable ReplicaState reported;
     private @Nullable Long currentAsOfMillis;
 
-    public ReplicaStateTracker(Environment env, StateMemory memory, FleetMembership fleet, Forks forks) {
+    public ReplicaStateTracker(Environment env, StateMemory memory, FleetMembership fleet, Forks forks, Share share) {
+        this.share = share;
         this.env = env;
         this.memory = memory;
         this.forks = forks;
@@ -95,6 +99,10 @@ public final class ReplicaStateTracker {
 
     public StateMemory memory() {
         return memory;
+    }
+
+    public Share share() {
+        return share;
     }
 
     public AwaitedWrites awaitedWrites() {
@@ -140,6 +148,7 @@ public final class ReplicaStateTracker {
         ReplicaState state = state();
         if (state == CURRENT) {
             long completeMillis = around.depots().stream()
+                    .filter(depot -> !depot.heard().isStraggler())
                     .mapToLong(depot -> depot.heard().completeMillis())
                     .min()
                     .orElse(env.nowMillis());
@@ -154,6 +163,17 @@ public final class ReplicaStateTracker {
         }
     }
 
+    /** Adds one link's deadline to what was last published. */
+    public void publishDeadlineOf(LinkedPeer depot) {
+        long dueMillis = depot.heard().dueMillis(depot.heardMillis());
+        if (pending.stream().allMatch(each -> dueMillis < each.fromMillis())) {
+            String name = depot.name();
+            pending = Stream.concat(
+                            pending.stream(), Stream.of(Pending.behind(dueMillis, () -> Wait.forDelivery(name))))
+                    .toList();
+        }
+    }
+
     public void tick(Surroundings around) {
         sleep.tick();
         memory.tick(around);
@@ -163,7 +183,7 @@ public final class ReplicaStateTracker {
 
     private void update(Surroundings around, boolean isSavedAsRestoring) {
         boolean wasRestoring = isRestoring();
-        memory.review(around);
+        memory.review(around, state() == CURRENT);
 
         List<Pending> waits = new ArrayList<>();
         memory.damage().list(waits);

@@ -19,6 +19,7 @@ import tideline.sync.roster.OwnEntry;
 import tideline.sync.roster.PeerDepots;
 import tideline.sync.roster.RollCalls;
 import tideline.sync.roster.Roster;
+import tideline.sync.state.PeerAnnouncements.Regard;
 import tideline.sync.state.Surroundings.LinkedPeer;
 import tideline.sync.wire.AwaitedRun;
 import tideline.sync.wire.Membership;
@@ -41,6 +42,7 @@ public final class StateMemory {
     private final PeerDepots depots;
     private final DepotRuns runs;
     private final FullMesh mesh;
+    private final Stragglers stragglers;
     private final Targets backlogs;
     private final Targets ownWrites;
     private final Damage damage;
@@ -93,6 +95,7 @@ public final class StateMemory {
                 saved.hasUnnamedDepot() && mayHaveCallers);
         runs = new DepotRuns(roster);
         mesh = new FullMesh(run);
+        stragglers = new Stragglers(env, depots);
         backlogs = new Targets(env, roster, readable, this::hasEnded, saved.backlogs());
         ownWrites = new Targets(env, roster, readable, this::hasEnded, saved.ownWrites());
         damage = new Damage(env, lost, owesRemovals, saved);
@@ -137,6 +140,10 @@ public final class StateMemory {
 
     public DepotRuns runs() {
         return runs;
+    }
+
+    public Stragglers stragglers() {
+        return stragglers;
     }
 
     /** The runs that gave this replica its targets. */
@@ -260,18 +267,27 @@ public final class StateMemory {
     }
 
     /** Takes in what the depots have announced, and crosses off what has come. */
-    void review(Surroundings around) {
+    void review(Surroundings around, boolean wasCurrent) {
         List<? extends LinkedPeer> linked = around.depots();
         List<? extends LinkedPeer> heard = linked.stream()
                 .filter(depot -> depot.isAnswering() && !depot.isSuperseded())
                 .toList();
         depots.noteLinks(
                 linked.stream().map(LinkedPeer::name).toList(),
+                linked.stream()
+                        .filter(depot -> !depot.isSuperseded())
+                        .map(LinkedPeer::run)
+                        .toList());
+        depots.noteHeard(
                 heard.stream().map(LinkedPeer::name).toList(),
                 heard.stream().map(LinkedPeer::run).toList());
         reviewRuns(linked, heard);
-        boolean ignoresLags = env.isDepot() && depots.isLargeFleet() && mesh.isWhole(linked);
-        linked.forEach(depot -> depot.heard().ignoreLags(ignoresLags));
+        stragglers.review(linked, around.slowRuns(), wasCurrent);
+        boolean isInFullMesh = env.isDepot() && depots.isLargeFleet() && mesh.isWhole(linked, stragglers);
+        for (LinkedPeer depot : linked) {
+            depot.heard().regardAs(new Regard(depot.state().isFar(), stragglers.has(depot.run()), isInFullMesh));
+            depot.state().resumeDeferredTargets();
+        }
         Predicate<Target> isLinked = target -> target.run() == 0
                 ? around.isLinked(target.holder())
                 : linked.stream().anyMatch(depot -> depot.run() == target.run());
@@ -308,6 +324,8 @@ public final class StateMemory {
 
     void tick(Surroundings around) {
         own.review();
+        backlogs.tick();
+        ownWrites.tick();
         rollCalls.tick(around::isLinked);
         joining.tick();
 
@@ -359,10 +377,13 @@ public final class StateMemory {
 
     private void takeTargetFrom(LinkedPeer depot) {
         boolean isFirst = !depot.heard().hasYieldedTarget();
-        if (depot.heard().takeTarget(depot.heardMillis(), depot.state().sequence()) instanceof ClockMap due
+        if (depot.heard().takeTarget(depot.heardMillis(), depot.state().sequence(), !backlogs.isEmpty())
+                        instanceof DueMaps.Due(ClockMap due, boolean hadGrace)
                 && !depot.isSuperseded()) {
             if (isFirst) {
                 backlogs.replace(targetOf(depot, due), depot.heard().openedMillis());
+            } else if (hadGrace) {
+                backlogs.extendByLateWrites(targetOf(depot, due));
             } else {
                 backlogs.extend(targetOf(depot, due));
             }

@@ -1,6 +1,7 @@
 package tideline.sync.state;
 
 import java.util.List;
+import java.util.Set;
 
 /** What the links say at this moment, as far as it bears on the state. */
 public interface Surroundings {
@@ -61,4 +62,7 @@ public interface Surroundings {
     List<String> addressesOfMembers();
 
     boolean isLinked(String name);
+
+    /** The runs of the depots that have lately answered far later than most. */
+    Set<Long> slowRuns();
 }

@@ -32,6 +32,9 @@ public final class Targets {
     /** Beyond both bounds, a holder's oldest target is joined to the next. The newest is of a run that may never end. */
     private static final int MOST_FOR_A_HOLDER = 4;
 
+    /** With more, some target grows or is met all the time, and each save writes them all. */
+    private static final int MOST_SAVED_SINGLY = 4;
+
     private static final class Unmet {
         /** Only the heads that were not readable when it came. */
         Target target;
@@ -74,6 +77,7 @@ public final class Targets {
     private Predicate<Target> wasLinked = _ -> false;
 
     private long revision;
+    private boolean isRevisionOwed;
     private long rounds;
 
     Targets(Environment env, Roster roster, TrackedMap readable, Predicate<AwaitedRun> hasEnded, List<Target> saved) {
@@ -87,9 +91,24 @@ public final class Targets {
         }
     }
 
-    /** Grows with each change. All must be saved at once. */
+    /** Grows with each change, which must then be saved at once. A few changes wait for the next {@link #tick}. */
     long revision() {
         return revision;
+    }
+
+    /** Twice a second. Writes fall due after 4.5 s, so they are saved by the time that the promised 5 s are over. */
+    void tick() {
+        revision += isRevisionOwed ? 1 : 0;
+        isRevisionOwed = false;
+    }
+
+    private void changeAtLeisure(Runnable change) {
+        long before = revision;
+        change.run();
+        if (revision != before && unmet.size() > MOST_SAVED_SINGLY) {
+            revision = before;
+            isRevisionOwed = true;
+        }
     }
 
     /** The same list until the next change. */
@@ -167,6 +186,11 @@ public final class Targets {
         put(withKnownWrites(target), env.nowMillis());
     }
 
+    /** The same, for live writes that have had their grace. */
+    void extendByLateWrites(Target target) {
+        changeAtLeisure(() -> extend(target));
+    }
+
     /**
      * For a target that a depot has passed on, which names only the writes that this depot lacks.
      *
@@ -198,9 +222,9 @@ public final class Targets {
         for (Unmet each : unmet) {
             each.firstUnreadable = readable.firstMissing(each.target.writes(), each.firstUnreadable);
         }
-        remove(each -> each.firstUnreadable == each.target.writes().size()
-                || mayBeAThiefs(each.target)
-                || (mayBeLost(each) && !isLinked.test(each.target)));
+        changeAtLeisure(() ->
+                remove(each -> each.firstUnreadable == each.target.writes().size()));
+        remove(each -> mayBeAThiefs(each.target) || (mayBeLost(each) && !isLinked.test(each.target)));
     }
 
     /** Whether the next review will end some target for its holder's sake. */

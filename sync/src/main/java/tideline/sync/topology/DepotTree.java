@@ -70,16 +70,12 @@ public final class DepotTree implements StreamTree {
 
     @Override
     public void tick(List<Session> sessions) {
-        slow.tick(isLargeFleet() ? sessions : List.of());
+        slow.tick(fellows.isLargeFleet() ? sessions : List.of());
     }
 
     @Override
     public Set<Long> slowRuns() {
         return slow.runs();
-    }
-
-    private boolean isLargeFleet() {
-        return fellows.names().size() >= 9;
     }
 
     @Override
@@ -117,7 +113,7 @@ public final class DepotTree implements StreamTree {
         TreeMap<String, Session> relaying = new TreeMap<>(depots);
         relaying.values().removeIf(depot -> !depot.state().relaysWrites());
         // In a small fleet, moving every depot's place costs little, and keeps the tree shallow.
-        if (relaysWrites.getAsBoolean() && isLargeFleet()) {
+        if (relaysWrites.getAsBoolean() && fellows.isLargeFleet()) {
             relaying.values().removeIf(slow::has);
             depots.values().removeIf(slow::has);
             if (parentByRoster(relaying) instanceof Session parent) {
@@ -184,7 +180,7 @@ public final class DepotTree implements StreamTree {
                 continue;
             }
             boolean needsSnapshot = session.heard().announcement().needsSnapshot();
-            if (session.heard().deadlines().stallDetector() instanceof StallDetector stallDetector
+            if (session.heard().stallDetector() instanceof StallDetector stallDetector
                     && stallDetector.isHopeless(env)) {
                 candidates.add(new Candidate(session, needsSnapshot, stallDetector.sinceMillis()));
             } else if (awaitsBacklogInAnotherTree(session)) {
@@ -212,7 +208,7 @@ public final class DepotTree implements StreamTree {
             return false;
         }
         boolean isOurTurn = root == env.name().hashCode()
-                || (session.heard().deadlines().stallDetector() instanceof StallDetector stall
+                || (session.heard().stallDetector() instanceof StallDetector stall
                         && env.nowMillis() - stall.sinceMillis() >= ROOTS_TURN_MILLIS);
         return !(isOurTurn && isInAnotherTree(session));
     }

@@ -14,6 +14,9 @@ final class HeartbeatSender {
     /** A depot with many standby links sends its map down only this many of them at each tick. */
     private static final int STANDBY_MAPS_A_TICK = 3;
 
+    /** Far links announce shares, and need maps only to find what else the tree fails to bring. */
+    private static final int FAR_MAPS_A_TICK = 1;
+
     /** A depot may have thousands of trains, so unless it has news for them it looks at them only this often. */
     private static final long TRAINS_MILLIS = 50;
 
@@ -46,11 +49,18 @@ final class HeartbeatSender {
                 .sorted(Comparator.comparingLong(session -> session.told().mapMillis()))
                 .toList();
 
+        due.stream()
+                .filter(session -> session.state().isFar() && !session.told().isMapCurrent())
+                .limit(FAR_MAPS_A_TICK)
+                .forEach(session -> session.told().sendMap(false));
         int standbyMaps = 0;
         for (Session session : due) {
             boolean wanted = session.isStreaming()
                     ? needsMapsBesideStream(session, sessions)
-                    : !session.isJudgedAsStreaming() && standbyMaps < STANDBY_MAPS_A_TICK && !session.isFollower();
+                    : !session.isJudgedAsStreaming()
+                            && standbyMaps < STANDBY_MAPS_A_TICK
+                            && !session.isFollower()
+                            && !session.state().isFar();
             if (wanted && !session.told().isMapCurrent()) {
                 session.told().sendMap(false);
                 standbyMaps += session.isStreaming() ? 0 : 1;

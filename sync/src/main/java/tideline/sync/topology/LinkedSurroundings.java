@@ -1,6 +1,7 @@
 package tideline.sync.topology;
 
 import java.util.List;
+import java.util.Set;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.sync.host.Environment;
@@ -11,7 +12,8 @@ import tideline.sync.state.StateMemory;
 import tideline.sync.state.Surroundings;
 
 /** Answers for the open links and the configured peers together. */
-record LinkedSurroundings(Environment env, LinkTable table, Dialler dialler, FleetMembership fleet, StateMemory memory)
+record LinkedSurroundings(
+        Environment env, LinkTable table, Dialler dialler, FleetMembership fleet, StateMemory memory, StreamTree tree)
         implements Surroundings {
     @Override
     public List<Session> linked() {
@@ -50,6 +52,11 @@ record LinkedSurroundings(Environment env, LinkTable table, Dialler dialler, Fle
     @Override
     public boolean isLinked(String name) {
         return table.isUp(name);
+    }
+
+    @Override
+    public Set<Long> slowRuns() {
+        return tree.slowRuns();
     }
 
     private boolean isExpected(String peer) {

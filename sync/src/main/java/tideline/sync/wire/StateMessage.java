@@ -31,6 +31,8 @@ public sealed interface StateMessage extends Message.Tagged {
      * @param keepsReceipts whether the sender takes a {@link ReceiptMessage}
      * @param gathers whether the sender takes a {@link GatherMessage}
      * @param awaitedWrites to a depot, which passes each on towards the run that announced it
+     * @param takesShares between depots: whether the sender's fleet is large, so that it takes {@link ShareMoved}. A link can be
+     *     far only if both ends say so. Its {@code linkedDepots} then include those that are silent.
      */
     record Standing(
             long sequence,
@@ -43,7 +45,8 @@ public sealed interface StateMessage extends Message.Tagged {
             @Nullable List<Long> endedRuns,
             boolean keepsReceipts,
             boolean gathers,
-            List<AwaitedWrite> awaitedWrites)
+            List<AwaitedWrite> awaitedWrites,
+            boolean takesShares)
             implements StateMessage {
         /** As this release sends it. */
         public Standing(
@@ -55,7 +58,8 @@ public sealed interface StateMessage extends Message.Tagged {
                 String yourCertificate,
                 List<AwaitedRun> awaitedRuns,
                 @Nullable List<Long> endedRuns,
-                List<AwaitedWrite> awaitedWrites) {
+                List<AwaitedWrite> awaitedWrites,
+                boolean takesShares) {
             this(
                     sequence,
                     relaysWrites,
@@ -67,7 +71,8 @@ public sealed interface StateMessage extends Message.Tagged {
                     endedRuns,
                     true,
                     true,
-                    awaitedWrites);
+                    awaitedWrites,
+                    takesShares);
         }
 
         /** As an earlier release sends it. */
@@ -89,7 +94,8 @@ public sealed interface StateMessage extends Message.Tagged {
                     null,
                     false,
                     false,
-                    List.of());
+                    List.of(),
+                    false);
         }
 
         /** As it is sent at this time. */
@@ -107,7 +113,8 @@ public sealed interface StateMessage extends Message.Tagged {
                     endedRuns,
                     keepsReceipts,
                     gathers,
-                    awaitedWrites);
+                    awaitedWrites,
+                    takesShares);
         }
 
         @Override
@@ -128,7 +135,9 @@ public sealed interface StateMessage extends Message.Tagged {
             if (endedRuns != null) {
                 out.flag(9, true).values(10, endedRuns, (run, to) -> to.fixedLong(run));
             }
-            out.groups(11, awaitedWrites, AwaitedWrite::writeTo).flag(12, gathers);
+            out.groups(11, awaitedWrites, AwaitedWrite::writeTo)
+                    .flag(12, gathers)
+                    .flag(13, takesShares);
         }
     }
 
@@ -185,6 +194,19 @@ public sealed interface StateMessage extends Message.Tagged {
         }
     }
 
+    /** Goes just before a heartbeat, to a depot that takes shares: the heads of the sender's share that have moved. */
+    record ShareMoved(ClockMap heads) implements StateMessage {
+        @Override
+        public int kind() {
+            return 6;
+        }
+
+        @Override
+        public void writeTo(FieldWriter out, ClockMap base) {
+            out.value(1, heads::writeTo);
+        }
+    }
+
     /** @param writes what the receiver must hold before it takes these answers */
     record Answers(List<Answer> answers, ClockMap writes) implements StateMessage {
         public static final int MOST_ANSWERS = 100_000;
@@ -214,7 +236,8 @@ public sealed interface StateMessage extends Message.Tagged {
                         in.flag(9) ? in.values(10, Membership.MOST_DEPOTS, ByteReader::fixedLong) : null,
                         in.flag(7),
                         in.flag(12),
-                        in.groups(11, Membership.MOST_DEPOTS, AwaitedWrite::readFrom));
+                        in.groups(11, Membership.MOST_DEPOTS, AwaitedWrite::readFrom),
+                        in.flag(13));
             case 2 -> new RosterDigest(in.values(1, RosterDigest.BUCKETS, StateMessage::readBucket));
             case 3 -> new Listings(in.groups(1, MOST_NAMES, Listing::readFrom));
             case 4 -> new Unmet(Target.readFrom(in, base), in.numberUpTo(15, Integer.MAX_VALUE));
@@ -222,6 +245,7 @@ public sealed interface StateMessage extends Message.Tagged {
                 new Answers(
                         in.values(1, Answers.MOST_ANSWERS, Answer::readFrom),
                         in.value(2, from -> WireFields.readMap(base, from)));
+            case 6 -> new ShareMoved(in.value(1, from -> WireFields.bounded(ClockMap.readFrom(from))));
             default -> throw new MalformedException("unknown message about the state");
         };
     }

@@ -19,6 +19,7 @@ public record FleetCalls(BlockingReplica replica) {
     public record Listing(
             String depot,
             List<String> unreportedDepots,
+            List<String> stragglers,
             int featureLevel,
             List<String> featureLevelAwaits,
             List<Row> replicas) {}
@@ -37,7 +38,12 @@ public record FleetCalls(BlockingReplica replica) {
                 .toList();
         ReplicaStatus status = replica.status();
         var listing = new Listing(
-                view.depot(), view.unreportedDepots(), status.featureLevel(), status.featureLevelAwaits(), rows);
+                view.depot(),
+                view.unreportedDepots(),
+                status.stragglers(),
+                status.featureLevel(),
+                status.featureLevelAwaits(),
+                rows);
         return JsonOutput.object(200, json -> JsonOutput.writeMembers(json, listing));
     }
 

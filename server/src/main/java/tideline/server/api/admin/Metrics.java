@@ -1,5 +1,8 @@
 package tideline.server.api.admin;
 
+import static java.util.function.Function.identity;
+import static java.util.stream.Collectors.toMap;
+
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Histogram;
 import java.time.Instant;
@@ -100,6 +103,12 @@ public final class Metrics {
             out.gauge("current_as_of_seconds", "When it was last current.", status.currentAsOfMillis() / 1000);
         }
         out.gauge("depot_cut_off", "1 if this train's depot reaches no other.", status.depotCutOff() ? 1 : 0);
+        out.gauges(
+                "straggler",
+                "1 for a slow depot whose writes this one does not wait for.",
+                "replica",
+                status.stragglers().stream().collect(toMap(identity(), _ -> 1)),
+                each -> each);
         out.gauge("unsent_writes", "Writes made here that no peer has confirmed.", status.unsentWrites());
         ReplicaStatus.Outbox outbox = status.outbox();
         out.gauge("unsettled_writes", "Writes kept here until two depots have them.", outbox.unsettledWrites());

@@ -1,0 +1,91 @@
+package tideline.sync.state;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import tideline.sync.host.Environment;
+import tideline.sync.model.ReplicaEvent;
+import tideline.sync.roster.PeerDepots;
+import tideline.sync.state.Surroundings.LinkedPeer;
+
+/**
+ * The slow depots that this one has stopped waiting for, as if they were cut off. What a straggler announces makes no new
+ * target and sets no deadline until it has recovered, and its writes count once another depot announces them. Targets that
+ * exist already stay.
+ *
+ * <p>Only a depot that hears a majority of the depots on time has stragglers. Otherwise the fault may be its own.
+ */
+public final class Stragglers {
+    /** Longer than one slow moment is remembered. */
+    private static final long LASTINGLY_SLOW_MILLIS = 35_000;
+
+    private final Environment env;
+    private final PeerDepots depots;
+
+    // Both by run. A straggler stays one while its link comes and goes.
+    private final Map<Long, Long> slowSinceMillis = new TreeMap<>();
+    private final Map<Long, String> byRun = new TreeMap<>();
+
+    private volatile List<String> names = List.of();
+
+    Stragglers(Environment env, PeerDepots depots) {
+        this.env = env;
+        this.depots = depots;
+    }
+
+    public boolean has(long run) {
+        return byRun.containsKey(run);
+    }
+
+    Stream<Long> runs() {
+        return byRun.keySet().stream();
+    }
+
+    /** Sorted. From any thread. */
+    public List<String> names() {
+        return names;
+    }
+
+    void review(List<? extends LinkedPeer> linked, Set<Long> slowRuns, boolean isCurrent) {
+        if (slowRuns.isEmpty() && slowSinceMillis.isEmpty()) {
+            return;
+        }
+        Set<Long> suspects = hearsMajority(linked, slowRuns) ? slowRuns : Set.of();
+        slowSinceMillis.keySet().retainAll(suspects);
+        byRun.keySet().retainAll(suspects);
+        for (LinkedPeer depot : linked) {
+            // The backlog of a new link is awaited, unless its depot was a straggler already.
+            if (suspects.contains(depot.run())
+                    && !depot.isSuperseded()
+                    && depot.heard().hasYieldedTarget()) {
+                long sinceMillis = slowSinceMillis.computeIfAbsent(depot.run(), _ -> env.nowMillis());
+                // After a stall of the whole fleet some depots recover last, and their backlogs must still be awaited.
+                if (isCurrent || env.nowMillis() - sinceMillis >= LASTINGLY_SLOW_MILLIS) {
+                    byRun.put(depot.run(), depot.name());
+                }
+            }
+            if (!depot.isSuperseded() && byRun.containsValue(depot.name())) {
+                // A depot that has restarted is judged afresh.
+                byRun.entrySet().removeIf(each -> each.getValue().equals(depot.name()) && each.getKey() != depot.run());
+            }
+        }
+        rename(byRun.values().stream().sorted().toList());
+    }
+
+    /** This depot counts itself. */
+    private boolean hearsMajority(List<? extends LinkedPeer> linked, Set<Long> slowRuns) {
+        long punctual = linked.stream()
+                .filter(depot -> depot.heard().isPunctual() && !depot.isSuperseded() && !slowRuns.contains(depot.run()))
+                .count();
+        return 2 * (punctual + 1) > depots.names().size() + 1;
+    }
+
+    private void rename(List<String> now) {
+        if (!now.equals(names)) {
+            names = now;
+            env.report(new ReplicaEvent.StragglersChanged(now));
+        }
+    }
+}
