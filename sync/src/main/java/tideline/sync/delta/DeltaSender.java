@@ -145,6 +145,10 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
         loggedFromPeer += followsBroadcast ? 0 : writes;
     }
 
+    public boolean awaitsBroadcast() {
+        return followsBroadcast && position >= broadcast.end();
+    }
+
     public boolean hasBeenLive() {
         return hasBeenLive;
     }

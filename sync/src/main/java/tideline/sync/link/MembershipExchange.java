@@ -30,8 +30,10 @@ final class MembershipExchange {
     /** Must go before any request, so that a peer who turns out to be a stranger leaves before it sends a write. */
     void tellIfChanged() {
         Membership membership = fleet.membership();
-        if (!membership.equals(told)) {
-            told = membership;
+        boolean isNews = !membership.equals(told);
+        // Even an equal one is kept, so that the next comparison finds the same list, and reads none of it.
+        told = membership;
+        if (isNews) {
             peer.send(new MembershipUpdate(membership));
         }
     }
