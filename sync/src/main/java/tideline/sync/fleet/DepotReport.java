@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tideline.sync.model.Role;
 import tideline.sync.wire.ReportChanges;
 import tideline.sync.wire.ReportChanges.Edition;
 import tideline.sync.wire.Sighting;
@@ -24,6 +25,10 @@ final class DepotReport {
     private final Map<String, Numbered<Sighting>> sightings = new LinkedHashMap<>();
     private final SequencedMap<Long, Numbered<Edition>> inherited = new LinkedHashMap<>();
     private long sequence;
+
+    /** Worked out when it is asked for, and forgotten at each change that could alter it. */
+    private @Nullable List<Long> linkedDepots;
+
     private long confirmedMillis = Long.MIN_VALUE;
 
     DepotReport(String depot, long instance) {
@@ -65,6 +70,17 @@ final class DepotReport {
         return inherited.values().stream().map(Numbered::value);
     }
 
+    /** The runs of the depots that it is linked to, and its own. */
+    List<Long> linkedDepots() {
+        if (linkedDepots == null) {
+            linkedDepots = sightings()
+                    .filter(sighting -> sighting.isLinked() && sighting.build().role() == Role.DEPOT)
+                    .map(sighting -> sighting.build().instance())
+                    .toList();
+        }
+        return linkedDepots;
+    }
+
     boolean isLinkedTo(DepotReport other) {
         return sightingOf(other.depot) instanceof Sighting sighting
                 && sighting.isLinked()
@@ -87,7 +103,8 @@ final class DepotReport {
 
     /** For the depot's own report. */
     void put(Sighting sighting) {
-        sightings.put(sighting.name(), new Numbered<>(sighting, ++sequence));
+        sequence++;
+        keep(sighting);
         trim();
     }
 
@@ -98,7 +115,7 @@ final class DepotReport {
                 .map(old -> old.isLinked() ? old.as(Sighting.Presence.GONE, earlier.confirmedMillis) : old)
                 .filter(old -> !(sightingOf(old.name()) instanceof Sighting own)
                         || (!own.isLinked() && own.heardMillis() < old.heardMillis()))
-                .forEach(old -> sightings.put(old.name(), new Numbered<>(old, sequence)));
+                .forEach(this::keep);
         Stream.concat(earlier.inherited(), Stream.of(earlier.edition())).forEach(this::noteInherited);
         trim();
     }
@@ -122,9 +139,18 @@ final class DepotReport {
         confirm(sentMillis - changes.staleMillis());
         changes.inherited().forEach(this::noteInherited);
         for (Sighting sighting : changes.sightings()) {
-            sightings.put(sighting.name(), new Numbered<>(sighting.shifted(sentMillis), sequence));
+            keep(sighting.shifted(sentMillis));
         }
         trim();
+    }
+
+    private void keep(Sighting sighting) {
+        Numbered<Sighting> before = sightings.put(sighting.name(), new Numbered<>(sighting, sequence));
+        if (before == null
+                || before.value().isLinked() != sighting.isLinked()
+                || !before.value().build().equals(sighting.build())) {
+            linkedDepots = null;
+        }
     }
 
     private void noteInherited(Edition edition) {
@@ -143,6 +169,7 @@ final class DepotReport {
                     .limit(size() - ReportChanges.MOST_SIGHTINGS * 9 / 10)
                     .toList();
             forgotten.forEach(sighting -> sightings.remove(sighting.name()));
+            linkedDepots = null;
         }
     }
 
