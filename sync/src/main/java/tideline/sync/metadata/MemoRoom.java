@@ -29,6 +29,7 @@ final class MemoRoom {
     private record Kept(int number, byte[] memo) {}
 
     private final Disk disk;
+    private final EncodedRoster roster = new EncodedRoster();
     private boolean mayBeInUse = true;
 
     /** By this run. */
@@ -52,10 +53,10 @@ final class MemoRoom {
     /** @param spareBytes how much larger a later one may be */
     void save(ReplicaMetadata metadata, int spareBytes) {
         try {
-            save(metadata.toBytes(), spareBytes);
+            save(metadata.toBytes(roster), spareBytes);
         } catch (UncheckedIOException failure) {
             // The save still counts as failed, since an fsync that follows a failed one proves little.
-            keepsAfterFailure(metadata.toBytes());
+            keepsAfterFailure(metadata.toBytes(roster));
             throw failure;
         }
     }

@@ -67,6 +67,10 @@ public record ReplicaMetadata(
     }
 
     byte[] toBytes() {
+        return toBytes(new EncodedRoster());
+    }
+
+    byte[] toBytes(EncodedRoster roster) {
         ByteWriter bytes = new ByteWriter().varLong(VERSION);
         new FieldWriter(bytes)
                 .value(1, membership::writeTo)
@@ -78,7 +82,7 @@ public record ReplicaMetadata(
                 .values(4, leases, (lease, to) -> to.string(lease.holder()).varLong(lease.position()))
                 .value(5, doubted::writeTo)
                 .string(6, confirmer)
-                .value(7, to -> state.writeTo(new FieldWriter(to)))
+                .value(7, to -> state.writeTo(to, roster))
                 .value(8, forks::writeTo);
         return ChecksummedFile.toBytes(bytes);
     }

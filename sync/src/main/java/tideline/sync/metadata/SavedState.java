@@ -3,6 +3,7 @@ package tideline.sync.metadata;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.ByteReader;
+import tideline.base.bytes.ByteWriter;
 import tideline.base.bytes.FieldReader;
 import tideline.base.bytes.FieldWriter;
 import tideline.clock.ClockMap;
@@ -26,6 +27,8 @@ public record SavedState(
         List<Target> backlogs,
         List<Target> ownWrites,
         boolean hasUnnamedDepot) {
+    static final int ROSTER_FIELD = 9;
+
     /** For a folder that has no metadata. */
     public static final SavedState BLANK =
             new SavedState(OwnDisk.UNKNOWN, Losses.NONE, List.of(), List.of(), List.of(), List.of(), false);
@@ -89,16 +92,17 @@ public record SavedState(
                 hasUnnamedDepot);
     }
 
-    void writeTo(FieldWriter out) {
+    void writeTo(ByteWriter bytes, EncodedRoster encoded) {
+        var out = new FieldWriter(bytes);
         out.groups(1, disk.entry() == null ? List.<Member>of() : List.of(disk.entry()), Member::writeTo)
                 .values(2, disk.accusers(), (certificate, to) -> to.string(certificate))
                 .flag(3, disk.newFleet())
                 .number(4, disk.restoreId())
                 .flag(5, losses.isDamaged())
                 .value(7, losses.forgiven()::writeTo)
-                .number(8, losses.doubtedWallMillis())
-                .groups(9, roster, Listing::writeTo)
-                .values(10, answers, Answer::writeTo)
+                .number(8, losses.doubtedWallMillis());
+        bytes.raw(encoded.of(roster));
+        out.values(10, answers, Answer::writeTo)
                 .groups(11, backlogs, (target, to) -> target.writeTo(to, ClockMap.EMPTY))
                 .groups(12, ownWrites, (target, to) -> target.writeTo(to, ClockMap.EMPTY))
                 .flag(13, hasUnnamedDepot)
@@ -117,7 +121,7 @@ public record SavedState(
                         in.flag(20),
                         in.number(24)),
                 new Losses(in.flag(5), in.value(7, ClockMap::readFrom), in.number(8)),
-                in.groups(9, any, Listing::readFrom),
+                in.groups(ROSTER_FIELD, any, Listing::readFrom),
                 in.values(10, any, Answer::readFrom),
                 in.groups(11, any, from -> Target.readFrom(from, ClockMap.EMPTY)),
                 in.groups(12, any, from -> Target.readFrom(from, ClockMap.EMPTY)),
