@@ -12,6 +12,9 @@ public final class MetadataSaver {
     private static final long LAZY_MILLIS = 5_000;
     private static final long RETRY_MILLIS = 1_000;
 
+    /** Each save has the whole roster, so routine ones are a second further apart for each so many members. */
+    private static final int MEMBERS_A_SECOND = 100;
+
     private static final int MOST_SAVING = 3;
 
     /** For each head of the map: enough for three more backlogs, each of which names them all. */
@@ -71,7 +74,9 @@ public final class MetadataSaver {
         ReplicaMetadata metadata = current.get();
         boolean atRest = metadata.confirmed().equals(lastConfirmed);
         lastConfirmed = metadata.confirmed();
-        if (isUrgent(metadata, atRest) || (sinceMillis >= LAZY_MILLIS && !metadata.equals(saved))) {
+        boolean isRested = sinceMillis >= restMillis(metadata);
+        if (isUrgent(metadata, atRest && isRested)
+                || (isRested && sinceMillis >= LAZY_MILLIS && !metadata.equals(saved))) {
             long savingRevision = revision.getAsLong();
             startedRevision = savingRevision;
 
@@ -100,6 +105,14 @@ public final class MetadataSaver {
     private Runnable saving(ReplicaMetadata metadata) {
         int spareBytes = (env.newest().size() + SPARE_HEADS) * SPARE_BYTES_A_HEAD;
         return () -> room.save(metadata, spareBytes);
+    }
+
+    /** A crash may forget that writes were confirmed, since it asks again. It should not forget that they are in doubt. */
+    private long restMillis(ReplicaMetadata metadata) {
+        boolean hasOnlyGained = saved != null
+                && saved.confirmed().notPlainlyIn(metadata.confirmed()).isEmpty()
+                && saved.doubted().equals(metadata.doubted());
+        return hasOnlyGained ? metadata.state().roster().size() / MEMBERS_A_SECOND * 1_000L : 0;
     }
 
     private boolean isUrgent(ReplicaMetadata metadata, boolean atRest) {
