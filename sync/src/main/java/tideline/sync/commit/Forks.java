@@ -69,6 +69,7 @@ public final class Forks {
     private final Environment env;
     private final TickIndexer indexer;
     private final ParallelDeliveries parallel;
+    private final ComparisonTurns turns;
     private @Nullable Fork open;
 
     /** For each forked clock, the last tick whose other write has been dealt with. */
@@ -92,6 +93,7 @@ public final class Forks {
         this.env = env;
         indexer = new TickIndexer(env);
         parallel = new ParallelDeliveries(env);
+        turns = new ComparisonTurns(env);
         confirmedBefore = confirmed;
         mayBeShadowed = env.outbox().lastTags().heads().stream()
                 .anyMatch(last -> env.outbox().mayBeWrittenBy(env.name(), last.clock())
@@ -128,6 +130,10 @@ public final class Forks {
 
     public ParallelDeliveries parallel() {
         return parallel;
+    }
+
+    public ComparisonTurns turns() {
+        return turns;
     }
 
     /** Whether the store may lack one of the two sets, and will get it. */

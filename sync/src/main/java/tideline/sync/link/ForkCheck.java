@@ -129,7 +129,7 @@ final class ForkCheck {
                     .map(this::uncomparedPartOf)
                     .filter(span -> !span.isEmpty())
                     .findFirst()
-                    .ifPresentOrElse(this::compare, () -> confirmations.noteChecked(peer));
+                    .ifPresentOrElse(this::compareInTurn, this::noteChecked);
         } else if (phase instanceof Ready && forks.open() == null && forks.hasUnverified() && isPeerTrusted()) {
             forks.unverified().stream()
                     .filter(span -> heldByPeer.get().covers(span.clock(), span.lastTick()))
@@ -175,6 +175,7 @@ final class ForkCheck {
     void close() {
         phase = new Closed();
         confirmations.forgetUnchecked(peer);
+        forks.turns().end(peer);
         if (others != null) {
             endTurn(others.afterTick());
         }
@@ -235,7 +236,15 @@ final class ForkCheck {
         return span.after(Math.max(span.afterTick(), doneTick));
     }
 
-    private void compare(TickSpan span) {
+    private void noteChecked() {
+        confirmations.noteChecked(peer);
+        forks.turns().end(peer);
+    }
+
+    private void compareInTurn(TickSpan span) {
+        if (!forks.turns().take(peer)) {
+            return;
+        }
         work(() -> ForkWitness.hashesOfFirst(span, env), hashes -> {
             if (hashes.isEmpty()) {
                 judgeUnseen(span);
