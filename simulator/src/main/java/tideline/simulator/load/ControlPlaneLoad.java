@@ -20,6 +20,7 @@ final class ControlPlaneLoad {
     /** Medians over some replicas, for each second. Messages and bytes leave out those that carry writes. */
     record Rates(
             double steps,
+            double clockReadings,
             double loopMillis,
             double commitMillis,
             double busyShare,
@@ -134,6 +135,7 @@ final class ControlPlaneLoad {
     private Rates ratesOf(List<MeteredReplica> some) {
         return new Rates(
                 rate(some, costs -> (double) costs.steps),
+                rate(some, costs -> (double) costs.clockReadings),
                 rate(some, costs -> costs.loopNanos / 1e6),
                 rate(some, costs -> costs.commitNanos / 1e6),
                 rate(some, costs -> costs.busyMicros / 1e6),

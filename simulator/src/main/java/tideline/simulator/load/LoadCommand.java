@@ -38,6 +38,7 @@ public final class LoadCommand implements Runnable {
             new Column("stale-s", 1, Period::staleSeconds),
             new Column("links-lost", 0, period -> (double) period.linksLost()),
             new Column("steps", 0, period -> period.depot().steps()),
+            new Column("clock-reads", 0, period -> period.depot().clockReadings()),
             new Column("loop-ms", 1, period -> period.depot().loopMillis()),
             new Column("busy%", 0, period -> 100 * period.depot().busyShare()),
             new Column("commit-ms", 1, period -> period.depot().commitMillis()),

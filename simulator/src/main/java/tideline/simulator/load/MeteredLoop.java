@@ -55,6 +55,7 @@ final class MeteredLoop implements Loop {
 
     @Override
     public long nowMillis() {
+        costs.clockReadings++;
         return nowMicros / 1_000;
     }
 

@@ -18,6 +18,10 @@ final class ReplicaCosts {
     final Map<String, Traffic> sent = new TreeMap<>();
 
     long steps;
+
+    /** Every visit to a link reads the clock, so this stands for the work that is done within the steps. */
+    long clockReadings;
+
     long loopNanos;
     long commitNanos;
     long busyMicros;

@@ -4,9 +4,11 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tideline.simulator.load.ControlPlaneLoad.Period;
+import tideline.simulator.load.ControlPlaneLoad.Rates;
 
 /** These runs charge no processor time and read none, so they unfold alike on every machine. */
 class ControlPlaneLoadTest {
@@ -16,6 +18,27 @@ class ControlPlaneLoadTest {
         List<Period> periods = run("--depots=16 --writers=64 --seconds=16 --faults=" + fault);
 
         assertTrue(periods.getLast().lagSeconds() < 1, periods::toString);
+    }
+
+    /** Each budget is about half as much again as was measured. A visit to every link after each commit breaks the second. */
+    @Test
+    void aCalmDepotStaysWithinItsBudgets() {
+        Rates calm = run("--depots=30 --writers=300 --upload-millis=500 --trains=2 --seconds=4 --every=2")
+                .getLast()
+                .depot();
+
+        assertTrue(calm.steps() < 700, calm::toString);
+        assertTrue(calm.clockReadings() < 28_000, calm::toString);
+        assertTrue(calm.messages() < 120, calm::toString);
+        assertTrue(calm.bytes() < 40_000, calm::toString);
+    }
+
+    @Test
+    void aCalmReplicaSeldomSavesALargeRoster() {
+        Period calm = run("--depots=4 --writers=2400 --upload-millis=100000000 --trains=2 --seconds=16 --every=8")
+                .getLast();
+
+        assertTrue(calm.depot().savedBytes() < 50_000 && calm.train().savedBytes() < 50_000, calm::toString);
     }
 
     private static List<Period> run(String arguments) {
