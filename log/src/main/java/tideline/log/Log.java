@@ -179,6 +179,11 @@ public final class Log implements AutoCloseable {
         return sealedFiles.repackNext(new SegmentRepacker(largeWrites));
     }
 
+    /** The position before which every segment has had its turn to be {@linkplain #repack repacked}. Never waits. */
+    public long repackedThrough() {
+        return sealedFiles.repackedThrough();
+    }
+
     /** A position at or before the first write that {@code held} lacks. Does no IO. */
     public long find(CausalContext held) {
         return catalog.index().find(held);

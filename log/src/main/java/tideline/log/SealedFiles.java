@@ -21,6 +21,7 @@ final class SealedFiles {
     private final SegmentCatalog catalog;
     private volatile long nextToDelete;
     private long nextToRepack;
+    private volatile long repackedThrough;
 
     SealedFiles(Disk disk, SegmentCatalog catalog) {
         this.disk = disk;
@@ -28,6 +29,11 @@ final class SealedFiles {
         this.nextToDelete = catalog.index().first().number();
         // Finding out whether older segments need it would mean reading the whole log at every start.
         this.nextToRepack = catalog.index().open().number();
+        this.repackedThrough = catalog.index().open().start();
+    }
+
+    long repackedThrough() {
+        return repackedThrough;
     }
 
     synchronized void deleteDropped() {
@@ -62,6 +68,7 @@ final class SealedFiles {
         } catch (DiskFullException | MalformedException | ReadRefusedException _) {
             // The segment serves as it is, and whoever reads a damaged part is told so.
         }
+        repackedThrough = segment.end();
         return true;
     }
 

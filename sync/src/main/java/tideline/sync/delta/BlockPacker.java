@@ -1,5 +1,8 @@
 package tideline.sync.delta;
 
+import java.util.Set;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import tideline.clock.CausalContext;
@@ -18,12 +21,12 @@ import tideline.sync.wire.ParcelMessage.Unsettled;
  *
  * @param allowsEcho whether a block may go whole although a hundredth of it is the peer's own. Nearly every live block
  *     holds a write or two of each train, and a depot cannot afford to rebuild it for each.
- * @param betweenDepots whether bytes matter less than work. Each write is relayed over several such links, and would
- *     otherwise be packed again for every one.
+ * @param sparesWork whether bytes matter less than work, because the same writes go over many links, and would
+ *     otherwise be packed again for every one
  */
-public record BlockPacker(Lineage lineage, String peer, boolean allowsEcho, boolean betweenDepots) {
+public record BlockPacker(Lineage lineage, String peer, boolean allowsEcho, boolean sparesWork) {
     private static final int LARGE_WRITES = 2_000;
-    private static final int LARGE_WRITES_BETWEEN_DEPOTS = 200;
+    private static final int LARGE_WRITES_TO_SPARE_WORK = 200;
     private static final int LARGE_BYTES = 64 << 10;
     private static final int LARGE_RAW_BYTES = 1 << 20;
 
@@ -33,8 +36,19 @@ public record BlockPacker(Lineage lineage, String peer, boolean allowsEcho, bool
     /**
      * @param wasTiny whether the blocks were all tiny as they were stored
      * @param isPartial whether some of what was read is left for the next message
+     * @param repackedWrites how many were decoded to make it
      */
-    record Batch(LogRead read, ClockMap ownWrites, Unsettled unsettled, boolean wasTiny, boolean isPartial) {}
+    record Batch(LogRead read, ClockMap ownWrites, Unsettled unsettled, boolean wasTiny, boolean isPartial, long repackedWrites) {}
+
+    /** A block of which the peer lacks something. Counting what it holds takes a look at each of thousands of clocks. */
+    record Needed(Block block, long heldWrites) {
+        static List<Needed> among(List<Block> blocks, CausalContext held) {
+            return blocks.stream()
+                    .map(block -> new Needed(block, held.overlap(block.ranges())))
+                    .filter(needed -> needed.heldWrites() < needed.block().writeCount())
+                    .toList();
+        }
+    }
 
     /**
      * Packs what a read found, and adds it to what the peer holds.
@@ -43,67 +57,55 @@ public record BlockPacker(Lineage lineage, String peer, boolean allowsEcho, bool
      */
     Batch pack(LogRead read, CausalContext held, Confirmations confirmations, int mostBytes) {
         if (!(read instanceof LogRead.Found(var stored, long next))) {
-            return new Batch(read, ClockMap.EMPTY, Unsettled.NONE, false, false);
+            return new Batch(read, ClockMap.EMPTY, Unsettled.NONE, false, false, 0);
         }
-        List<Block> part = partOfFirst(stored, held, mostBytes);
-        int fitting = part.isEmpty() ? countFitting(stored, held) : 0;
-        List<Block> blocks = part.isEmpty() ? pack(stored.subList(0, fitting), held) : part;
+        List<Needed> needed = Needed.among(stored, held);
+        List<Block> part = needed.isEmpty() ? List.of() : partOf(needed.getFirst(), held, mostBytes);
+        List<Needed> taken = needed.subList(0, part.isEmpty() ? countFitting(needed) : 1);
+        List<Block> blocks = part.isEmpty() ? pack(taken, held) : part;
         blocks.forEach(block -> held.add(block.ranges()));
+        Set<Block> sent = Collections.newSetFromMap(new IdentityHashMap<>());
+        sent.addAll(blocks);
         return new Batch(
                 new LogRead.Found(blocks, next),
                 confirmations.ownPartOf(blocks),
                 confirmations.unsettled().among(blocks),
                 ReadSize.areTiny(stored),
-                fitting < stored.size());
+                !part.isEmpty() || taken.size() < needed.size(),
+                Blocks.writeCount(taken.stream().map(Needed::block).filter(block -> !sent.contains(block)).toList()));
     }
 
-    /** Empty unless the first block that the peer needs is to go in parts. */
-    private static List<Block> partOfFirst(List<Block> stored, CausalContext held, int mostBytes) {
-        if (stored.stream().allMatch(block -> block.bytes().length <= mostBytes)) {
-            return List.of();
-        }
-        for (Block block : stored) {
-            long missing = block.writeCount() - held.overlap(block.ranges());
-            if (missing > 0) {
-                long fitting = Math.max(1, (long) block.writeCount() * mostBytes / block.bytes().length);
-                return missing > 2 * fitting ? Blocks.firstMissing(block, held, fitting) : List.of();
-            }
-        }
-        return List.of();
+    /** Empty unless the block is to go in parts. */
+    private static List<Block> partOf(Needed first, CausalContext held, int mostBytes) {
+        Block block = first.block();
+        long fitting = Math.max(1, (long) block.writeCount() * mostBytes / block.bytes().length);
+        return block.writeCount() - first.heldWrites() > 2 * fitting ? Blocks.firstMissing(block, held, fitting) : List.of();
     }
 
     /** A block that is cut must be packed again, and nothing but its decoded size bounds what comes of that. */
-    static int countFitting(List<Block> blocks, CausalContext held) {
+    static int countFitting(List<Needed> blocks) {
         long bytes = 0;
         long rawBytes = 0;
         boolean cutsAny = false;
         for (int i = 0; i < blocks.size(); i++) {
-            Block block = blocks.get(i);
-            long overlap = held.overlap(block.ranges());
-            if (overlap < block.writeCount()) {
-                boolean isFirst = bytes == 0;
-                bytes += block.bytes().length;
-                rawBytes += block.rawBytes();
-                cutsAny |= overlap > 0;
-                if (!isFirst && bytes + (cutsAny ? rawBytes : 0) > MOST_MESSAGE_BYTES) {
-                    return i;
-                }
+            bytes += blocks.get(i).block().bytes().length;
+            rawBytes += blocks.get(i).block().rawBytes();
+            cutsAny |= blocks.get(i).heldWrites() > 0;
+            if (i > 0 && bytes + (cutsAny ? rawBytes : 0) > MOST_MESSAGE_BYTES) {
+                return i;
             }
         }
         return blocks.size();
     }
 
-    private List<Block> pack(List<Block> blocks, CausalContext held) {
+    private List<Block> pack(List<Needed> blocks, CausalContext held) {
         List<Block> packed = new ArrayList<>();
         List<Block> run = new ArrayList<>();
         boolean runIsWhole = true;
-        for (Block block : blocks) {
-            long overlap = held.overlap(block.ranges());
-            if (overlap == block.writeCount()) {
-                continue;
-            }
-            boolean whole = overlap == 0 || isEcho(block.ranges(), overlap, held);
-            if (whole && isLarge(block, betweenDepots ? LARGE_WRITES_BETWEEN_DEPOTS : LARGE_WRITES)) {
+        for (Needed needed : blocks) {
+            Block block = needed.block();
+            boolean whole = needed.heldWrites() == 0 || isEcho(block.ranges(), needed.heldWrites(), held);
+            if (whole && isLarge(block, sparesWork ? LARGE_WRITES_TO_SPARE_WORK : LARGE_WRITES)) {
                 packed.addAll(join(run, runIsWhole, held));
                 packed.add(block);
                 run = new ArrayList<>();

@@ -331,7 +331,7 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
         Supplier<LogRead> stretch = stretchUpTo(end, held, mostBytes);
         boolean allowsEcho = followsBroadcast && broadcast.allowsEcho();
         BlockPacker packer =
-                new BlockPacker(env.lineage(), peer.name(), allowsEcho, env.isDepot() && !followsBroadcast);
+                new BlockPacker(env.lineage(), peer.name(), allowsEcho, env.isDepot() && (allowsEcho || !followsBroadcast));
         // Each part costs a decoding of the whole block, which a depot cannot afford for every train.
         int partBytes = env.isDepot() ? Math.max(mostBytes, env.tuning().readBytes()) : mostBytes;
         env.loop()
@@ -339,6 +339,7 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
                         backlog ? Lane.BULK : Lane.LIVE,
                         () -> packer.pack(stretch.get(), held, confirmations, partBytes),
                         batch -> {
+                            env.counters().writesRepacked += batch.repackedWrites();
                             if (endReading()) {
                                 peerWrites.takeBack();
                                 onRead(batch, end);

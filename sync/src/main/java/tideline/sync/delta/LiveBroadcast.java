@@ -21,8 +21,8 @@ import tideline.sync.host.Lane;
 
 /**
  * A depot's live stream to its trains. The log's newest blocks are too small to compress well, so five times a second they
- * are joined, once, and every train is sent the same bytes. The batches are kept for about as long as it takes the log to
- * repack that stretch itself, so they also serve a train that has fallen behind, or is near the end of its backlog.
+ * are joined, once, and every train is sent the same bytes. The batches are kept until the log has
+ * repacked that stretch itself, so they also serve a train that has fallen behind, or is near the end of its backlog.
  */
 public final class LiveBroadcast {
     /** Long enough for blocks that fit a 5 Mbit/s link at the full rate, and short of a second's staleness. */
@@ -31,10 +31,10 @@ public final class LiveBroadcast {
     private static final int MOST_BATCHES = 256;
 
     /**
-     * So many times more are kept while a live stream that has fallen behind still needs them. From the log, each such
-     * stream must be packed again without its train's own writes, and a depot has not the cores for many at once.
+     * So many times more are kept while the log has yet to repack their stretch, or a live stream that has fallen behind
+     * still needs them. From the log, each such stream must be packed again, and a depot has not the cores for many at once.
      */
-    private static final int MORE_FOR_LAGGARDS = 8;
+    private static final int MORE_WHILE_NEEDED = 8;
 
     /** A train's stream. */
     interface Follower {
@@ -52,7 +52,7 @@ public final class LiveBroadcast {
     private final Confirmations confirmations;
     private final List<Follower> followers = new ArrayList<>();
 
-    /** By the position at which each starts. There are gaps where the log grew too fast to be followed. */
+    /** By the position at which each starts. There are gaps where nobody followed, or a snapshot was installed. */
     private final NavigableMap<Long, BroadcastBatch> batches = new TreeMap<>();
 
     private long keptBytes;
@@ -79,7 +79,7 @@ public final class LiveBroadcast {
         long to = log.end();
         // A snapshot leaves a gap in its writers' ticks, and the blocks on either side of it cannot be joined.
         boolean spansInstall = from < env.log().extent().raisedAt();
-        if (followers.isEmpty() || spansInstall || to - from > env.tuning().liveWrites()) {
+        if (followers.isEmpty() || spansInstall) {
             end = to;
             return;
         }
@@ -100,6 +100,7 @@ public final class LiveBroadcast {
             if (end < to) {
                 // A full batch gains nothing by waiting, and resting would cap what every train is sent.
                 restUntilMillis = Long.MIN_VALUE;
+                settling = log;
             }
             env.changed();
         });
@@ -181,9 +182,7 @@ public final class LiveBroadcast {
     private void keep(long from, BroadcastBatch batch) {
         batches.put(from, batch);
         keptBytes += batch.sizeBytes();
-        while (hasTooMany(1)
-                && (hasTooMany(MORE_FOR_LAGGARDS)
-                        || !isNeeded(batches.firstEntry().getValue()))) {
+        while (hasTooMany(MORE_WHILE_NEEDED) || (hasTooMany(1) && !isNeeded(batches.firstEntry().getValue()))) {
             keptBytes -= batches.pollFirstEntry().getValue().sizeBytes();
         }
     }
@@ -198,12 +197,16 @@ public final class LiveBroadcast {
     }
 
     private boolean isNeeded(BroadcastBatch batch) {
-        return followers.stream().anyMatch(follower -> follower.lagsBehind(batch.next()));
+        // A quiet fleet takes long to fill a segment, and joining its few writes for each train costs little.
+        return (batch.next() > env.log().repackedThrough() && batches.size() <= MOST_BATCHES)
+                || followers.stream().anyMatch(follower -> follower.lagsBehind(batch.next()));
     }
 
     private Joined join(long from, LogExtent log, List<Tag> independent, boolean allowsEcho) {
         var nothing = env.causalContext(ClockMap.EMPTY);
-        LogRead read = env.log().read(from, log.end(), nothing, 4 * env.tuning().readBytes());
+        // A burst goes in several batches, since each is one message for the slowest link.
+        long limit = Math.min(log.end(), from + env.tuning().liveWrites());
+        LogRead read = env.log().read(from, limit, nothing, 4 * env.tuning().readBytes());
         if (!(read instanceof LogRead.Found(var logged, long next))) {
             // Each stream will find that out for itself.
             return new Joined(log.end(), null);

@@ -17,6 +17,7 @@ public final class LinkCounters {
     public long snapshotsResumed;
     public long leasesBroken;
     public long writesSent;
+    public long writesRepacked;
     public long bytesSent;
     public long snapshotBytesSent;
     public long highestStampReceived;
@@ -39,6 +40,6 @@ public final class LinkCounters {
     }
 
     public ReplicaStatus.Sent sent() {
-        return new ReplicaStatus.Sent(deltasSent, snapshotsSent, snapshotsResumed, leasesBroken, writesSent, bytesSent);
+        return new ReplicaStatus.Sent(deltasSent, snapshotsSent, snapshotsResumed, leasesBroken, writesSent, writesRepacked, bytesSent);
     }
 }

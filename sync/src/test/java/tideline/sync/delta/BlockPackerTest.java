@@ -32,7 +32,7 @@ class BlockPackerTest {
         }
         var held = new CausalContext(lineage, ClockMap.of(List.of(new Tag(1, 50))));
 
-        int fitting = BlockPacker.countFitting(stored, held);
+        int fitting = BlockPacker.countFitting(BlockPacker.Needed.among(stored, held));
 
         assertTrue(fitting > 0 && (long) fitting * text.length() < Message.MAX_FRAME_BYTES, fitting + " blocks");
     }

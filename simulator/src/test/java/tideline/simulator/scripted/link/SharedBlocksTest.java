@@ -1,5 +1,8 @@
 package tideline.simulator.scripted.link;
 
+import java.util.stream.Stream;
+import tideline.sync.host.Lane;
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
@@ -22,10 +25,7 @@ class SharedBlocksTest extends Script {
         fleet.tune(new SyncTuning(10, 16_000, 1_000, 0, 8, 2, 45_000, 0));
         fleet.limitLogs(new LogLimits(3_600_000, 1 << 30, 1 << 20));
         Machine depot = fleet.addDepot("depot-1");
-        Machine[] trains = addTrains(3);
-        List<Runnable> exits =
-                List.of(trains).stream().map(fleet.network()::isolate).toList();
-        fleet.runFor(ofSeconds(11));
+        List<Runnable> exits = leave(addTrains(3));
         for (int block = 0; block < 8; block++) {
             save(depot, 100);
         }
@@ -40,9 +40,71 @@ class SharedBlocksTest extends Script {
         exits.forEach(Runnable::run);
 
         finish();
-        assertEquals(
-                List.of(),
-                sent.stream().filter(block -> block.writeCount() % 100 != 0).toList());
+        assertEquals(List.of(), sent.stream().filter(block -> block.writeCount() % 100 != 0).toList());
+    }
+
+    @RepeatedTest(1)
+    void aBurstFromAnotherDepotIsJoinedOnceForAllLiveTrains() {
+        keepLogsRaw(8);
+        List<Machine> depots = addDepots(2);
+        addTrains(3);
+        Runnable heal = fleet.network().separate(depots.getFirst(), depots.getLast());
+        saveBlocks(depots.getLast());
+
+        heal.run();
+
+        finish();
+        assertEquals(0, depots.getFirst().status().sent().repackedWrites());
+    }
+
+    @RepeatedTest(1)
+    void lateTrainsShareTheBroadcastsBatchesUntilTheLogIsRepacked() {
+        fleet.tune(new SyncTuning(1_000, 1 << 20, 1 << 16, 0, 0, 2, 45_000, 0));
+        fleet.limitLogs(new LogLimits(3_600_000, 1 << 30, 30_000));
+        Machine depot = addDepotWithWitness();
+        List<Runnable> exits = leave(addTrains(3));
+        depot.slowDown(Lane.UPKEEP, 20_000, 20_001);
+        for (int batch = 0; batch < 8; batch++) {
+            IntStream.range(0, 5).forEach(_ -> save(depot, 50));
+            fleet.runFor(ofMillis(400));
+        }
+
+        exits.forEach(Runnable::run);
+        fleet.machines().forEach(this::runUntilCaughtUp);
+
+        assertEquals(0, depot.status().sent().repackedWrites());
+        finish();
+    }
+
+    @RepeatedTest(1)
+    void aDepotWithManyTrainsSendsMiddlingBlocksAsTheyAre() {
+        keepLogsRaw(0);
+        Machine depot = fleet.addDepot("depot-1");
+        List<Runnable> exits = leave(addTrains(3));
+        saveBlocks(depot);
+
+        exits.forEach(Runnable::run);
+
+        finish();
+        assertEquals(0, depot.status().sent().repackedWrites());
+    }
+
+    private void keepLogsRaw(int exactStreams) {
+        fleet.tune(new SyncTuning(1_000, 1 << 20, 1 << 16, 0, exactStreams, 2, 45_000, 0));
+        fleet.limitLogs(new LogLimits(3_600_000, 1 << 30, 1 << 20));
+    }
+
+    private List<Runnable> leave(Machine[] trains) {
+        List<Runnable> exits = Stream.of(trains).map(fleet.network()::isolate).toList();
+        fleet.runFor(ofSeconds(11));
+        return exits;
+    }
+
+    private void saveBlocks(Machine depot) {
+        for (int block = 0; block < 8; block++) {
+            save(depot, 250);
+            fleet.runFor(ofMillis(300));
+        }
     }
 
     private Machine[] addTrains(int count) {
