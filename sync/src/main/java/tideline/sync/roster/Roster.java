@@ -27,12 +27,15 @@ import tideline.sync.wire.Target;
  * <p>Only a retirement ends a membership. A member whose certificate is revoked may be working under a new key, out of reach.
  */
 public final class Roster {
+    /** Stands for one link. A change outlives that link, and must not keep it in memory. */
+    public static final class Source {}
+
     /** @param source the link that brought just this listing, and so need not be sent it */
     private record Change(
             Listing listing,
             long hash,
             long revision,
-            @Nullable Object source) {}
+            @Nullable Source source) {}
 
     private final SortedMap<String, Change> byName = new TreeMap<>();
 
@@ -155,7 +158,7 @@ public final class Roster {
     }
 
     /** A roster that is full takes no new name. That member is still served, as one is during a partition. */
-    public void merge(Listing news, @Nullable Object source) {
+    public void merge(Listing news, @Nullable Source source) {
         String name = news.name();
         Change before = byName.get(name);
         if (before == null
@@ -201,7 +204,7 @@ public final class Roster {
     }
 
     /** Leaves out those that came from this link. */
-    public List<Listing> changedAfter(long earlierRevision, Object link) {
+    public List<Listing> changedAfter(long earlierRevision, Source link) {
         return byRevision.tailMap(earlierRevision, false).values().stream()
                 .filter(change -> !link.equals(change.source()))
                 .map(Change::listing)

@@ -131,6 +131,12 @@ public final class UnloggedBytes {
         }
     }
 
+    public void onLinkDown(Peer peer) {
+        forget(peer);
+        expectedSinceMillis.remove(peer);
+        uploadedMillis.remove(peer);
+    }
+
     /** The peer has many writes still to send, however few bytes it has brought so far. */
     public void noteBacklog(Peer peer) {
         uploadedMillis.putLast(peer, env.nowMillis());

@@ -17,7 +17,7 @@ import tideline.sync.wire.Listing;
 import tideline.sync.wire.Member;
 
 class RosterTest {
-    private static final Object LINK = new Object();
+    private static final Roster.Source LINK = new Roster.Source();
 
     private final Roster roster = new Roster(List.of());
 
@@ -69,7 +69,7 @@ class RosterTest {
         roster.merge(Listing.of("a", member(Role.TRAIN, 1, 1, 1, false)));
 
         assertEquals(List.of(), roster.changedAfter(before, LINK));
-        assertEquals(List.of(roster.listingOf("b")), roster.changedAfter(before, new Object()));
+        assertEquals(List.of(roster.listingOf("b")), roster.changedAfter(before, new Roster.Source()));
     }
 
     @Test
