@@ -56,6 +56,9 @@ public sealed interface ReplicaEvent {
     /** This train leaves one depot's queue for another depot. */
     record SentOn(String peer, String sooner) implements ReplicaEvent {}
 
+    /** This train leaves a depot for one that comes earlier in its list. */
+    record MovedBack(String peer, String preferred) implements ReplicaEvent {}
+
     /** This train now gets the fleet's writes from a neighbour, or if that is null, no longer does. */
     record Following(@Nullable String neighbour, String reason) implements ReplicaEvent {}
 
@@ -145,6 +148,7 @@ public sealed interface ReplicaEvent {
             case Reclaimed(var millis) -> "reclaiming the tombstones of more than %d s ago".formatted(millis / 1000);
             case SentOn(var peer, var sooner) ->
                 "moving from the queue at %s to %s, which has room sooner".formatted(peer, sooner);
+            case MovedBack(var peer, var preferred) -> "moving from %s back to %s, which is listed before it".formatted(peer, preferred);
             case Following(var neighbour, var reason) ->
                 "%s: %s".formatted(neighbour == null ? "following no neighbour" : "following " + neighbour, reason);
             case ForkFound() ->
