@@ -35,6 +35,7 @@ public final class FleetWriteStream implements AutoCloseable {
     private final AtomicLong writesSent = new AtomicLong();
     private final FixedRateCalls paced;
     private long rounds;
+    private volatile int roundsInABurst = 1;
 
     public FleetWriteStream(Testbed testbed, DepotHistory past, ReplicaProcess depot, int ownTrains)
             throws IOException, InterruptedException {
@@ -52,6 +53,11 @@ public final class FleetWriteStream implements AutoCloseable {
             sendNext();
             return () -> {};
         });
+    }
+
+    /** From now on the other depots' writes come all at once, every so many seconds, as if one of those kept stalling. */
+    public void sendInBursts(int everySeconds) {
+        roundsInABurst = Math.max(1, everySeconds * BLOCKS_PER_SECOND);
     }
 
     public long writesSent() {
@@ -78,7 +84,11 @@ public final class FleetWriteStream implements AutoCloseable {
             StubUploader link = trains.getOrDefault(lineage.writerOf(write.tag().clock()), restOfFleet);
             shares.computeIfAbsent(link, _ -> new ArrayList<>()).add(write);
         }
-        shares.forEach(StubUploader::send);
+        shares.forEach(StubUploader::add);
+        trains.values().forEach(StubUploader::flush);
+        if (rounds % roundsInABurst == 0) {
+            restOfFleet.flush();
+        }
         writesSent.addAndGet(writes.size());
         if (++rounds % BLOCKS_PER_SECOND == 0) {
             restOfFleet.peer().beat(true);

@@ -1,5 +1,6 @@
 package tideline.lab.bench.stub;
 
+import java.util.ArrayList;
 import java.io.IOException;
 import java.util.List;
 import tideline.clock.Lineage;
@@ -20,6 +21,7 @@ final class StubUploader implements AutoCloseable {
     private final StubTrain peer;
     private final Lineage lineage;
     private final long stream;
+    private final List<Writes> unsent = new ArrayList<>();
     private long messages;
     private long writesSent;
 
@@ -38,20 +40,27 @@ final class StubUploader implements AutoCloseable {
         return peer;
     }
 
-    void send(List<Write> writes) {
+    /** Makes a message, which {@link #flush} sends. */
+    void add(List<Write> writes) {
         if (!writes.isEmpty()) {
             messages++;
             writesSent += writes.size();
             List<Block> blocks = Blocks.encode(writes, lineage);
-            peer.send(new Writes(
+            unsent.add(new Writes(
                     stream, writesSent, false, blocks.stream().map(Block::bytes).toList()));
         }
+    }
+
+    void flush() {
+        unsent.forEach(peer::send);
+        unsent.clear();
     }
 
     /** Returns once the depot has confirmed all that was sent. */
     @Override
     public void close() throws IOException {
         try (peer) {
+            flush();
             for (long confirmed = 0; confirmed < messages; ) {
                 confirmed = peer.await(Ack.class).messages();
             }

@@ -34,6 +34,9 @@ public final class SteadyBench extends Benchmark {
     @Option(names = "--trains", description = "The depot's trains. All but the first are stubs, which store nothing.")
     private int trains = 1;
 
+    @Option(names = "--bursts", description = "The other depots' writes come all at once, every so many seconds.")
+    private int burstSeconds;
+
     @Option(names = "--own-rate", description = "Writes a second by the train's own client. The fleet's mean is 12.")
     private int ownRate;
 
@@ -66,6 +69,7 @@ public final class SteadyBench extends Benchmark {
         testbed.startAll();
         testbed.awaitPrepared();
         try (FleetWriteStream feed = new FleetWriteStream(testbed, past, depot, trains - 1)) {
+            feed.sendInBursts(burstSeconds);
             try (FixedRateCalls _ = new BenchClients(testbed, train.api(), 1, 1).writeAt(ownRate)) {
                 Progress.say("warming up");
                 Thread.sleep(WARM_UP_SECONDS * 1000L);
@@ -80,6 +84,7 @@ public final class SteadyBench extends Benchmark {
             throws IOException, InterruptedException {
         ProcessMeter depotMeter = new ProcessMeter(depot);
         ProcessMeter trainMeter = new ProcessMeter(train.replica());
+        long repackedBefore = repackedWrites(depot);
         long bytesBefore = train.linkBytes();
         long writesBefore = feed.writesSent();
         Stopwatch watch = new Stopwatch();
@@ -97,7 +102,13 @@ public final class SteadyBench extends Benchmark {
         report.put("trains", trains).put("seconds", seconds).put("writes_per_second", writes / watch.seconds());
         report.put("link_bytes_per_write", (double) (train.linkBytes() - bytesBefore) / writes);
         report.put("depot_cores", depotMeter.cores()).put("train_cores", trainMeter.cores());
+        report.put("repacked_per_write", (double) (repackedWrites(depot) - repackedBefore) / writes);
         report.put("depot_peak_mb", depotMeter.peakMegabytes()).put("train_peak_mb", trainMeter.peakMegabytes());
+    }
+
+    /** 0 for a release that does not count them. */
+    private static long repackedWrites(ReplicaProcess depot) throws IOException, InterruptedException {
+        return depot.api().status().at("/sent/repacked_writes").asLong();
     }
 
     private static void restart(Train train, BenchReport report) throws IOException, InterruptedException {
