@@ -1,10 +1,10 @@
 package tideline.sync.delta;
 
-import java.util.Set;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
@@ -38,7 +38,13 @@ public record BlockPacker(Lineage lineage, String peer, boolean allowsEcho, bool
      * @param isPartial whether some of what was read is left for the next message
      * @param repackedWrites how many were decoded to make it
      */
-    record Batch(LogRead read, ClockMap ownWrites, Unsettled unsettled, boolean wasTiny, boolean isPartial, long repackedWrites) {}
+    record Batch(
+            LogRead read,
+            ClockMap ownWrites,
+            Unsettled unsettled,
+            boolean wasTiny,
+            boolean isPartial,
+            long repackedWrites) {}
 
     /** A block of which the peer lacks something. Counting what it holds takes a look at each of thousands of clocks. */
     record Needed(Block block, long heldWrites) {
@@ -72,14 +78,19 @@ public record BlockPacker(Lineage lineage, String peer, boolean allowsEcho, bool
                 confirmations.unsettled().among(blocks),
                 ReadSize.areTiny(stored),
                 !part.isEmpty() || taken.size() < needed.size(),
-                Blocks.writeCount(taken.stream().map(Needed::block).filter(block -> !sent.contains(block)).toList()));
+                Blocks.writeCount(taken.stream()
+                        .map(Needed::block)
+                        .filter(block -> !sent.contains(block))
+                        .toList()));
     }
 
     /** Empty unless the block is to go in parts. */
     private static List<Block> partOf(Needed first, CausalContext held, int mostBytes) {
         Block block = first.block();
         long fitting = Math.max(1, (long) block.writeCount() * mostBytes / block.bytes().length);
-        return block.writeCount() - first.heldWrites() > 2 * fitting ? Blocks.firstMissing(block, held, fitting) : List.of();
+        return block.writeCount() - first.heldWrites() > 2 * fitting
+                ? Blocks.firstMissing(block, held, fitting)
+                : List.of();
     }
 
     /** A block that is cut must be packed again, and nothing but its decoded size bounds what comes of that. */

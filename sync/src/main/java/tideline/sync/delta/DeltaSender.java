@@ -330,8 +330,8 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
         int mostBytes = peer.cutMessageEndAfter(position).isPresent() ? Integer.MAX_VALUE : mostMessageBytes();
         Supplier<LogRead> stretch = stretchUpTo(end, held, mostBytes);
         boolean allowsEcho = followsBroadcast && broadcast.allowsEcho();
-        BlockPacker packer =
-                new BlockPacker(env.lineage(), peer.name(), allowsEcho, env.isDepot() && (allowsEcho || !followsBroadcast));
+        BlockPacker packer = new BlockPacker(
+                env.lineage(), peer.name(), allowsEcho, env.isDepot() && (allowsEcho || !followsBroadcast));
         // Each part costs a decoding of the whole block, which a depot cannot afford for every train.
         int partBytes = env.isDepot() ? Math.max(mostBytes, env.tuning().readBytes()) : mostBytes;
         env.loop()

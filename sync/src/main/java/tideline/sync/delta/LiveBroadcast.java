@@ -182,7 +182,8 @@ public final class LiveBroadcast {
     private void keep(long from, BroadcastBatch batch) {
         batches.put(from, batch);
         keptBytes += batch.sizeBytes();
-        while (hasTooMany(MORE_WHILE_NEEDED) || (hasTooMany(1) && !isNeeded(batches.firstEntry().getValue()))) {
+        while (hasTooMany(MORE_WHILE_NEEDED)
+                || (hasTooMany(1) && !isNeeded(batches.firstEntry().getValue()))) {
             keptBytes -= batches.pollFirstEntry().getValue().sizeBytes();
         }
     }

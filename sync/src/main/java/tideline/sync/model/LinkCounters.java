@@ -40,6 +40,7 @@ public final class LinkCounters {
     }
 
     public ReplicaStatus.Sent sent() {
-        return new ReplicaStatus.Sent(deltasSent, snapshotsSent, snapshotsResumed, leasesBroken, writesSent, writesRepacked, bytesSent);
+        return new ReplicaStatus.Sent(
+                deltasSent, snapshotsSent, snapshotsResumed, leasesBroken, writesSent, writesRepacked, bytesSent);
     }
 }

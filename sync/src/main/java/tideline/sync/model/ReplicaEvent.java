@@ -148,7 +148,8 @@ public sealed interface ReplicaEvent {
             case Reclaimed(var millis) -> "reclaiming the tombstones of more than %d s ago".formatted(millis / 1000);
             case SentOn(var peer, var sooner) ->
                 "moving from the queue at %s to %s, which has room sooner".formatted(peer, sooner);
-            case MovedBack(var peer, var preferred) -> "moving from %s back to %s, which is listed before it".formatted(peer, preferred);
+            case MovedBack(var peer, var preferred) ->
+                "moving from %s back to %s, which is listed before it".formatted(peer, preferred);
             case Following(var neighbour, var reason) ->
                 "%s: %s".formatted(neighbour == null ? "following no neighbour" : "following " + neighbour, reason);
             case ForkFound() ->

@@ -68,7 +68,13 @@ public record ReplicaStatus(
 
     /** Totals for this process. */
     public record Sent(
-            long deltas, long snapshots, long resumedSnapshots, long brokenLeases, long writes, long repackedWrites, long bytes) {}
+            long deltas,
+            long snapshots,
+            long resumedSnapshots,
+            long brokenLeases,
+            long writes,
+            long repackedWrites,
+            long bytes) {}
 
     /**
      * @param afterSeconds how long tombstones are kept, or null if for ever

@@ -77,7 +77,8 @@ final class DepotReturn {
             current.nextRoundMillis = afterPause();
             current.roundBefore = current.round;
             current.round = new Round(env.newest());
-            betterThan(current.depot).forEach(address -> current.round.enquiries().add(dial.apply(address)));
+            betterThan(current.depot)
+                    .forEach(address -> current.round.enquiries().add(dial.apply(address)));
         }
     }
 
@@ -111,7 +112,8 @@ final class DepotReturn {
 
     /** The old link ends only now, so that the train is never offline. */
     void onUp(Session session) {
-        if (stay instanceof Stay current && session.link().address() instanceof String address
+        if (stay instanceof Stay current
+                && session.link().address() instanceof String address
                 && current.roundBefore.readyRuns().containsKey(address)) {
             current.depot.link().drop("this train prefers " + session.name());
         }

@@ -1,7 +1,7 @@
 package tideline.lab.bench.stub;
 
-import java.util.ArrayList;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import tideline.clock.Lineage;
 import tideline.clock.Verdict;

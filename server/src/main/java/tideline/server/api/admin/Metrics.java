@@ -157,7 +157,8 @@ public final class Metrics {
         out.counter("sent_deltas", "Deltas begun for peers.", sent.deltas());
         out.counter("sent_snapshots", "Snapshots begun for peers.", sent.snapshots());
         out.counter("sent_writes", "Writes sent to peers.", sent.writes());
-        out.counter("sent_repacked_writes", "Writes decoded to be packed again for a single peer.", sent.repackedWrites());
+        out.counter(
+                "sent_repacked_writes", "Writes decoded to be packed again for a single peer.", sent.repackedWrites());
         out.counter("sent_bytes", "Bytes sent to peers.", sent.bytes());
         out.counter("broken_leases", "Catch-ups cut short to make room.", sent.brokenLeases());
     }

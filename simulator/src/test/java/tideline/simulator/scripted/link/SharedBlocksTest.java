@@ -1,7 +1,5 @@
 package tideline.simulator.scripted.link;
 
-import java.util.stream.Stream;
-import tideline.sync.host.Lane;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -9,12 +7,14 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.RepeatedTest;
 import tideline.log.LogLimits;
 import tideline.record.block.Block;
 import tideline.simulator.scripted.Script;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
+import tideline.sync.host.Lane;
 import tideline.sync.model.SyncTuning;
 import tideline.sync.wire.Message;
 
@@ -40,7 +40,9 @@ class SharedBlocksTest extends Script {
         exits.forEach(Runnable::run);
 
         finish();
-        assertEquals(List.of(), sent.stream().filter(block -> block.writeCount() % 100 != 0).toList());
+        assertEquals(
+                List.of(),
+                sent.stream().filter(block -> block.writeCount() % 100 != 0).toList());
     }
 
     @RepeatedTest(1)
