@@ -24,6 +24,7 @@ What older pages call a *removal* is now a tombstone.
 - [Refilling after damage, blind writes, and accepting a loss](refill.md)
 - [A blind write never guesses](blind-writes-never-guess.md)
 - [A new disk refuses keys that may be retries](retry-window.md)
+- [Hearing from every possible holder before a loss is accepted](hearing-every-holder.md)
 - [What a train must prove](signatures.md)
 - [Forks in place of disputes](forks.md). It **supersedes** [disputed tags](disputed-tags.md).
 - [A release to upgrade from, and messages that can grow](link-features.md)

@@ -159,4 +159,5 @@ class Operator:
                 salvaged = len(tideline("salvage", node.data).stdout.splitlines())
                 self.rig.revive(node)
             done = ask(node, "accept-loss")
+        ask(node, "accept-loss", "--discard-salvage")
         self.rig.note("accepted", node, code=done.returncode, salvaged=salvaged, log=(done.stdout + done.stderr)[-400:])

@@ -92,8 +92,9 @@ function everyCall(replica: Tideline): Promise<unknown>[] {
       replica[call](read),
     ),
     replica.retire("train-1"),
-    replica.acceptLoss({ force: true }),
+    replica.acceptLoss({ force: true, without: "train-1" }),
     replica.acceptLoss({ trust: "train-1" }),
+    replica.acceptLoss({ salvage: "discard" }),
   ];
 }
 

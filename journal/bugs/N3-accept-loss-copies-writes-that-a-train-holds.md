@@ -2,7 +2,9 @@
 
 Status: partly mended
 
-Scripts: none. `MistakenLossTest.anAbsentTrainsDeleteReaches…` is expected to fail.
+Scripts: none. `MistakenLossTest.andThoughThatTrainWasRetired` is expected to fail.
+
+Regression scripts: `accept-loss-on-a-restored-depot-brings-deleted-records-back`
 
 ## How it showed
 
@@ -38,7 +40,7 @@ A replica that has reissued writes reads up to 1,000 of their records every five
 
 ## What is left
 
-If the holder was away during the command, a deleted value shows again until the reissuer has both tags and its removal has spread. It stays if the reissuer has lost its outbox by then. A `latest` value also stays if a `keep` delete of its twin has been reclaimed. Closing these needs merge rules that know a copy's origin. `MistakenLossTest.anAbsentTrainsDeleteReaches…` shows the case of the lost outbox, and is expected to fail.
+The command now [hears from every possible holder](../hearing-every-holder.md) first. So the rest needs a holder that was retired and returns, or that no reachable member has recorded. Then a deleted value shows again until the reissuer has both tags and its removal has spread. It stays if the reissuer has lost its outbox by then. A `latest` value also stays if a `keep` delete of its twin has been reclaimed. Closing these needs merge rules that know a copy's origin. `MistakenLossTest.andThoughThatTrainWasRetired` shows the case of the lost outbox, and is expected to fail.
 
 ## Attempt to refute
 

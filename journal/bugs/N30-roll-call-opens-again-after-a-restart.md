@@ -4,6 +4,8 @@ Status: mended
 
 Scripts: none
 
+Regression scripts: `roll-call-that-accept-loss-ended-opens-again-after-a-restart`
+
 ## How it showed
 
 A model testing d8a37b6d found it. A replaced depot was restarted after `accept-loss`. A train then brought a write of its old disk, and the depot refused reads until every train had answered.

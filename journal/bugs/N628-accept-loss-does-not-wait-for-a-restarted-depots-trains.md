@@ -1,6 +1,6 @@
 # N628. `accept-loss` does not wait for a restarted depot's trains
 
-Status: open
+Status: partly mended
 
 Found by: a model that tried to break N622's fix, on real processes with TLS.
 
@@ -14,10 +14,10 @@ The tester also saw a delay. In a mixed fleet, a depot that held everything stay
 
 The restarted depot is asked afresh before its train has linked again, and so answers at once. For the delay, a depot awaits all that an earlier build has announced, although the asker holds it. Since N630 the command waits for any depot that is being filled, so a later tester saw the delay among upgraded depots too.
 
-## What is left to try
+## Mend
 
-A depot that has just started could hold its answer for 20 s. That would slow every command that follows a restart, which is when most are given. We had no time left to test it, so no fix was tried.
+The command [hears from every possible holder](../hearing-every-holder.md) by name, and asks again until it has. The delay remains: it still waits for any depot in reach that is being filled.
 
 ## Test
 
-`LossBeyondTheLinksTest.andThoughTheOtherDepotRestartsAndItsTrainLinksSecondsLater` is expected to fail. The delay has no test.
+`LossBeyondTheLinksTest.andThoughTheOtherDepotRestartsAndItsTrainLinksSecondsLater` failed before. The delay has no test.

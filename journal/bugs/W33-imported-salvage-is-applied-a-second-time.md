@@ -4,7 +4,9 @@ Status: partly mended
 
 Found by: the tester of the operator's tools.
 
-Scripts: `salvaged-line-imported-on-two-replicas-is-saved-twice`, `imported-copy-outlives-an-absent-peers-delete`
+Scripts: none. [Imports now wait for every possible holder, and go only to the replica that printed them](../hearing-every-holder.md), which also says what is left. The rest of this page is from before that.
+
+Regression scripts: `salvaged-line-imported-on-two-replicas-is-saved-twice`, `imported-copy-outlives-an-absent-peers-delete`
 
 ## How it showed
 

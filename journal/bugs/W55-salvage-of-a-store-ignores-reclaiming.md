@@ -1,10 +1,12 @@
 # W55. `salvage` of a store brings back what was removed and reclaimed
 
-Status: partly mended
+Status: mended
 
 Found by: the tester of the operator's tools.
 
-Scripts: `salvage-prints-records-that-were-deleted`, `salvaged-store-forgets-its-reclaimed-deletes`
+What the last section leaves now goes to [a review file](../hearing-every-holder.md#rows-that-nothing-vouches-for), and the replica refuses reads until a person has judged it.
+
+Regression scripts: `salvage-prints-records-that-were-deleted`, `salvaged-store-forgets-its-reclaimed-deletes`
 
 ## How it showed
 

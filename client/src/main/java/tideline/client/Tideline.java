@@ -191,13 +191,34 @@ public final class Tideline implements AutoCloseable {
         return acceptLoss("force", force);
     }
 
+    /** Likewise, without hearing from these absent members. A damaged replica, and parked writes, still wait for them. */
+    public JsonNode acceptLoss(boolean force, List<String> without) {
+        return without.isEmpty()
+                ? acceptLoss(force)
+                : acceptLoss(Target.of("accept-loss").with("force", force).with("without", String.join(",", without)));
+    }
+
+    /** Says that every salvaged line that is wanted has been {@linkplain #writeSalvaged saved}. Needs admin access. */
+    public JsonNode finishImport() {
+        return acceptLoss("salvage", "imported");
+    }
+
+    /** Gives up the salvaged lines that have not been saved, and those that were left for review. Needs admin access. */
+    public JsonNode discardSalvage() {
+        return acceptLoss("salvage", "discard");
+    }
+
     /** Takes the writes that a train carries without signatures. Name only one that was not stolen. Needs admin access. */
     public JsonNode trust(String train) {
         return acceptLoss("trust", Objects.requireNonNull(train, "train"));
     }
 
     private JsonNode acceptLoss(String option, Object value) {
-        return http.parse(http.post(Target.of("accept-loss").with(option, value), Wait.NONE, "", null), JsonNode.class);
+        return acceptLoss(Target.of("accept-loss").with(option, value));
+    }
+
+    private JsonNode acceptLoss(Target target) {
+        return http.parse(http.post(target, Wait.NONE, "", null), JsonNode.class);
     }
 
     /**

@@ -75,7 +75,8 @@ class OpenApiOptionsTest {
                 replica::fleet,
                 () -> replica.retire("train-1"),
                 () -> replica.trust("train-1"),
-                () -> replica.acceptLoss(true));
+                () -> replica.discardSalvage(),
+                () -> replica.acceptLoss(true, List.of("train-1")));
     }
 
     @Test

@@ -35,6 +35,18 @@ public final class SalvagedLog {
     private static final String GIVEN_UP = "given-up";
     private static final String ABANDONED = "abandoned";
 
+    /** What an operator has yet to do with the lines that were printed. Each is an empty file. */
+    public enum Chore {
+        IMPORT("to-import"),
+        REVIEW("to-review");
+
+        private final String file;
+
+        Chore(String file) {
+            this.file = file;
+        }
+    }
+
     /** Stands for the writes in a gap of which nothing says what it held. No replica ever holds it. */
     private static final ClockMap UNKNOWN = ClockMap.of(List.of(new Tag(0, ByteReader.MAX_TICK)));
 
@@ -325,6 +337,20 @@ public final class SalvagedLog {
         if (wasPrinted()) {
             disk.replace(GIVEN_UP, new byte[0]);
         }
+    }
+
+    public void mark(Chore chore, boolean isDue) {
+        if (isDue) {
+            disk.replace(chore.file, new byte[0]);
+        } else if (disk.list().contains(chore.file)) {
+            disk.delete(chore.file);
+            disk.syncFolder();
+        }
+    }
+
+    /** Until the log is abandoned, its writes may still come back by themselves. */
+    public boolean awaits(Chore chore) {
+        return !isSpent && isAbandoned() && disk.list().contains(chore.file);
     }
 
     public boolean isAbandoned() {

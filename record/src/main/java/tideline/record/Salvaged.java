@@ -17,6 +17,9 @@ public record Salvaged(
     /** Before the {@code op} of such a line. An earlier release's import would otherwise take it for an ordinary write. */
     public static final String OP_PREFIX = "salvaged-";
 
+    /** In its place, on a line that no replica takes until a person has confirmed it. */
+    public static final String DOUBTFUL_OP_PREFIX = "doubtful-";
+
     /** Of a clock that nobody has. */
     public static final Tag NO_ORIGINAL = new Tag(0, Long.MAX_VALUE);
 

@@ -352,7 +352,7 @@ class RecoveryFromDamageTest {
         }
 
         String printed = printed();
-        try (var train = train(NOBODY)) {
+        try (var train = trainThatListsNoDepot()) {
             acceptLoss(train);
             train.call("POST", "/v1/batch", printed).expect(200);
             assertEquals(
@@ -388,11 +388,7 @@ class RecoveryFromDamageTest {
         train(NOBODY).close();
 
         try (var depot = TestServer.depot(dir, "depot")) {
-            depot.call("POST", "/v1/batch", printed()).expect(200);
-            assertEquals(
-                    "[{\"a\":2}, {\"a\":2}]",
-                    depot.get("/v1/records/c").json().findValues("body").toString());
-            depot.get("/v1/records/c/deleted").expect(404);
+            assertEquals(List.of("{\"a\":2} []", "{\"a\":2} []"), valuesAfterImportAt(depot, printed()));
         }
     }
 
@@ -431,10 +427,11 @@ class RecoveryFromDamageTest {
                 table.write(ByteBuffer.allocate(50), 100);
             }
 
-            depot.call("POST", "/v1/batch", printed()).expect(200);
+            String printed = printed();
             FileTrees.delete(file("store"));
             try (var train = train(depot.listenAddress())) {
                 acceptLoss(train);
+                train.call("POST", "/v1/batch", printed).expect(200);
                 eventually(
                         "the newer reading is shown",
                         () -> depot.get(asset + "?allow_partial=true").text().contains("900"));
@@ -459,7 +456,7 @@ class RecoveryFromDamageTest {
         }
 
         String printed = printed();
-        try (var train = train(NOBODY)) {
+        try (var train = trainThatListsNoDepot()) {
             acceptLoss(train);
             train.call("POST", "/v1/batch", printed).expect(200);
             assertEquals(List.of("{\"a\":2,\"b\":1} [1]"), valuesIn(train));
@@ -479,7 +476,7 @@ class RecoveryFromDamageTest {
         }
 
         String printed = printed();
-        try (var train = train(NOBODY)) {
+        try (var train = trainThatListsNoDepot()) {
             acceptLoss(train);
             train.call("POST", "/v1/batch", printed).expect(200);
             assertEquals(List.of("{\"a\":2,\"b\":1} [1]"), valuesIn(train));
@@ -501,8 +498,7 @@ class RecoveryFromDamageTest {
         train(NOBODY).close();
 
         try (var depot = TestServer.depot(dir, "depot")) {
-            depot.call("POST", "/v1/batch", printed()).expect(200);
-            assertEquals(List.of("{\"a\":1} []"), valuesIn(depot));
+            assertEquals(List.of("{\"a\":1} []"), valuesAfterImportAt(depot, printed()));
         }
     }
 
@@ -527,9 +523,7 @@ class RecoveryFromDamageTest {
             spoil(file(FIRST_SEGMENT), 50);
             train(NOBODY).close();
 
-            depot.call("POST", "/v1/batch", printed()).expect(200);
-
-            assertEquals(List.of("{\"a\":3} [1]"), valuesIn(depot));
+            assertEquals(List.of("{\"a\":3} [1]"), valuesAfterImportAt(depot, printed()));
         }
     }
 
@@ -597,7 +591,7 @@ class RecoveryFromDamageTest {
             train(NOBODY).close();
 
             String printed = printed();
-            try (var train = train(NOBODY)) {
+            try (var train = train(depot.listenAddress())) {
                 acceptLoss(train);
                 train.call("POST", "/v1/batch", printed).expect(200);
                 var record = train.get(path + "?allow_partial=true").json();
@@ -633,9 +627,7 @@ class RecoveryFromDamageTest {
                         .expect(200);
             }
 
-            depot.call("POST", "/v1/batch", printed()).expect(200);
-
-            assertEquals(List.of("{\"action\":\"watch\"} [\"stop\"]"), valuesIn(depot));
+            assertEquals(List.of("{\"action\":\"watch\"} [\"stop\"]"), valuesAfterImportAt(depot, printed()));
         }
     }
 
@@ -665,9 +657,7 @@ class RecoveryFromDamageTest {
             spoil(file(FIRST_SEGMENT), 50);
             train(NOBODY).close();
 
-            depot.call("POST", "/v1/batch", printed()).expect(200);
-
-            assertEquals(List.of("{\"a\":2} [0]"), valuesIn(depot));
+            assertEquals(List.of("{\"a\":2} [0]"), valuesAfterImportAt(depot, printed()));
         }
     }
 
@@ -697,6 +687,7 @@ class RecoveryFromDamageTest {
         var lines = new StringWriter();
         try (DataFolder folder = DataFolder.open(dir.resolve("depot"), "depot")) {
             assertEquals(2, UnplacedWrites.print(folder, lines));
+            folder.quarantine().logs().forEach(SalvagedLog::abandon);
         }
         try (var depot = TestServer.depot(dir, "depot")) {
             depot.call("POST", "/v1/batch", lines.toString()).expect(200);
@@ -726,13 +717,11 @@ class RecoveryFromDamageTest {
             }
 
             String printed = printed();
-            depot.call("POST", "/v1/batch", printed).expect(200);
-
             assertEquals(
                     2, printed.lines().filter(line -> line.contains("watch")).count());
             assertEquals(
                     List.of("{\"action\":\"stop\"} [\"watch\"]", "{\"action\":\"watch\",\"by\":4,\"km\":1} [\"stop\"]"),
-                    valuesIn(depot));
+                    valuesAfterImportAt(depot, printed));
         }
     }
 
@@ -931,6 +920,17 @@ class RecoveryFromDamageTest {
         return lines.toString();
     }
 
+    /** As if the depot had lost the same writes, parcels and all, and had given them up. It is left stopped. */
+    private List<String> valuesAfterImportAt(TestServer depot, String printed) throws Exception {
+        depot.close();
+        discardStranded(dir.resolve("depot"));
+        TestServer.giveUpUnknownWrites(dir, "depot");
+        try (var restarted = TestServer.depot(dir, "depot")) {
+            restarted.call("POST", "/v1/batch", printed).expect(200);
+            return valuesIn(restarted);
+        }
+    }
+
     /** The body and the conflicting values of each record in one collection. */
     private static List<String> valuesIn(TestServer replica) throws Exception {
         return replica.get("/v1/records/c?allow_partial=true")
@@ -950,6 +950,11 @@ class RecoveryFromDamageTest {
 
     private static String export(TestServer replica) throws Exception {
         return replica.get("/v1/export?allow_partial=true").expect(200).text();
+    }
+
+    /** Otherwise accept-loss would wait to hear from whoever has that address. */
+    private TestServer trainThatListsNoDepot() throws StartupException {
+        return TestServer.train(dir, "train");
     }
 
     private TestServer train(String depot) throws StartupException {

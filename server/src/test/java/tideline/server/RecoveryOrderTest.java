@@ -104,7 +104,7 @@ class RecoveryOrderTest {
 
     @Test
     void aLineReplacesTheReissuedCopyOfWhatItsOriginalReplaced() throws Exception {
-        acceptLoss();
+        acceptLossOfLaterWritesToo();
 
         train.call("POST", "/v1/batch", line("changed", "later", originals.get("changed") + "0"))
                 .expect(200);
@@ -114,7 +114,7 @@ class RecoveryOrderTest {
 
     @Test
     void aSecondImportChangesNothingEvenAfterARestart() throws Exception {
-        acceptLoss();
+        acceptLossOfLaterWritesToo();
         String lines =
                 IDS.stream().map(id -> line(id, "old", originals.get(id) + "0")).collect(joining());
         train.call("POST", "/v1/batch", lines).expect(200);
@@ -130,7 +130,7 @@ class RecoveryOrderTest {
 
     @Test
     void anImportThatCouldNotBeNotedIsSavedByTheNextAttempt() throws Exception {
-        acceptLoss();
+        acceptLossOfLaterWritesToo();
         String line = line("changed", "later", originals.get("changed") + "0");
         Path notes = Files.writeString(dir.resolve("train/imported"), "in the way");
         train.call("POST", "/v1/batch", line).expect(503);
@@ -139,6 +139,17 @@ class RecoveryOrderTest {
         train.call("POST", "/v1/batch", line).expect(200);
 
         assertShown("changed", "later");
+    }
+
+    @Test
+    void aLineThatNoSalvageHereHoldsIsRefused() throws Exception {
+        acceptLoss();
+        String line = line("changed", "later", originals.get("changed") + "0");
+
+        train.call("POST", "/v1/batch", line).expect(409);
+        depot.call("POST", "/v1/batch", line).expect(409);
+
+        assertShown("changed", "old");
     }
 
     private void startTrain() throws StartupException {
@@ -150,6 +161,13 @@ class RecoveryOrderTest {
                 "it is accepted",
                 () -> train.call("POST", "/v1/accept-loss", "").status() == 200);
         train.get("/v1/status?wait_for=current&timeout=60s").expect(200);
+    }
+
+    private void acceptLossOfLaterWritesToo() throws Exception {
+        acceptLoss();
+        train.close();
+        TestServer.giveUpUnknownWrites(dir, "train");
+        startTrain();
     }
 
     private String salvage() throws Exception {

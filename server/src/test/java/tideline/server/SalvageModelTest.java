@@ -63,7 +63,7 @@ class SalvageModelTest {
     @ParameterizedTest
     @MethodSource("seeds")
     void anImportDoesWhatTheStrandedWritesWouldHave(long seed) throws Exception {
-        damageAndRecover(seed, seed % 2 == 0);
+        damageAndRecover(seed);
     }
 
     /** Each kind of copy must then replace the values of the other kind. */
@@ -71,10 +71,10 @@ class SalvageModelTest {
     @MethodSource("seeds")
     void andDoesIfAcceptLossReissuesSomeOfThem(long seed) throws Exception {
         keepsSomeParcels = true;
-        damageAndRecover(seed, false);
+        damageAndRecover(seed);
     }
 
-    private void damageAndRecover(long seed, boolean importsAtDepot) throws Exception {
+    private void damageAndRecover(long seed) throws Exception {
         random = new Random(seed);
         try (var depot = TestServer.depot(dir, "depot")) {
             editApart(depot, "train", "other");
@@ -99,8 +99,8 @@ class SalvageModelTest {
 
             try (var train = TestServer.train(dir, "train", depot.listenAddress())) {
                 eventually("it has caught up", () -> holdsAllOf(depot, train));
-                train.call("POST", "/v1/accept-loss", "").expect(200);
-                importInto(importsAtDepot ? depot : train, lines);
+                acceptLoss(train);
+                importInto(train, lines);
                 meet(depot, "other");
                 eventually("they agree", () -> holdsAllOf(depot, train) && holdsAllOf(train, depot));
                 assertAsModelled(depot);
@@ -113,6 +113,8 @@ class SalvageModelTest {
     @ParameterizedTest
     @MethodSource("seeds")
     void andStillDoesIfTheOriginalsArriveAfterAll(long seed) throws Exception {
+        TestServer.depot(dir, "depot").close();
+        TestServer.giveUpUnknownWrites(dir, "depot");
         random = new Random(seed);
         try (var depot = TestServer.depot(dir, "depot")) {
             editApart(depot, "train", "other");
@@ -162,8 +164,10 @@ class SalvageModelTest {
                     eventually("it has caught up", () -> holdsAllOf(depot, train));
                 }
                 List<String> lines = printed();
+                try (var train = TestServer.train(dir, "train", depot.listenAddress())) {
+                    acceptLoss(train);
+                }
                 try (var train = TestServer.train(dir, "train", NOBODY)) {
-                    train.call("POST", "/v1/accept-loss", "").expect(200);
                     importInto(train, lines);
                     assertAsModelled(train);
                     eventually(
@@ -172,6 +176,27 @@ class SalvageModelTest {
                 }
             }
         }
+    }
+
+    /** A replica that has lost its lineage may not know its own parked writes, and then needs force for them. */
+    private static void acceptLoss(TestServer replica) throws Exception {
+        acceptLoss(replica, "");
+        if (replica.get("/v1/status").json().get("parked_writes").asLong() > 0) {
+            acceptLoss(replica, "?force=true");
+            eventually(
+                    "none is parked",
+                    () -> replica.get("/v1/status").json().get("parked_writes").asLong() == 0);
+        }
+    }
+
+    private static void acceptLoss(TestServer replica, String query) throws Exception {
+        eventually(
+                "the loss is accepted",
+                () -> replica.call("POST", "/v1/accept-loss" + query, "")
+                        .expect(200)
+                        .json()
+                        .get("saved")
+                        .asBoolean());
     }
 
     private void damage(int kind) throws Exception {
@@ -271,7 +296,8 @@ class SalvageModelTest {
         }
         var lines = new StringWriter();
         try (DataFolder folder = DataFolder.open(dir.resolve("train"), "train")) {
-            UnplacedWrites.print(folder, lines, random.nextBoolean() ? 50_000 : 1 << 30);
+            UnplacedWrites.print(
+                    folder, lines, folder.quarantine().reviewFile(), random.nextBoolean() ? 50_000 : 1 << 30);
             folder.quarantine().logs().forEach(SalvagedLog::markPrinted);
         }
         return lines.toString().lines().toList();
@@ -297,6 +323,7 @@ class SalvageModelTest {
             cells.addAll(own);
         }
         replica.call("POST", "/v1/batch", String.join("\n", batch)).expect(200);
+        replica.call("POST", "/v1/accept-loss?salvage=imported", "").expect(200);
     }
 
     private void assertAsModelled(TestServer replica) {

@@ -1,6 +1,7 @@
 package tideline.server;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.StringWriter;
 import java.nio.file.Files;
@@ -124,6 +125,39 @@ class SalvageOfReclaimedTest {
         norIsWhatMayLieInABadBlock(false);
     }
 
+    @Test
+    void withNoListItsGuessesWaitForReviewAndTheDepotRefusesReads() throws Exception {
+        loseBothLists();
+        afterTheRunbook();
+
+        try (var depot = TestServer.depot(dir, "depot")) {
+            assertTrue(depot.get(RECORDS + "/deleted").expect(503).text().contains("review"));
+            String doubtful = Files.readString(dir.resolve("depot/salvage/review.ndjson"));
+            depot.call("POST", "/v1/batch", doubtful).expect(400);
+
+            depot.call("POST", "/v1/batch", doubtful.replace("doubtful-", "salvaged-"))
+                    .expect(200);
+            depot.call("POST", "/v1/accept-loss?salvage=discard", "").expect(200);
+
+            depot.get(RECORDS + "/deleted?wait_for=current&timeout=60s").expect(404);
+            assertEquals(before, recordsAt(depot));
+        }
+    }
+
+    @Test
+    void andNoValueThatItMayHaveRemovedIsImported() throws Exception {
+        FileTrees.delete(dir.resolve("depot"));
+        TestServer.depot(dir, "depot").close();
+        loseBothLists();
+
+        assertEquals(List.of(), afterTheRunbook());
+    }
+
+    private void loseBothLists() throws Exception {
+        loseManifest();
+        Files.delete(store.resolve("list-copy"));
+    }
+
     private void loseManifest() throws Exception {
         Files.write(store.resolve(Files.readString(store.resolve("CURRENT")).strip()), new byte[64]);
     }
@@ -142,6 +176,7 @@ class SalvageOfReclaimedTest {
             if (!lines.toString().isEmpty()) {
                 depot.call("POST", "/v1/batch", lines.toString()).expect(200);
             }
+            depot.call("POST", "/v1/accept-loss?salvage=imported", "").expect(200);
             return recordsAt(depot);
         }
     }

@@ -398,6 +398,9 @@ class StoreFaultTest {
         }
         try (var train = train(NOBODY)) {
             train.put("/v1/records/work/1?merge=latest", "{}").expect(200);
+        }
+        try (var depot = TestServer.depot(dir, "depot");
+                var train = train(depot.listenAddress())) {
             train.call("POST", "/v1/accept-loss?force=true", "").expect(200);
             try (View view = train.storage().store().view()) {
                 assertTrue(view.find(new Key("work", "1")).highestStamp() > ahead);

@@ -17,6 +17,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
+import tideline.base.disk.FileDisk;
+import tideline.log.SalvagedLog;
 import tideline.server.Config.Security;
 import tideline.server.net.Address;
 import tideline.sync.host.Storage;
@@ -66,6 +68,13 @@ public final class TestServer implements AutoCloseable {
 
     public static TestServer train(Path dir, String name, String... depots) throws StartupException {
         return new TestServer(config(dir, name, Role.TRAIN, Security.LOOPBACK_ONLY, depots));
+    }
+
+    /** Lets a stopped replica import any salvaged line, as if it had accepted the loss of a store whose writes nothing names. */
+    public static void giveUpUnknownWrites(Path dir, String name) {
+        var log = new FileDisk(dir.resolve(name).resolve("salvage/9999-log"));
+        SalvagedLog.standInForUnknown(log);
+        new SalvagedLog(log).abandon();
     }
 
     /** Its data goes in a folder of its name. */

@@ -35,7 +35,7 @@ import tideline.client.TidelineException;
             "Other programs' files are checked whole before anything is saved.",
             "A record over 1 MiB becomes a put and patches.",
             "An export's indexes are defined again, which takes an admin token, or else skipped.",
-            "What 'tideline salvage' printed takes an admin token, and replaces only what its originals did."
+            "What 'tideline salvage' printed takes an admin token, goes only to the replica that it came from, and replaces only what its originals did."
         })
 public final class ImportCommand extends DataCommand {
     @Parameters(arity = "0..1", paramLabel = "FILE", description = "Or mongodump's folder. Default: standard input.")
@@ -65,6 +65,7 @@ public final class ImportCommand extends DataCommand {
     private final AtomicBoolean hasEnded = new AtomicBoolean();
     private long indexes;
     private long withConflicts;
+    private boolean hasSalvaged;
 
     @Override
     ExitCode run(Tideline connected) throws IOException {
@@ -99,6 +100,9 @@ public final class ImportCommand extends DataCommand {
             hasEnded.set(true);
         } finally {
             sayWhereItStopped(batches, unit);
+        }
+        if (hasSalvaged && replica.finishImport().path("state").asText().equals("restoring")) {
+            System.err.println("tideline: the replica is still restoring, and 'tideline status' says why");
         }
         if (withConflicts > 0) {
             System.err.printf("tideline: %d records had conflicts; only their bodies were imported%n", withConflicts);
@@ -161,6 +165,7 @@ public final class ImportCommand extends DataCommand {
         var origin = new Origin(read, "line " + read);
         Edit edit = line.edit();
         if (line.isSalvaged()) {
+            hasSalvaged = true;
             batches.addSalvaged(origin, text, edit);
         } else if (edit.collection().equals(ImportLine.INDEXES)) {
             batches.saveThrough(read - 1);
@@ -196,7 +201,9 @@ public final class ImportCommand extends DataCommand {
         try {
             return ImportLine.parse(text);
         } catch (IllegalArgumentException e) {
-            String advice = isFirst ? ". If this is CSV, GeoJSON or other JSON, give --collection NAME" : "";
+            String advice = isFirst && !text.contains("\"salvaged\"")
+                    ? ". If this is CSV, GeoJSON or other JSON, give --collection NAME"
+                    : "";
             throw new IllegalArgumentException("line " + read + ": " + e.getMessage() + advice, e);
         }
     }

@@ -45,6 +45,11 @@ record ImportLine(Edit edit, boolean hasConflicts, boolean isSalvaged) {
         }
         boolean isSalvaged = members.containsKey("salvaged");
         if (isSalvaged && string(members, "op") instanceof String op) {
+            if (op.startsWith("doubtful-")) {
+                throw new IllegalArgumentException(
+                        "'tideline salvage' left this line for review, since it may undo a removal"
+                                + " or remove a live value. If it is right, change \"doubtful-\" in its op to \"salvaged-\"");
+            }
             // The replica is given the line as it is, and checks the rest.
             members.put("op", Json.of(op.replaceFirst("^salvaged-", "")));
         }

@@ -11,7 +11,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tideline.base.disk.FileDisk;
 import tideline.base.disk.FileTrees;
@@ -25,12 +27,19 @@ import tideline.server.offline.UnplacedWrites;
         description = {
             "Prints the writes of a damaged log or store that the replica could not take back by itself.",
             "That happens when they follow a write that was destroyed before any peer had it. Look them over,"
-                    + " start the replica, run 'tideline accept-loss', and give them to 'tideline import'."
+                    + " start the replica, run 'tideline accept-loss', and give them to 'tideline import' on the same replica."
                     + " Then delete DIR/salvage while the replica is stopped."
         })
 public final class SalvageCommand implements Callable<Integer> {
     @Parameters(paramLabel = "DIR", description = "The data folder of a stopped replica.")
     private Path data = Path.of("");
+
+    @Option(
+            names = "--review",
+            paramLabel = "FILE",
+            description =
+                    "Where to put any lines that a damaged store cannot vouch for. Default: DIR/salvage/review.ndjson.")
+    private @Nullable Path review;
 
     @Override
     public Integer call() throws IOException, StartupException {
@@ -39,7 +48,8 @@ public final class SalvageCommand implements Callable<Integer> {
                 Closeable _ = () -> giveFilesToTheService(found)) {
             // Not System.out, which would hide a full disk.
             var out = new OutputStreamWriter(new FileOutputStream(FileDescriptor.out), UTF_8);
-            System.err.printf("%,d writes%n", UnplacedWrites.print(folder, out));
+            Path reviewFile = review == null ? folder.quarantine().reviewFile() : review;
+            System.err.printf("%,d writes%n", UnplacedWrites.print(folder, out, reviewFile));
             syncOutput();
             folder.quarantine().logs().forEach(SalvagedLog::markPrinted);
             return 0;

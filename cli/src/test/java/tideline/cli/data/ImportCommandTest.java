@@ -107,6 +107,6 @@ class ImportCommandTest {
             replica.stop(0);
         }
         String both = (line.formatted(1) + line.formatted(2)).strip();
-        assertEquals(List.of(both, both), batches);
+        assertEquals(List.of(both, both, ""), batches, "the last call ends the wait for the import");
     }
 }

@@ -98,9 +98,9 @@ class RunbookIT extends BusyFleet {
         Path printed = Files.writeString(
                 fleet.folder().resolve("saved.ndjson"),
                 tideline("salvage", train.spec().data()));
-        tideline("import", printed, "--url", depot.api().url());
         train.start();
         tideline("accept-loss", "--url", train.api().url());
+        tideline("import", printed, "--url", train.api().url());
         assertEquals(0, train.stop());
         FileTrees.delete(train.spec().data().resolve("salvage"));
         train.start();

@@ -113,7 +113,8 @@ public final class HttpApi implements Handler {
                 Route.of("GET /v1/status?" + WAIT, READ, afterWaiting(inTurn(_ -> statusCalls.status()))),
                 Route.of("GET /v1/fleet?" + WAIT, READ, afterWaiting(inTurn(_ -> fleetCalls.list()))),
                 Route.of("DELETE /v1/fleet/*", ADMIN, fleetCalls::retire),
-                Route.of("POST /v1/accept-loss?force&trust", ADMIN, new AcceptLossCall(replica)::accept),
+                Route.of(
+                        "POST /v1/accept-loss?force&without&salvage&trust", ADMIN, new AcceptLossCall(replica)::accept),
                 Route.of("GET /v1/backup?" + WAIT, ADMIN, whenRestored(backups::take)),
                 Route.of("GET /metrics", READ, inTurn(_ -> statusCalls.prometheus())),
                 Route.of("GET /health", PUBLIC, _ -> statusCalls.health()),

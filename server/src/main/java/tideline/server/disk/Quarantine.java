@@ -118,6 +118,11 @@ public final class Quarantine {
                 .toList();
     }
 
+    /** Where {@code tideline salvage} puts the lines that may be wrong, unless it is told otherwise. */
+    public Path reviewFile() {
+        return folder.resolve("review.ndjson");
+    }
+
     public boolean isEmpty() {
         return Files.notExists(folder);
     }

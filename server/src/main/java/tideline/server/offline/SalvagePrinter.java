@@ -31,11 +31,13 @@ final class SalvagePrinter {
 
     private final Lineage lineage;
     private final JsonGenerator json;
+    private final String opPrefix;
     private final List<List<Edit>> heldBack = new ArrayList<>();
     private long heldBackBytes;
     private long lines;
 
-    SalvagePrinter(Lineage lineage, Writer out) throws IOException {
+    SalvagePrinter(Lineage lineage, Writer out, String opPrefix) throws IOException {
+        this.opPrefix = opPrefix;
         this.lineage = lineage;
         this.json = new JsonFactory().createGenerator(out).setRootValueSeparator(null);
     }
@@ -86,7 +88,7 @@ final class SalvagePrinter {
 
     private void print(Edit edit) throws IOException {
         json.writeStartObject();
-        json.writeStringField("op", Salvaged.OP_PREFIX + edit.op().name().toLowerCase(Locale.ROOT));
+        json.writeStringField("op", opPrefix + edit.op().name().toLowerCase(Locale.ROOT));
         json.writeStringField("collection", edit.key().collection());
         json.writeStringField("id", edit.key().id());
         json.writeStringField("merge", edit.merge().name().toLowerCase(Locale.ROOT));

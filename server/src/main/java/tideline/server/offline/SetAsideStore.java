@@ -17,7 +17,6 @@ import tideline.record.entry.StoredRecord;
 import tideline.record.entry.Tombstone;
 import tideline.record.merge.ImpliedTombstones;
 import tideline.record.merge.RecordState;
-import tideline.server.http.Problem;
 import tideline.store.StoreRemains;
 import tideline.store.rocks.TableEnds;
 import tideline.store.rocks.TableRemains;
@@ -30,7 +29,6 @@ import tideline.store.row.RowCursor;
  */
 final class SetAsideStore implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SetAsideStore.class);
-    private static final int MOST_NAMED = 100;
 
     private final Path folder;
     private final TableRemains tables;
@@ -39,8 +37,6 @@ final class SetAsideStore implements AutoCloseable {
 
     /** Stands for whichever writes made the reclaimed tombstones. Null if the replica has all of those. */
     private final @Nullable Tag remover;
-
-    private long doubtfulRecords;
 
     /** @param dealtWith what is held, and what has been printed from this store and given up before */
     SetAsideStore(Path folder, Lineage lineage, CausalContext dealtWith) {
@@ -80,8 +76,19 @@ final class SetAsideStore implements AutoCloseable {
         return lacking(Objects.requireNonNullElseGet(tables.findListed(row.key()), row::state));
     }
 
+    /** Whether its list of tables says which of this record's rows is the newest, or no reclaimed removal makes that matter. */
+    boolean vouchesFor(Key key) {
+        return remover == null || tables.findListed(key) != null;
+    }
+
+    /** Whether the tombstone of a write that removed this one's values may have been reclaimed. */
+    boolean mayHaveForgottenRemovalOf(Tag tag) {
+        return reclaimed.covers(tag.clock(), tag.tick());
+    }
+
     /**
-     * Tombstones for the values that this store had once, and had no more, as in the join of a whole snapshot.
+     * Tombstones for the values that this store had once, and had no more, as in the join of a whole snapshot. They are only
+     * a guess unless it {@link #vouchesFor} the record.
      *
      * @param merged the replica's record, with all that it lacks of this store's
      */
@@ -94,13 +101,8 @@ final class SetAsideStore implements AutoCloseable {
         StoredRecord whole = tables.findListed(key);
         var found = new ByteWriter();
         ImpliedTombstones.find(merged, whole == null ? tables.find(key) : whole, reclaimed, found::raw);
-        if (whole == null && found.size() > 0 && ++doubtfulRecords <= MOST_NAMED) {
-            LOG.warn(
-                    "look at {} after the import: it keeps values that may have been removed",
-                    Problem.quote(key.collection() + "/" + key.id()));
-        }
         var removals = new ByteWriter();
-        for (var entry = new EntryScanner(found.buffer(), 0, whole == null ? 0 : found.size()); entry.next(); ) {
+        for (var entry = new EntryScanner(found.buffer(), 0, found.size()); entry.next(); ) {
             Tombstone implied = entry.tombstone();
             new Tombstone(
                             implied.clock(),
@@ -118,14 +120,6 @@ final class SetAsideStore implements AutoCloseable {
         if (tables.gaps() > 0 || TableRemains.lacksListedTable(folder)) {
             LOG.warn(
                     "parts of {} cannot be read, and are left out. Values that they had replaced may be printed",
-                    folder);
-        }
-        if (doubtfulRecords > MOST_NAMED) {
-            LOG.warn("{} more records keep values that may have been removed", doubtfulRecords - MOST_NAMED);
-        }
-        if (remover != null && !tables.isListed()) {
-            LOG.warn(
-                    "{} has no sound list of its tables, so values whose removal it had reclaimed may be printed",
                     folder);
         }
     }

@@ -49,8 +49,9 @@ import tideline.sync.refill.CopyFinder;
  * The writes that came after one which damage destroyed before any peer had it, or that only a damaged store still has.
  * They can never be applied under their own tags, so they are printed for a person to import as copies.
  *
- * <p>Importing them all, on any replica and at any time, leaves each record as if the stranded writes had arrived. So it
- * replaces no value that they had not replaced, and brings back none that was. Whatever cannot be read is reported.
+ * <p>Importing them all, at any time, leaves each record as if the stranded writes had arrived. So it
+ * replaces no value that they had not replaced, and brings back none that was. Whatever cannot be read is reported,
+ * and what a damaged store cannot vouch for goes to a {@link ReviewFile}. The replica is restoring until both are dealt with.
  *
  * <p>The writes that {@code accept-loss} has reissued, or will reissue, are not printed. They still count in deciding
  * which of the other values have been replaced.
@@ -85,6 +86,7 @@ public final class UnplacedWrites {
     private final List<SetAsideStore> stores;
     private final TableRemains present;
     private final SalvagePrinter printer;
+    private final ReviewFile review;
 
     /** What the replica's own log has and its store has not, as after a crash, and the parcels that will follow. */
     private final Map<Key, RecordState> unflushed = new HashMap<>();
@@ -92,7 +94,7 @@ public final class UnplacedWrites {
     private final TickSet leftToAcceptLoss = new TickSet();
     private long leftOut;
 
-    private UnplacedWrites(DataFolder folder, Writer out) throws IOException {
+    private UnplacedWrites(DataFolder folder, Writer out, Path reviewFile) throws IOException {
         this.folder = folder;
         ClockMap newest =
                 LogInspection.extentOf(new FileDisk(folder.log()), lineage).newest();
@@ -110,7 +112,8 @@ public final class UnplacedWrites {
             LOG.warn(
                     "writes that were printed and given up before are left out; to have them too, delete salvage/*/given-up");
         }
-        printer = new SalvagePrinter(lineage, out);
+        printer = new SalvagePrinter(lineage, out, Salvaged.OP_PREFIX);
+        review = new ReviewFile(reviewFile, lineage);
         stores = logs.stream().allMatch(log -> log.isHeld(held))
                 ? List.of()
                 : folder.quarantine().stores().stream().map(this::openSetAside).toList();
@@ -124,13 +127,18 @@ public final class UnplacedWrites {
      * @throws IncompleteException after printing all that it could read
      */
     public static long print(DataFolder folder, Writer out) throws IOException {
-        return print(folder, out, HeapShare.REPLACED.bytes());
+        return print(folder, out, folder.quarantine().reviewFile());
+    }
+
+    /** @param reviewFile for the lines that may be wrong, which are not counted */
+    public static long print(DataFolder folder, Writer out, Path reviewFile) throws IOException {
+        return print(folder, out, reviewFile, HeapShare.REPLACED.bytes());
     }
 
     /** @param partBytes if the logs' writes take more of the heap, the records are printed in several parts */
-    public static long print(DataFolder folder, Writer out, long partBytes) throws IOException {
-        var writes = new UnplacedWrites(folder, out);
-        try {
+    public static long print(DataFolder folder, Writer out, Path reviewFile, long partBytes) throws IOException {
+        var writes = new UnplacedWrites(folder, out, reviewFile);
+        try (writes.review) {
             return writes.printAll(partBytes);
         } finally {
             writes.parked.close();
@@ -157,13 +165,18 @@ public final class UnplacedWrites {
             printPart(part, parts);
         }
         long lines = printer.flush();
+        long doubtful = review.finish();
+        for (SalvagedLog log : logs) {
+            log.mark(SalvagedLog.Chore.IMPORT, lines > 0);
+            log.mark(SalvagedLog.Chore.REVIEW, doubtful > 0);
+        }
         if (leftOut > 0) {
             LOG.warn("{} writes are left out, since later ones have replaced all that they did", leftOut);
         }
         stores.forEach(SetAsideStore::reportDoubts);
         if (lines > 0 && present.gaps() > 0) {
             LOG.warn("parts of the replica's own store cannot be read, so some removals may be missing. Let it replace"
-                    + " its store and run this again, or at least import these lines on this replica");
+                    + " its store and run this again");
         }
         if (logs.stream().anyMatch(log -> log.wasRefused() && !log.isHeld(held))) {
             throw new IncompleteException(lines);
@@ -233,15 +246,24 @@ public final class UnplacedWrites {
             throws IOException {
         if (now.sizeBytes() > MOST_LIVE_BYTES) {
             LOG.warn(
-                    "{} is too large to be compared, so import its lines on this replica",
+                    "{} is too large to be compared, so look at it after the import",
                     Problem.quote(key.collection() + "/" + key.id()));
         }
         RecordState stranded = ofStores.merge(ofLogs.state());
         RecordState live = live(key, now);
+        List<SetAsideStore> unsure = new ArrayList<>();
         for (SetAsideStore store : stores) {
-            stranded = store.mayImplyRemovals()
-                    ? stranded.merge(store.impliedRemovals(key, live.merge(stranded)))
-                    : stranded;
+            if (!store.vouchesFor(key)) {
+                unsure.add(store);
+            } else if (store.mayImplyRemovals()) {
+                stranded = stranded.merge(store.impliedRemovals(key, live.merge(stranded)));
+            }
+        }
+        for (SetAsideStore store : unsure) {
+            RecordState guessed = store.impliedRemovals(key, live.merge(stranded));
+            if (!guessed.isEmpty()) {
+                review.add(new SalvagedEdits(key, guessed, live, List.of(), new CachedCausalContext(held)).all());
+            }
         }
         if (stranded.isEmpty() && ofLogs.count() == 0) {
             return;
@@ -254,7 +276,17 @@ public final class UnplacedWrites {
                         new CachedCausalContext(held))
                 .all();
         leftOut += Math.max(0, ofLogs.count() - edits.size());
-        printer.add(edits.stream().filter(this::needsImport).toList());
+        Map<Boolean, List<Edit>> byDoubt = edits.stream()
+                .filter(this::needsImport)
+                .collect(Collectors.partitioningBy(edit -> mayHaveBeenRemoved(edit, unsure)));
+        printer.add(byDoubt.getOrDefault(false, List.of()));
+        review.add(byDoubt.getOrDefault(true, List.of()));
+    }
+
+    private static boolean mayHaveBeenRemoved(Edit edit, List<SetAsideStore> unsure) {
+        Salvaged original = Objects.requireNonNull(edit.salvaged());
+        return !original.onlyRemoves()
+                && unsure.stream().anyMatch(store -> store.mayHaveForgottenRemovalOf(original.tag()));
     }
 
     /** The removals that a store only implies borrow the tag of some other write. */

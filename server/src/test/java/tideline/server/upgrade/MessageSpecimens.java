@@ -120,7 +120,7 @@ final class MessageSpecimens {
                     List.of(new HealthMessage.Entry("a", 1, new ReplicaHealth(null, 2, 3, false, true, null)))),
             new CreditMessage.Credit(1),
             new GatherMessage.Gather(-1, true),
-            new GatherMessage.Gathered(-1, ticks().lastTags()),
+            new GatherMessage.Gathered(-1, ticks().lastTags(), false, List.of()),
             new ParcelMessage.Unsettled(false, ticks()),
             new ParcelMessage.Offer(ticks(), ticks(), List.of(new byte[] {1})),
             new ParcelMessage.Receipt(ticks(), ticks().lastTags(), ticks().lastTags(), true, true, 1, false),

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import tideline.simulator.model.WriteSet;
 import tideline.sync.metadata.SavedState;
@@ -70,7 +71,7 @@ public final class Operator {
         WriteSet awaitedInVain = awaitedBy(machine).plus(parkedAt(machine)).within(lost);
         fleet.losses().requireAccountedFor(awaitedInVain, machine + " waits for lost writes that no fault destroyed");
         accepted.merge(machine, awaitedInVain, WriteSet::plus);
-        machine.acceptLoss(true, lost);
+        machine.acceptLoss(true, Set.of(), lost);
     }
 
     private WriteSet parkedAt(Machine machine) {

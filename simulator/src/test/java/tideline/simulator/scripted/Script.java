@@ -1,6 +1,7 @@
 package tideline.simulator.scripted;
 
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -102,6 +103,13 @@ public abstract class Script {
     public void finish() {
         keepWriting();
         fleet.convergeWithNothingLost();
+    }
+
+    /** Runs until a depot has noticed that these members are away, and retires them there. */
+    public void retireAt(Machine depot, String... absent) {
+        fleet.runFor(ofSeconds(20));
+        Arrays.stream(absent).forEach(name -> fleet.retire(name, depot));
+        fleet.runFor(ofSeconds(1));
     }
 
     public void keepInTunnel(Duration time, Machine... machines) {

@@ -14,6 +14,7 @@ import tideline.record.Merge;
 import tideline.record.Op;
 import tideline.simulator.model.Violation;
 import tideline.simulator.scripted.Script;
+import tideline.sync.wire.GatherMessage;
 
 /** The check of promise 4, on a fleet whose depot has lost a write for good and has parked a later one. */
 class ConvergenceTest extends Script {
@@ -50,8 +51,7 @@ class ConvergenceTest extends Script {
 
     @RepeatedTest(SEEDS)
     void theyHaveNoMoreThanAMinute() {
-        assertDifferAfter(
-                LATE_MILLIS + 60_000, acceptLossLateAnd(() -> fleet.network().isolate(train)));
+        assertDifferAfter(LATE_MILLIS + 60_000, acceptLossLateAnd(this::isolateTheTrainOnceItIsHeard));
     }
 
     @RepeatedTest(SEEDS)
@@ -61,6 +61,14 @@ class ConvergenceTest extends Script {
         healedMillis = fleet.nowMillis();
 
         assertDifferAfter(60_000, () -> true);
+    }
+
+    private void isolateTheTrainOnceItIsHeard() {
+        fleet.network().eavesdrop((_, to, message) -> {
+            if (to == depot && message instanceof GatherMessage.Gathered) {
+                fleet.timeline().after(0, () -> fleet.network().isolate(train));
+            }
+        });
     }
 
     private BooleanSupplier acceptLossLateAnd(Runnable fault) {

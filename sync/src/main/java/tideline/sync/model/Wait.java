@@ -140,6 +140,22 @@ public record Wait(Reason reason, @Nullable String peer, String message) {
                         + " make room. Only if no replica has them, linked or away, run " + ACCEPT_LOSS + " here");
     }
 
+    public static Wait forImport() {
+        return new Wait(
+                Reason.LOST_WRITES,
+                null,
+                "it lacks the writes that 'tideline salvage' printed. Run 'tideline import' on that file here. To give"
+                        + " them up, run 'tideline accept-loss --discard-salvage'");
+    }
+
+    public static Wait forReview() {
+        return new Wait(
+                Reason.LOST_WRITES,
+                null,
+                "'tideline salvage' could not tell whether some values had been removed, and put them in its review file."
+                        + " Import the lines that you confirm, and then run 'tideline accept-loss --discard-salvage' here");
+    }
+
     public static Wait behind(String depot) {
         return new Wait(
                 Reason.BACKLOG, depot, depot + " lacks writes that another depot holds, and its own status says which");
@@ -157,8 +173,24 @@ public record Wait(Reason reason, @Nullable String peer, String message) {
         return new Wait(
                 Reason.ROLL_CALL,
                 address,
-                "an earlier disk of this name may have given writes to a depot at %s, where no member has answered. If that address is wrong or no longer in use, take it out of this depot's peers and restart, or run %s here"
-                        .formatted(address, ACCEPT_LOSS));
+                "an earlier disk of this name may have given writes to a depot at %s, where no member has answered. If that address is wrong or no longer in use, take it out of this depot's peers and restart, or run 'tideline accept-loss --without %s' here"
+                        .formatted(address, address));
+    }
+
+    /**
+     * @param member or its address, if the roster has nobody there
+     * @param count of all such members
+     */
+    public static Wait forUnheard(String member, int count) {
+        String way = Clock.isWriterName(member)
+                ? "Let it link with a depot that runs this release, and if it is linked, see its own status. If it is gone for good, revoke it, and run 'tideline fleet --retire %s' on a depot"
+                        .formatted(member)
+                : "Let a depot answer there, or take that address out of the peers, restart, and run the command again";
+        return new Wait(
+                Reason.ROLL_CALL,
+                member,
+                "accept-loss has yet to hear from %s%s, which may hold the missing writes. %s"
+                        .formatted(member, count == 1 ? "" : " (one of %d members)".formatted(count), way));
     }
 
     public static Wait forConnectedDepot() {
@@ -189,7 +221,7 @@ public record Wait(Reason reason, @Nullable String peer, String message) {
     }
 
     private static String waysOut(String holder) {
-        return "If that is gone for good, run 'tideline fleet --retire %s' on a depot, or %s here"
-                .formatted(holder, ACCEPT_LOSS);
+        return "If that is gone for good, run 'tideline fleet --retire %s' on a depot. To do without it for now, run 'tideline accept-loss --without %s' here"
+                .formatted(holder, holder);
     }
 }

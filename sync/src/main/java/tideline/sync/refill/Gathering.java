@@ -1,5 +1,6 @@
 package tideline.sync.refill;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -12,6 +13,7 @@ import tideline.sync.host.Environment;
 import tideline.sync.link.Session;
 import tideline.sync.wire.GatherMessage.Gather;
 import tideline.sync.wire.GatherMessage.Gathered;
+import tideline.sync.wire.GatherMessage.Heard;
 
 /**
  * One replica's part in collecting the writes in reach: it passes the request on to its peers, and logs what they answer with.
@@ -34,6 +36,7 @@ final class Gathering {
         long activeMillis;
         boolean wasAsked;
         boolean hasAnswered;
+        List<Heard> heard = List.of();
 
         Source(ClockMap writes, long activeMillis) {
             this.writes = writes;
@@ -54,6 +57,7 @@ final class Gathering {
     private final Gather request;
     private final Set<Session> met = new LinkedHashSet<>();
     private final Map<Session, Source> awaited = new LinkedHashMap<>();
+    private final List<Heard> heard = new ArrayList<>();
     private final long openedMillis;
     private final ClockMap loggedAtFirst;
     private Phase phase;
@@ -89,10 +93,17 @@ final class Gathering {
         return isSalvageLeftBeyond && !env.newest().equals(loggedAtFirst);
     }
 
-    void onAnswer(Session peer, Gathered answer) {
+    /** The members beyond this replica whose writes have all been logged here. */
+    List<Heard> heard() {
+        return heard;
+    }
+
+    /** @param vouchedFor the members that count as heard once the answer's writes are logged */
+    void onAnswer(Session peer, Gathered answer, List<Heard> vouchedFor) {
         isSalvageLeftBeyond |= answer.leavesSalvage();
         if (awaited.get(peer) instanceof Source source && !source.hasAnswered) {
             source.hasAnswered = true;
+            source.heard = vouchedFor;
             source.writes = answer.writes().notPlainlyIn(env.newest());
             source.activeMillis = env.nowMillis();
         }
@@ -151,7 +162,13 @@ final class Gathering {
         }
         hasBegun = true;
         Set<Session> up = new LinkedHashSet<>(linked);
-        awaited.entrySet().removeIf(each -> isOver(each.getKey(), each.getValue(), up));
+        awaited.entrySet().removeIf(each -> {
+            boolean isOver = isOver(each.getKey(), each.getValue(), up);
+            if (isOver && env.logged().covers(each.getValue().writes)) {
+                heard.addAll(each.getValue().heard);
+            }
+            return isOver;
+        });
         return awaited.isEmpty();
     }
 

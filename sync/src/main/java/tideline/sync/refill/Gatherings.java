@@ -7,16 +7,20 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import tideline.clock.ClockMap;
+import java.util.stream.Stream;
 import tideline.sync.host.Environment;
 import tideline.sync.link.LinkFeature;
 import tideline.sync.link.Session;
+import tideline.sync.state.StateMemory;
 import tideline.sync.wire.GatherMessage;
 import tideline.sync.wire.GatherMessage.Gather;
 import tideline.sync.wire.GatherMessage.Gathered;
+import tideline.sync.wire.GatherMessage.Heard;
 import tideline.sync.wire.Message;
+import tideline.sync.wire.StateMessage;
 import tideline.sync.wire.StateMessage.Standing;
 
 /**
@@ -39,6 +43,7 @@ public final class Gatherings {
 
     private final Environment env;
     private final SetAsideLogs setAside;
+    private final StateMemory memory;
     private final BooleanSupplier isInstalling;
 
     /** The linked peers that have sent their standing. */
@@ -59,7 +64,8 @@ public final class Gatherings {
     /** Until then, at the least, this replica's own command may keep later ones waiting. */
     private long turnEndMillis = Long.MIN_VALUE;
 
-    public Gatherings(Environment env, SetAsideLogs setAside, BooleanSupplier isInstalling) {
+    public Gatherings(Environment env, SetAsideLogs setAside, StateMemory memory, BooleanSupplier isInstalling) {
+        this.memory = memory;
         this.setAside = setAside;
         this.isInstalling = isInstalling;
         this.env = env;
@@ -91,8 +97,11 @@ public final class Gatherings {
         return open.containsKey(ownId);
     }
 
-    /** @param isTakingTurn whether this replica's own command has yet to log all that it will */
-    void advance(Supplier<List<Session>> linked, boolean isTakingTurn) {
+    /**
+     * @param isTakingTurn whether this replica's own command has yet to log all that it will
+     * @param onOwnRound is given the members that a round of that command has heard, as it ends
+     */
+    void advance(Supplier<List<Session>> linked, boolean isTakingTurn, Consumer<List<Heard>> onOwnRound) {
         Gathering own = open.get(ownId);
         if (own != null) {
             turnEndMillis = env.nowMillis() + Gathering.PATIENCE_MILLIS;
@@ -110,13 +119,18 @@ public final class Gatherings {
             if (isOver && asker != null) {
                 askers.remove(each.getKey());
                 asker.link()
-                        .send(new Gathered(
-                                each.getKey(), env.newest(), each.getValue().leavesSalvage()));
+                        .send(answer(
+                                each.getKey(),
+                                each.getValue().leavesSalvage(),
+                                each.getValue().heard()));
             }
             return isOver;
         });
-        if (own != null && !isOwnOpen() && own.isWorthRepeating() && rounds < MOST_ROUNDS) {
-            beginRound();
+        if (own != null && !isOwnOpen()) {
+            onOwnRound.accept(own.heard());
+            if (own.isWorthRepeating() && rounds < MOST_ROUNDS) {
+                beginRound();
+            }
         }
     }
 
@@ -138,16 +152,16 @@ public final class Gatherings {
             // It has lost a link and begun again, so the one answer that it still needs is the one to come.
             askers.put(request.id(), peer);
             if (!asker.equals(peer)) {
-                asker.link().send(new Gathered(request.id(), ClockMap.EMPTY));
+                asker.link().send(Gathered.nothing(request.id()));
             }
         } else if (open.containsKey(request.id())
                 || askedBy(each -> each.name().equals(peer.name())).size()
                         >= (peer.isDepot() ? MOST_FOR_A_DEPOT : MOST_FOR_A_TRAIN)) {
             // A train's writes leave it by its depot, whoever asked first.
             boolean isToOwnDepot = !env.isDepot() && peer.isDepot();
-            peer.link().send(new Gathered(request.id(), isToOwnDepot ? env.newest() : ClockMap.EMPTY));
+            peer.link().send(isToOwnDepot ? answer(request.id(), false, List.of()) : Gathered.nothing(request.id()));
         } else if (finished.get(request.id()) instanceof Boolean leftSalvage) {
-            peer.link().send(new Gathered(request.id(), env.newest(), leftSalvage));
+            peer.link().send(answer(request.id(), leftSalvage, List.of()));
         } else {
             askers.put(request.id(), peer);
             open(new Gather(request.id(), request.isFromDepot() && peer.isDepot() && env.isDepot()));
@@ -156,9 +170,40 @@ public final class Gatherings {
 
     void on(Session peer, Gathered answer) {
         if (open.get(answer.id()) instanceof Gathering gathering) {
-            gathering.onAnswer(peer, answer);
+            gathering.onAnswer(peer, answer, vouchedFor(peer, answer));
             env.changed();
         }
+    }
+
+    private Gathered answer(long id, boolean leavesSalvage, List<Heard> beyond) {
+        List<Heard> heard = Stream.concat(Stream.of(new Heard(env.name(), memory.needsRestoring())), beyond.stream())
+                .distinct()
+                .limit(StateMessage.MOST_NAMES)
+                .toList();
+        return new Gathered(id, env.newest(), leavesSalvage, heard);
+    }
+
+    private List<Heard> vouchedFor(Session peer, Gathered answer) {
+        if (answer.heard().isEmpty()) {
+            // Release 0.4.0 speaks only for itself. Its empty answer may just mean that another peer asked it first.
+            var announcement = peer.heard().announcement();
+            boolean isRestoring = announcement.restoring() || peer.heard().saysRestoring();
+            return !answer.writes().isEmpty()
+                            || (isRestoring && announcement.newest().isEmpty())
+                    ? List.of(new Heard(peer.name(), isRestoring))
+                    : List.of();
+        }
+        // A train may have been stolen, so a depot does not take its word for a member that can answer by itself.
+        return !env.isDepot() || peer.isDepot()
+                ? answer.heard()
+                : answer.heard().stream()
+                        .filter(member -> member.name().equals(peer.name()) || listsNoDepot(member.name()))
+                        .toList();
+    }
+
+    private boolean listsNoDepot(String name) {
+        return memory.roster().knows(name)
+                && memory.roster().disksOf(name).stream().noneMatch(disk -> disk.isDepot() || disk.mayMeetAny());
     }
 
     private List<Long> askedBy(Predicate<Session> isAsker) {

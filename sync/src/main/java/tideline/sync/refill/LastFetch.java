@@ -15,7 +15,7 @@ import tideline.sync.link.Session;
 /**
  * What the linked peers hold when an operator accepts a loss. None of that is lost, so the replica fetches it first. A copy
  * of such a write would outlive the deletes that the peer has made of its original. A peer whose link drops is still waited
- * for, since it was there after the operator spoke. That ends only if it is retired. On the loop.
+ * for, since it was there after the operator spoke. That ends only if it is retired, or the operator does without it. On the loop.
  */
 final class LastFetch {
     /** A parcel can overtake the live writes that it follows. Within this time they reach the linked depots, or are overdue. */

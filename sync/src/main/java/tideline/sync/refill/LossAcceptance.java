@@ -2,6 +2,7 @@ package tideline.sync.refill;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -17,13 +18,17 @@ import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
 import tideline.sync.link.Session;
 import tideline.sync.model.EndableWaits;
+import tideline.sync.model.LossOutcome;
 import tideline.sync.model.ReplicaEvent;
+import tideline.sync.model.Wait;
+import tideline.sync.state.StateMemory;
 
 /**
  * Carries out an operator's word that the writes which the replica lacks are gone for good. On the loop.
  *
  * <ol>
- *   <li>Whatever the linked peers hold is {@linkplain LastFetch fetched}, and what lies beyond them is {@linkplain Gatherings gathered}.
+ *   <li>Whatever the linked peers hold is {@linkplain LastFetch fetched}, and what lies beyond them is {@linkplain Gatherings
+ *       gathered}, in rounds until each of the {@link PossibleHolders} has been heard.
  *   <li>Whatever can follow that is taken back from {@code salvage/}.
  *   <li>Once all that is readable, the roll call and the targets are given up.
  *   <li>The logs in {@code salvage/} are abandoned, so that no original comes back beside its copy.
@@ -31,12 +36,55 @@ import tideline.sync.model.ReplicaEvent;
  *   <li>The shown map is lowered to what the log holds. Nothing else ever lowers it.
  * </ol>
  *
- * After a crash before the last step the replica is still restoring, and the operator says it again.
+ * The operator can do without a member for the first three steps, which a returning write undoes. A copy cannot be undone,
+ * so the rest waits for every member that is not retired.
+ *
+ * <p>After a crash before the last step the replica is still restoring, and the operator says it again.
  */
 public final class LossAcceptance {
     private static final long RETRY_MILLIS = 1_000;
 
-    private record Command(LastFetch fetch, TickSet parked, boolean isForced, boolean needsRescue, Runnable endWaits) {}
+    /** Each round asks the whole fleet, and a train may stay away for days. */
+    private static final long LONGEST_PAUSE_MILLIS = 30_000;
+
+    private static final int MOST_LISTED = 20;
+
+    private static final class Command {
+        final LastFetch fetch;
+        final PossibleHolders holders;
+        final TickSet parked;
+        final boolean isForced;
+        final Set<String> without;
+        final boolean needsRescue;
+
+        /** Null once they have been ended. */
+        @Nullable
+        Runnable endWaits;
+
+        /** Whether some round has ended without all the members. */
+        boolean wasHeldUp;
+
+        long pauseMillis = RETRY_MILLIS;
+
+        /** Null unless it is between two rounds. */
+        @Nullable
+        Long nextRoundMillis;
+
+        Command(
+                LastFetch fetch,
+                PossibleHolders holders,
+                TickSet parked,
+                boolean isForced,
+                Set<String> without,
+                boolean needsRescue) {
+            this.fetch = fetch;
+            this.holders = holders;
+            this.parked = parked;
+            this.isForced = isForced;
+            this.without = without;
+            this.needsRescue = needsRescue;
+        }
+    }
 
     private final Environment env;
     private final OutboxWriter outbox;
@@ -47,8 +95,11 @@ public final class LossAcceptance {
     private final LateRemovals late;
     private final TrackedMap readable;
     private final Gatherings gatherings;
+    private final StateMemory memory;
     private @Nullable Command waiting;
     private int underWay;
+    private long rosterSeen;
+    private volatile List<String> unheard = List.of();
 
     /** This replica's own writes as the last command left them, with its copies. */
     private ClockMap rescued = ClockMap.EMPTY;
@@ -68,7 +119,9 @@ public final class LossAcceptance {
             CopyFinder copies,
             LateRemovals late,
             TrackedMap readable,
-            Gatherings gatherings) {
+            Gatherings gatherings,
+            StateMemory memory) {
+        this.memory = memory;
         this.gatherings = gatherings;
         this.readable = readable;
         this.env = env;
@@ -84,20 +137,49 @@ public final class LossAcceptance {
         return waiting != null || underWay > 0;
     }
 
+    /** The members that hold a command up, sorted. From any thread, as is the next. */
+    public List<String> unheard() {
+        return unheard;
+    }
+
+    public List<Wait> waits() {
+        List<String> names = unheard;
+        return names.stream()
+                .limit(MOST_LISTED)
+                .map(name -> Wait.forUnheard(name, names.size()))
+                .toList();
+    }
+
     /**
-     * Returns what is being given up, in words. It goes on until the peers have delivered and the disk has had room. It takes
-     * the place of an earlier command that is still waiting for a peer, and waits for that peer too.
+     * The command goes on until the members have delivered and the disk has had room. It takes the place of an earlier one
+     * that is still waiting, and keeps the members that that one has heard.
+     *
+     * @param without the members whose writes the operator will do without until they return
      */
-    public List<String> accept(
-            boolean isForced, List<Session> linked, Predicate<String> isRetired, EndableWaits waits) {
-        TickSet parked = confirmations.parked().writes();
-        var fetch = new LastFetch(env, parked, confirmations.parked().arrivedMillis(), linked, isRetired);
+    public LossOutcome accept(boolean isForced, Set<String> without, List<Session> linked) {
+        if (without.stream().sorted().filter(name -> !isKnown(name)).findFirst().orElse(null) instanceof String name) {
+            return new LossOutcome.UnknownMember(name);
+        }
+        if (!isForced && setAside.holdUnprintedWrites()) {
+            return new LossOutcome.SalvageUnprinted();
+        }
+        // A member that has been heard has said nothing of the writes that were parked later.
+        TickSet parked = waiting instanceof Command earlier && earlier.wasHeldUp
+                ? earlier.parked
+                : confirmations.parked().writes();
+        var fetch = new LastFetch(
+                env,
+                parked,
+                confirmations.parked().arrivedMillis(),
+                linked,
+                name -> without.contains(name) || memory.roster().isRetired(name));
         if (waiting instanceof Command earlier) {
             fetch.takeOver(earlier.fetch, linked);
         }
         String proviso = fetch.holders().isEmpty()
                 ? ""
                 : ", but only once it has fetched what these peers hold: " + String.join(", ", fetch.holders());
+        EndableWaits waits = memory.endableWaits();
         List<String> ofDamage = describe(parked.writeCount());
         List<String> givenUp = Stream.concat(ofDamage.stream(), waits.described().stream())
                 .map(what -> what + proviso)
@@ -105,43 +187,124 @@ public final class LossAcceptance {
         givenUp.forEach(what -> env.report(new ReplicaEvent.LossAccepted(what)));
         if (givenUp.isEmpty()) {
             waits.end().run();
+            waiting = null;
         } else {
+            var holders = waiting == null ? new PossibleHolders(env.name(), memory) : waiting.holders;
+            var command = new Command(fetch, holders, parked, isForced, without, !ofDamage.isEmpty());
+            command.endWaits = waits.end();
+            command.wasHeldUp = waiting != null && waiting.wasHeldUp;
+            waiting = command;
             gatherings.begin();
         }
-        waiting = givenUp.isEmpty() ? null : new Command(fetch, parked, isForced, !ofDamage.isEmpty(), waits.end());
-        fetched = null;
-        deliveredMillis = Long.MAX_VALUE;
+        unheard = List.of();
+        startFetchingAfresh();
         advance(() -> linked);
-        return givenUp;
+        return new LossOutcome.Begun(givenUp);
     }
 
     public void advance(Supplier<List<Session>> linked) {
-        gatherings.advance(linked, isUnderWay() || !env.logged().covers(rescued));
-        if (waiting instanceof Command command) {
-            command.fetch.review(linked.get());
-            if (!command.fetch.holders().isEmpty() || gatherings.isOwnOpen()) {
-                fetched = null;
-                deliveredMillis = Long.MAX_VALUE;
-                return;
+        boolean isTakingTurn = underWay > 0 || (waiting != null && waiting.nextRoundMillis == null);
+        gatherings.advance(linked, isTakingTurn || !env.logged().covers(rescued), heard -> {
+            if (waiting instanceof Command command) {
+                command.holders.add(heard);
             }
-            deliveredMillis = Math.min(deliveredMillis, env.nowMillis());
-            if (!setAside.isDoneAsOf(deliveredMillis)) {
-                return;
-            }
-            fetched = fetched == null ? env.newest() : fetched;
-            if (fetched.heads().stream().allMatch(readable::covers)) {
-                waiting = null;
+        });
+        if (!(waiting instanceof Command command)) {
+            return;
+        }
+        if (command.nextRoundMillis instanceof Long millis) {
+            resumeIfDue(command, millis);
+            return;
+        }
+        command.fetch.review(linked.get());
+        if (gatherings.isOwnOpen()) {
+            startFetchingAfresh();
+        } else if (!blockersOf(command).isEmpty()) {
+            pause(command);
+        } else {
+            unheard = List.of();
+            if (!command.fetch.holders().isEmpty()) {
+                startFetchingAfresh();
+            } else if (isAllReadable()) {
                 giveUp(command);
             }
         }
     }
 
-    private void giveUp(Command command) {
-        if (command.needsRescue) {
-            underWay++;
-            setAside.abandon(() -> rescue(command));
+    private boolean isKnown(String name) {
+        return memory.roster().knows(name)
+                || memory.roster().isAnybodysContact(name)
+                || memory.unrecordedPeers().contains(name);
+    }
+
+    /** The members that its next step waits for. */
+    private List<String> blockersOf(Command command) {
+        Set<String> all = command.holders.unheard();
+        if (command.endWaits == null || all.isEmpty()) {
+            return List.copyOf(all);
         }
-        command.endWaits.run();
+        Predicate<String> hasAnswered = memory.answeredRollCall();
+        return all.stream()
+                .filter(name -> !command.without.contains(name) && !hasAnswered.test(name))
+                .toList();
+    }
+
+    private void pause(Command command) {
+        boolean isNews = unheard.isEmpty();
+        unheard = blockersOf(command);
+        if (isNews) {
+            waits().stream().limit(1).forEach(wait -> env.report(new ReplicaEvent.Waiting(wait)));
+        }
+        command.wasHeldUp = true;
+        command.nextRoundMillis = env.nowMillis() + command.pauseMillis;
+        command.pauseMillis = Math.min(LONGEST_PAUSE_MILLIS, 2 * command.pauseMillis);
+        rosterSeen = memory.roster().revision();
+        startFetchingAfresh();
+    }
+
+    /** Even if the last member has been retired, it takes another round, in which commands on other replicas take turns. */
+    private void resumeIfDue(Command command, long nextRoundMillis) {
+        if (rosterSeen != memory.roster().revision()) {
+            rosterSeen = memory.roster().revision();
+            unheard = blockersOf(command);
+        }
+        if (unheard.isEmpty() || env.nowMillis() >= nextRoundMillis) {
+            command.nextRoundMillis = null;
+            gatherings.begin();
+        }
+    }
+
+    private void startFetchingAfresh() {
+        fetched = null;
+        deliveredMillis = Long.MAX_VALUE;
+    }
+
+    private boolean isAllReadable() {
+        deliveredMillis = Math.min(deliveredMillis, env.nowMillis());
+        if (!setAside.isDoneAsOf(deliveredMillis)) {
+            return false;
+        }
+        fetched = fetched == null ? env.newest() : fetched;
+        return fetched.heads().stream().allMatch(readable::covers);
+    }
+
+    private void giveUp(Command command) {
+        Runnable endWaits = command.endWaits;
+        command.endWaits = null;
+        boolean areAllHeard = command.holders.unheard().isEmpty();
+        if (!areAllHeard
+                && !describe(command.parked.minus(env.logged()).writeCount()).isEmpty()) {
+            pause(command);
+        } else {
+            waiting = null;
+            if (areAllHeard && command.needsRescue) {
+                underWay++;
+                setAside.abandon(() -> rescue(command));
+            }
+        }
+        if (endWaits != null) {
+            endWaits.run();
+        }
     }
 
     private List<String> describe(long parkedWrites) {
@@ -149,6 +312,9 @@ public final class LossAcceptance {
         if (!lost.lost().isEmpty()) {
             givenUp.add("at least %d of the writes that this disk held before it was damaged"
                     .formatted(Math.max(1, env.causalContext(env.newest()).countMissing(lost.lost()))));
+        }
+        if (givenUp.isEmpty() && setAside.mayStillGiveWritesBack()) {
+            givenUp.add("what the writes in salvage/ were waiting for, so that those can be imported");
         }
         if (parkedWrites > 0) {
             givenUp.add("what %d saved writes were waiting for, so that those can be shown".formatted(parkedWrites));

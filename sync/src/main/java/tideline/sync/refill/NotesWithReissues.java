@@ -14,13 +14,16 @@ import tideline.record.origin.SalvagedCopies;
 import tideline.sync.commit.CopyNotes;
 import tideline.sync.custody.ParkedParcels;
 import tideline.sync.host.Environment;
+import tideline.sync.model.ForeignSalvageException;
 import tideline.sync.model.ParkedOriginalsException;
 
 /**
  * Adds the copies that {@code accept-loss} has made, on any replica, to what an import's own notes say. A reissued write gets no
- * second copy, and an edit that replaces it replaces its copy too. On the commit lane.
+ * second copy, and an edit that replaces it replaces its copy too. Only the replica that has given a write up may copy it,
+ * since that one has heard from all its possible holders, and knows of its own earlier imports. On the commit lane.
  */
-public record NotesWithReissues(CopyNotes notes, Environment env, ParkedParcels parked, CopyFinder copies)
+public record NotesWithReissues(
+        CopyNotes notes, Environment env, ParkedParcels parked, CopyFinder copies, SetAsideLogs setAside)
         implements CopyNotes {
     @Override
     public List<Edit> leftToCopy(List<Edit> edits, CausalContext logged) {
@@ -37,7 +40,18 @@ public record NotesWithReissues(CopyNotes notes, Environment env, ParkedParcels 
             throw new ParkedOriginalsException();
         }
         TickSet reissued = copies.withValuesCopied(runs, logged);
-        return SalvagedCopies.without(notes.leftToCopy(edits, logged), reissued::contains).stream()
+        List<Edit> left = SalvagedCopies.without(notes.leftToCopy(edits, logged), reissued::contains);
+        List<Tag> originals = left.stream()
+                .map(edit -> Objects.requireNonNull(edit.salvaged()).tag())
+                .filter(tag -> !tag.equals(Salvaged.NO_ORIGINAL) && !logged.covers(tag) && !reissued.contains(tag))
+                .toList();
+        if (!originals.stream().allMatch(setAside.abandonedWrites())) {
+            throw new ForeignSalvageException();
+        }
+        if (originals.stream().anyMatch(unlogged::contains)) {
+            throw new ParkedOriginalsException();
+        }
+        return left.stream()
                 .map(edit -> SalvagedCopies.alsoReplacingCopies(edit, runs))
                 .toList();
     }

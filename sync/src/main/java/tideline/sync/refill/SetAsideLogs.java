@@ -1,12 +1,19 @@
 package tideline.sync.refill;
 
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
+import tideline.clock.Tag;
 import tideline.clock.TickSet;
 import tideline.log.SalvagedLog;
+import tideline.log.SalvagedLog.Chore;
 import tideline.record.block.Block;
 import tideline.sync.commit.Confirmations;
 import tideline.sync.commit.GroupCommitter;
@@ -16,6 +23,7 @@ import tideline.sync.host.DiskRoom;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
 import tideline.sync.model.ReplicaEvent;
+import tideline.sync.model.Wait;
 import tideline.sync.wire.ParcelMessage.Unsettled;
 
 /**
@@ -29,10 +37,21 @@ public final class SetAsideLogs {
 
     /**
      * @param hasWaiting whether intact writes there are not back
+     * @param hasUnabandoned likewise, of the logs that may still give them back
      * @param hasUnprinted likewise, of those that neither the outbox nor an operator has
      * @param nextToGiveWay for each log that could make room, the writes that a peer must have first
      */
-    private record Survey(boolean hasWaiting, boolean hasUnprinted, boolean isSpent, List<ClockMap> nextToGiveWay) {}
+    private record Survey(
+            boolean hasWaiting,
+            boolean hasUnabandoned,
+            boolean hasUnprinted,
+            boolean isSpent,
+            List<ClockMap> nextToGiveWay,
+            List<Chore> chores,
+            List<Abandoned> abandoned) {}
+
+    /** @param isWhole whether the log had no other writes */
+    private record Abandoned(ClockMap writes, boolean isWhole) {}
 
     private record Round(List<Block> blocks, Survey survey) {}
 
@@ -44,7 +63,7 @@ public final class SetAsideLogs {
     /** For the upkeep lane. */
     private final List<SalvagedLog> logs;
 
-    private Survey survey;
+    private volatile Survey survey;
     private long readAgainMillis;
     private boolean isReading;
 
@@ -71,7 +90,33 @@ public final class SetAsideLogs {
         return survey.hasWaiting;
     }
 
-    public boolean holdUnprintedWrites() {
+    boolean mayStillGiveWritesBack() {
+        return survey.hasUnabandoned;
+    }
+
+    /** What an operator must do before the replica may answer without the writes that were printed. */
+    public Optional<Wait> awaitedChore() {
+        return survey.chores.stream().findFirst().map(chore -> switch (chore) {
+            case IMPORT -> Wait.forImport();
+            case REVIEW -> Wait.forReview();
+        });
+    }
+
+    /** Tells the writes that may be in an abandoned log, or in the store beside it. From any thread. */
+    Predicate<Tag> abandonedWrites() {
+        CausalContext named = env.causalContext(ClockMap.EMPTY);
+        for (Abandoned log : survey.abandoned) {
+            if (!log.isWhole
+                    || !log.writes.heads().stream()
+                            .allMatch(head -> env.lineage().knows(head.clock()))) {
+                return _ -> true;
+            }
+            named.add(log.writes);
+        }
+        return named::covers;
+    }
+
+    boolean holdUnprintedWrites() {
         return survey.hasUnprinted;
     }
 
@@ -83,10 +128,32 @@ public final class SetAsideLogs {
     }
 
     /** Nothing more is taken from them, since copies of their writes may be made now. */
-    public void abandon(Runnable then) {
-        Runnable mark =
-                () -> logs.stream().filter(log -> !log.isSpent()).forEach(log -> DiskRoom.suffices(log::abandon));
-        env.runRetryable(Lane.UPKEEP, "giving up salvage/", mark, _ -> then.run());
+    void abandon(Runnable then) {
+        change("giving up salvage/", SalvagedLog::abandon, _ -> then.run());
+    }
+
+    /** @param then is given the chores that were awaited and no longer are, or nothing if the disk has failed */
+    public void endChores(Set<Chore> done, Consumer<Optional<List<Chore>>> then) {
+        List<Chore> ended = survey.chores.stream().filter(done::contains).toList();
+        change(
+                "ending the wait for an import",
+                log -> done.stream().filter(log::awaits).forEach(chore -> log.mark(chore, false)),
+                isDone -> then.accept(isDone ? Optional.of(ended) : Optional.empty()));
+    }
+
+    /** @param then is told whether the disk took it */
+    private void change(String work, Consumer<SalvagedLog> change, Consumer<Boolean> then) {
+        CausalContext held = env.causalContext(env.newest());
+        TickSet parked = confirmations.parked().writes();
+        Supplier<Survey> changeAll = () -> {
+            logs.stream().filter(log -> !log.isSpent()).forEach(log -> DiskRoom.suffices(() -> change.accept(log)));
+            return survey(held, parked);
+        };
+        env.offloadRetryable(Lane.UPKEEP, work, changeAll, after -> {
+            survey = after.orElse(survey);
+            env.changed();
+            then.accept(after.isPresent());
+        });
     }
 
     /** @param holdersOf what those peers hold that can replace some writes, if the room that they take here is wanted */
@@ -146,9 +213,17 @@ public final class SetAsideLogs {
     private Survey survey(CausalContext held, TickSet parked) {
         return new Survey(
                 logs.stream().anyMatch(log -> log.hasUnplaced(held)),
+                logs.stream().anyMatch(log -> log.hasUnplaced(held) && !log.isAbandoned()),
                 logs.stream().anyMatch(log -> !log.isAbandoned() && !log.wasPrinted() && log.hasUnplaced(held, parked)),
                 logs.stream().allMatch(SalvagedLog::isSpent),
-                logs.stream().flatMap(log -> log.nextToGiveWay().stream()).toList());
+                logs.stream().flatMap(log -> log.nextToGiveWay().stream()).toList(),
+                Stream.of(Chore.values())
+                        .filter(chore -> logs.stream().anyMatch(log -> log.awaits(chore)))
+                        .toList(),
+                logs.stream()
+                        .filter(log -> !log.isSpent() && log.isAbandoned())
+                        .map(log -> new Abandoned(log.known(), log.isAccountedFor()))
+                        .toList());
     }
 
     private void place(List<Block> blocks) {

@@ -1,9 +1,13 @@
 package tideline.sync.state;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
@@ -15,6 +19,7 @@ import tideline.sync.metadata.ReplicaMetadata;
 import tideline.sync.metadata.SavedState;
 import tideline.sync.model.EndableWaits;
 import tideline.sync.model.ReplicaEvent;
+import tideline.sync.model.Wait;
 import tideline.sync.roster.OwnEntry;
 import tideline.sync.roster.PeerDepots;
 import tideline.sync.roster.RollCalls;
@@ -22,6 +27,8 @@ import tideline.sync.roster.Roster;
 import tideline.sync.state.PeerAnnouncements.Regard;
 import tideline.sync.state.Surroundings.LinkedPeer;
 import tideline.sync.wire.AwaitedRun;
+import tideline.sync.wire.Listing;
+import tideline.sync.wire.Member;
 import tideline.sync.wire.Membership;
 import tideline.sync.wire.Message.Heartbeat;
 import tideline.sync.wire.Target;
@@ -69,6 +76,7 @@ public final class StateMemory {
             FleetMembership fleet,
             LostWrites lost,
             BooleanSupplier owesRemovals,
+            Supplier<Optional<Wait>> salvageChore,
             @Nullable ReplicaMetadata metadata) {
         this.env = env;
 
@@ -98,7 +106,7 @@ public final class StateMemory {
         stragglers = new Stragglers(env, depots);
         backlogs = new Targets(env, roster, readable, this::hasEnded, saved.backlogs());
         ownWrites = new Targets(env, roster, readable, this::hasEnded, saved.ownWrites());
-        damage = new Damage(env, lost, owesRemovals, saved);
+        damage = new Damage(env, lost, owesRemovals, salvageChore, saved);
         boolean isTold = env.settings().newFleet() && !belongsToAFleet(metadata);
         if (env.settings().newFleet() && !isTold) {
             env.report(new ReplicaEvent.NewFleetIgnored());
@@ -233,7 +241,33 @@ public final class StateMemory {
         }
     }
 
-    /** Every wait but that for lost writes. Ending them later spares the targets of holders that are new by then. */
+    /** The disks that this name has had, as if none had been retired. */
+    public Listing everyDiskOfThisName() {
+        return new Listing(env.name(), roster.listingOf(env.name()).disks(), 0)
+                .merge(Listing.of(env.name(), own.entry()));
+    }
+
+    /** Tells the members that have delivered their writes in answer to this disk's open roll call. */
+    public Predicate<String> answeredRollCall() {
+        if (!own.isCalling()) {
+            return _ -> false;
+        }
+        Set<String> answered = new HashSet<>(rollCalls.askedBy(roster.listingOf(env.name())));
+        answered.removeAll(rollCalls.unanswered(env.name(), own.entry().disk()));
+        return answered::contains;
+    }
+
+    /** The listed peers that this disk may have dealt with, though the roster cannot name them. */
+    public List<String> unrecordedPeers() {
+        if (env.isDepot()) {
+            return own.isRestored() ? List.of() : joining.unrecorded();
+        }
+        return roster.all().stream().flatMap(each -> each.disks().stream()).anyMatch(Member::isDepot)
+                ? List.of()
+                : env.settings().peers();
+    }
+
+    /** Every wait but that for lost writes. Ending them later spares the targets that are new by then. */
     public EndableWaits endableWaits() {
         List<String> givenUp = new ArrayList<>();
         boolean wasRestoring = mayBeOld();
@@ -249,10 +283,12 @@ public final class StateMemory {
         if (wasRestoring) {
             givenUp.add("any other writes that this disk once held, and that no replica brings back");
         }
-        List<String> holders = Stream.concat(backlogs.all().stream(), ownWrites.all().stream())
-                .map(Target::holder)
-                .toList();
-        return new EndableWaits(givenUp, () -> endWaits(target -> holders.contains(target.holder())));
+        List<Target> targets =
+                Stream.concat(backlogs.all().stream(), ownWrites.all().stream()).toList();
+        Predicate<Target> isGivenUp = target -> targets.stream()
+                .anyMatch(old ->
+                        old.holder().equals(target.holder()) && !env.logged().covers(old.writes()));
+        return new EndableWaits(givenUp, () -> endWaits(isGivenUp));
     }
 
     private void endWaits(Predicate<Target> isGivenUp) {

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 import tideline.base.budget.DiskBudget;
 import tideline.clock.ClockMap;
 import tideline.clock.Tag;
+import tideline.log.SalvagedLog.Chore;
 import tideline.record.Edit;
 import tideline.server.http.Request;
 import tideline.server.net.ThreadedLoop;
@@ -29,6 +30,7 @@ import tideline.sync.commit.ReceiptFile;
 import tideline.sync.host.Storage;
 import tideline.sync.model.ClockMaps;
 import tideline.sync.model.FleetView;
+import tideline.sync.model.LossOutcome;
 import tideline.sync.model.ReplicaHealth;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.ReplicaStatus;
@@ -145,8 +147,19 @@ public final class BlockingReplica {
     }
 
     /** See {@link Replica#acceptLoss}. */
-    public Optional<List<String>> acceptLoss(boolean isForced) throws IOException {
-        return ask(() -> replica.acceptLoss(isForced));
+    public LossOutcome acceptLoss(boolean isForced, Set<String> without) throws IOException {
+        return ask(() -> replica.acceptLoss(isForced, without));
+    }
+
+    /** See {@link Replica#endSalvageChores}. */
+    public Optional<List<Chore>> endSalvageChores(Set<Chore> done) throws IOException {
+        var ended = new CompletableFuture<Optional<List<Chore>>>();
+        loop.execute(() -> replica.endSalvageChores(done, ended::complete));
+        return await(ended);
+    }
+
+    public List<String> unheardMembers() {
+        return replica.unheardMembers();
     }
 
     public Optional<String> waiveSignatures(String train) throws IOException {

@@ -29,6 +29,7 @@ import tideline.server.http.Problem;
 import tideline.server.http.Response;
 import tideline.store.api.StoreDamagedException;
 import tideline.sync.model.BlindConditionException;
+import tideline.sync.model.ForeignSalvageException;
 import tideline.sync.model.ParkedOriginalsException;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.WriteOutcome;
@@ -178,7 +179,13 @@ public final class RecordWrites {
                 throw new Problem(
                         409,
                         "Nothing was saved, because these lines depend on writes that are still parked here."
-                                + " Run 'tideline accept-loss', and import them again once it has finished.");
+                                + " Run 'tideline accept-loss', with --force if you have run it already, and import"
+                                + " them again once it has finished.");
+            case WriteOutcome.Failed(ForeignSalvageException _) ->
+                throw new Problem(
+                        409,
+                        "Nothing was saved, because these writes could be saved twice. Import them on the replica whose"
+                                + " salvage/ they were printed from, once 'tideline accept-loss' has finished there.");
             case WriteOutcome.Failed(StoreDamagedException _) ->
                 throw Problem.unavailable("Nothing was saved, because this needs a part of the store that is damaged."
                         + " Try again, or try another replica. A write with merge=latest and no condition reads nothing,"

@@ -214,7 +214,7 @@ class KeyedRetriesTest {
             train.storage().outbox().keep(List.of(Parcel.of(ClockMap.EMPTY, Blocks.encode(List.of(write), oldDisk))));
         }
         ReceiptFile.restore(new FileDisk(dir.resolve("train-1/log")), List.of(receiptFor(tag)));
-        return TestServer.train(dir, "train-1", NO_DEPOT);
+        return TestServer.train(dir, "train-1");
     }
 
     /** For a put of an empty record. */

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tideline.base.disk.FileTrees;
@@ -20,6 +21,14 @@ class SalvagedLinesTest {
 
     @TempDir
     Path dir;
+
+    @BeforeEach
+    void letTheDepotImport() throws Exception {
+        try (var depot = TestServer.depot(dir, "depot")) {
+            depot.get("/v1/status?wait_for=current&timeout=60s").expect(200);
+        }
+        TestServer.giveUpUnknownWrites(dir, "depot");
+    }
 
     @Test
     void onlyAnAdminMayChooseStamps() throws Exception {

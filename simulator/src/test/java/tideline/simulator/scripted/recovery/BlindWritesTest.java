@@ -381,7 +381,8 @@ class BlindWritesTest extends Script {
         train.start();
         save(train, Op.PATCH, Merge.KEEP, "contested", NEW);
         leaveTunnel.run();
-        fleet.runFor(ofSeconds(30));
+        retireAt(depots.get(1), "depot-1");
+        fleet.runFor(ofSeconds(10));
         train.acceptLoss();
         fleet.runUntil(() -> train.state() != ReplicaState.RESTORING);
 
@@ -460,7 +461,21 @@ class BlindWritesTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
+    void aTrainInATunnelFreesNoBlindWriteThoughTheOperatorWouldDoWithoutItsDepot() {
+        writeBlind();
+
+        train.acceptLossWithout("depot-1");
+        fleet.runFor(ofSeconds(60));
+
+        assertEquals(ReplicaState.RESTORING, train.state());
+        assertEquals(List.of("depot-1"), train.replica().unheardMembers());
+        finish();
+        assertOnlyNewValuesAt(depot);
+    }
+
+    @RepeatedTest(SEEDS)
     void acceptLossInTunnelThenValueReturns() {
+        loseStoreBesideADepotThatLacksTheValues();
         save(train, Op.DELETE, Merge.KEEP, "deleted");
         acceptLossInTunnel();
 
@@ -472,8 +487,7 @@ class BlindWritesTest extends Script {
     @RepeatedTest(SEEDS)
     void noValueThatWasGivenUpIsBackAfterAPowerCutAtAnyPointOfItsReturn() {
         for (int operations = 0; operations < 120; operations += 8) {
-            startAfresh();
-            loseStoreInTunnel();
+            loseStoreBesideADepotThatLacksTheValues();
             writeBlind();
             acceptLossInTunnel();
             train.cutPowerAfter(operations);
@@ -485,8 +499,31 @@ class BlindWritesTest extends Script {
         }
     }
 
+    /** Its tunnel then leads only to that depot. */
+    private void loseStoreBesideADepotThatLacksTheValues() {
+        startAfresh();
+        List<Machine> depots = addDepots(3);
+        depot = depots.getFirst();
+        train = fleet.addTrain("train-1", "depot-1", "depot-3");
+        fleet.converge();
+        depots.subList(0, 2).forEach(holder -> fleet.network().separate(holder, depots.getLast()));
+        Runnable meetTheThird = fleet.network().separate(train, depots.getLast());
+        for (String id : List.of("deleted", "put", "patched")) {
+            save(depot, Op.PUT, Merge.KEEP, id, Field.of("limit", "20"), Field.of("closed", "true"));
+        }
+        keepWriting(depot);
+        fleet.runFor(BEYOND_RETENTION);
+        keepWriting();
+        runUntilOutboxIsEmpty(train);
+        fleet.network().separate(train, depot);
+        train.loseStore();
+        meetTheThird.run();
+        train.start();
+        leaveTunnel = fleet.network()::heal;
+    }
+
     private void acceptLossInTunnel() {
-        fleet.runFor(ofSeconds(10));
+        retireAt(fleet.at("depot-3"), "depot-1", "depot-2");
         train.acceptLoss();
         fleet.runUntil(() -> train.state() != ReplicaState.RESTORING);
     }

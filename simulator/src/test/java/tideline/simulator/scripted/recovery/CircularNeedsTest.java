@@ -26,7 +26,7 @@ class CircularNeedsTest extends Script {
         Parcel effect = parcelOf(second);
         Parcel concurrent = parcelOf(other);
         depot.process().outbox().keep(List.of(effect, after(effect, concurrent), after(concurrent, cause)));
-        fleet.runFor(ofSeconds(15));
+        retireAt(depot, "train-1", "train-2", "other");
         assertEquals(3, depot.status().outbox().parkedWrites());
         List<Parcel> freed = new ArrayList<>();
         depot.process().outbox().listen(entry -> freed.add(entry.parcel()));

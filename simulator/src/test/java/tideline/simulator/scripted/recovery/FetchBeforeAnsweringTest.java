@@ -29,7 +29,7 @@ class FetchBeforeAnsweringTest extends Script {
         depot.start();
         runUntilReceived(depot, 1, Message.Chunk.class::isInstance);
 
-        depot.acceptLoss();
+        depot.acceptLossWithout("train-1");
 
         fleet.runUntil(() -> depot.state() != ReplicaState.RESTORING);
         assertNotNull(read(depot, "limit"), "it denies its own write, which a linked train holds");

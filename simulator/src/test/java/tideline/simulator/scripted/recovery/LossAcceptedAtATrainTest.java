@@ -24,6 +24,7 @@ class LossAcceptedAtATrainTest extends Script {
     private Machine depot;
     private Machine carrier;
     private Machine writer;
+    private DiskImage old;
 
     @BeforeEach
     void loseADepotsWrite() {
@@ -34,7 +35,7 @@ class LossAcceptedAtATrainTest extends Script {
         writer = fleet.addTrain("train-2", "depot-1");
         fleet.converge();
         fleet.runFor(ofSeconds(10));
-        DiskImage old = depot.backUp();
+        old = depot.backUp();
         save(depot, 1);
         finish();
         fleet.runFor(BEYOND_RETENTION);
@@ -49,7 +50,7 @@ class LossAcceptedAtATrainTest extends Script {
     @RepeatedTest(SEEDS)
     void aDepotThatNeverSawTheParcelTakesTheFreedWrite() {
         fleet.scrap(writer);
-        freeAtTheCarrier();
+        freeAtTheCarrierAfter(() -> depot.restore(old));
 
         assertShownWithinAMinute();
     }
@@ -58,8 +59,7 @@ class LossAcceptedAtATrainTest extends Script {
     void aDepotThatHasParkedItTakesItAfterTheCarriersLogHasMovedOn() {
         fleet.scrap(writer);
         parkAt(depot);
-        fleet.network().isolate(carrier);
-        freeAtTheCarrier();
+        freeAtTheCarrierAfter(() -> fleet.network().isolate(carrier));
         keepWriting(carrier);
         fleet.runFor(BEYOND_RETENTION);
         keepWriting();
@@ -73,8 +73,7 @@ class LossAcceptedAtATrainTest extends Script {
         Machine neighbour = fleet.addTrain("train-3", "depot-1");
         parkAt(depot);
         parkAt(neighbour);
-        fleet.network().separate(carrier, depot);
-        freeAtTheCarrier();
+        freeAtTheCarrierAfter(() -> fleet.network().separate(carrier, depot));
         fleet.runFor(ofSeconds(60));
 
         assertNotNull(read(depot, "parked"));
@@ -85,10 +84,15 @@ class LossAcceptedAtATrainTest extends Script {
         fleet.runUntil(() -> machine.status().outbox().parkedWrites() == 1);
     }
 
-    private void freeAtTheCarrier() {
-        carrier.start();
+    /** The depot must first be heard, and retire the writer. */
+    private void freeAtTheCarrierAfter(Runnable fault) {
+        fleet.endFaults();
         fleet.runFor(ofSeconds(30));
         carrier.acceptLoss();
+        fleet.runUntil(() -> carrier.replica().unheardMembers().equals(List.of("train-2")));
+        fleet.retire("train-2", depot);
+        fleet.runUntil(() -> carrier.replica().unheardMembers().isEmpty());
+        fault.run();
         fleet.runUntil(() -> read(carrier, "parked") != null);
         save(carrier, Op.PUT, Merge.KEEP, "later", LIMIT);
     }

@@ -82,6 +82,7 @@ class LossBehindARefillTest extends Script {
 
     @RepeatedTest(SEEDS)
     void salvagedWritesThatCanFollowNothingDoNotHoldItUp() {
+        retireAt(first, "train-1");
         first.acceptLoss();
 
         fleet.runFor(ofSeconds(10));

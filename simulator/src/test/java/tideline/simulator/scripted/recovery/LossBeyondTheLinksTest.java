@@ -3,7 +3,6 @@ package tideline.simulator.scripted.recovery;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 
@@ -13,7 +12,6 @@ import org.junit.jupiter.api.RepeatedTest;
 import tideline.record.Field;
 import tideline.record.Merge;
 import tideline.record.Op;
-import tideline.simulator.scripted.ExpectedToFail;
 import tideline.simulator.scripted.Script;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
@@ -77,16 +75,16 @@ class LossBeyondTheLinksTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
-    void aCommandThatIsRepeatedAllTheTimeStillEndsBesideATrainThatCannotDeliver() {
+    void aCommandThatIsRepeatedAllTheTimeStillNamesATrainThatCannotDeliver() {
         other.leaveRoomFor(0);
         linkTheTrain();
 
-        for (int tries = 0; tries < 6 && depot.state() == ReplicaState.RESTORING; tries++) {
+        for (int tries = 0; tries < 6 && depot.replica().unheardMembers().isEmpty(); tries++) {
             depot.acceptLoss();
             fleet.runFor(ofSeconds(10));
         }
 
-        assertNotEquals(ReplicaState.RESTORING, depot.state());
+        assertEquals(List.of("train-1"), depot.replica().unheardMembers());
     }
 
     @RepeatedTest(SEEDS)
@@ -98,11 +96,10 @@ class LossBeyondTheLinksTest extends Script {
         depot.acceptLoss();
         fleet.runFor(ofSeconds(60));
 
-        assertNotEquals(ReplicaState.RESTORING, depot.state());
+        assertEquals(List.of("train-1"), depot.replica().unheardMembers());
     }
 
     @RepeatedTest(SEEDS)
-    @ExpectedToFail(bug = "N628", saying = "it denies a write that is on its way")
     void andThoughTheOtherDepotRestartsAndItsTrainLinksSecondsLater() {
         fleet.network().setRoute(other, train, NetworkRoute.slow(1));
         linkTheTrain();
@@ -116,16 +113,32 @@ class LossBeyondTheLinksTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
-    void aTrainThatLeavesTheOtherDepotIsGivenUpAndItsWritesAreTakenWhenItReturns() {
+    void aTrainThatLeavesTheOtherDepotIsAwaitedUntilItIsRetired() {
         linkTheTrain();
         depot.acceptLoss();
         fleet.network().isolate(train);
-        fleet.runFor(ofSeconds(30));
+        fleet.runFor(ofSeconds(90));
+        assertEquals(ReplicaState.RESTORING, depot.state());
+        assertEquals(List.of("train-1"), depot.replica().unheardMembers());
+
+        fleet.retire("train-1", depot);
+        fleet.runFor(ofSeconds(10));
         assertEquals(ReplicaState.CURRENT, depot.state());
         assertNull(read(depot, "limit"));
 
         finish();
         assertNotNull(read(depot, "limit"));
+    }
+
+    @RepeatedTest(SEEDS)
+    void itGoesOnByItselfOnceATrainThatWasAwayHasLinked() {
+        depot.acceptLoss();
+        fleet.runFor(ofSeconds(120));
+        assertEquals(List.of("train-1"), depot.replica().unheardMembers());
+
+        linkTheTrain();
+
+        assertNothingIsGivenUp();
     }
 
     private void linkTheTrain() {

@@ -14,6 +14,7 @@ import tideline.simulator.scripted.ExpectedToFail;
 import tideline.simulator.scripted.Script;
 import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Machine;
+import tideline.sync.model.Wait;
 
 /**
  * A depot is restored from an old backup while its fellow is away. A train has all that the depot wrote since, but can give
@@ -51,7 +52,7 @@ class MistakenLossTest extends Script {
     void theDepotFetchesWhatALinkedTrainHoldsAndCopiesNothing() {
         changeRecordsAt(train);
 
-        depot.acceptLoss();
+        depot.acceptLossWithout("depot-2");
         fleet.runFor(ofSeconds(20));
 
         assertEquals(fleet.clients().saved().size(), depot.held().size());
@@ -117,24 +118,58 @@ class MistakenLossTest extends Script {
         assertNull(read(depot, "untouched"));
 
         fleet.retire("train-1", depot);
+        fleet.retire("depot-2", depot);
         fleet.runFor(ofSeconds(10));
 
         assertChangesStandAt(depot);
     }
 
     @RepeatedTest(SEEDS)
+    void nothingIsCopiedWhileATrainIsAwayThoughTheOperatorWouldDoWithoutIt() {
+        fleet.network().isolate(train);
+        retireAt(depot, "depot-2");
+        depot.acceptLossWithout("train-1");
+        fleet.runFor(ofSeconds(60));
+        assertNull(read(depot, "untouched"));
+        assertEquals(Wait.forUnheard("train-1", 1), depot.status().waitingFor().getFirst());
+
+        changeRecordsAt(train);
+        bringTheTrainBack();
+
+        assertEquals(fleet.clients().saved().size(), depot.held().size());
+        assertChangesStandAt(depot);
+        assertEquals(List.of(), depot.status().waitingFor());
+    }
+
+    @RepeatedTest(SEEDS)
+    void anAbsentTrainsDeleteStandsThoughTheDepotIsReplacedAfterTheCommand() {
+        fleet.network().isolate(train);
+        fleet.runFor(ofSeconds(30));
+        depot.acceptLoss();
+        fleet.runFor(ofSeconds(10));
+
+        replaceTheDepotBeforeTheTrainReturns();
+
+        assertChangesStandAt(train);
+    }
+
+    @RepeatedTest(SEEDS)
     @ExpectedToFail(bug = "N3", saying = "expected: <null>")
-    void anAbsentTrainsDeleteReachesTheCopyThoughItsReissuerIsReplaced() {
+    void andThoughThatTrainWasRetired() {
         reissueWithTheTrainAway();
+
+        replaceTheDepotBeforeTheTrainReturns();
+
+        assertChangesStandAt(train);
+    }
+
+    private void replaceTheDepotBeforeTheTrainReturns() {
         changeRecordsAt(train);
         train.kill();
         fleet.network().heal();
         fleet.runUntil(() -> fleet.at("depot-2").held().containsAll(depot.held()));
         depot.restore(DiskImage.blank());
-
         bringTheTrainBack();
-
-        assertChangesStandAt(train);
     }
 
     private void repeatTheCommandAsTheTrainLeaves() {
@@ -148,7 +183,7 @@ class MistakenLossTest extends Script {
 
     private void reissueWithTheTrainAway() {
         fleet.network().isolate(train);
-        fleet.runFor(ofSeconds(30));
+        retireAt(depot, "train-1", "depot-2");
         depot.acceptLoss();
         fleet.runFor(ofSeconds(10));
     }

@@ -44,6 +44,7 @@ class ReissuedOnceTest extends Script {
         destroyed = parcelOf(train, "destroyed");
         first = parcelOf(train, "first");
         second = parcelOf(train, "second");
+        retireAt(depot, "train-1");
     }
 
     @RepeatedTest(SEEDS)
@@ -100,7 +101,10 @@ class ReissuedOnceTest extends Script {
         depots.forEach(Machine::acceptLoss);
         fleet.runFor(ofSeconds(2));
         fleet.network().isolate(busy);
-        fleet.runFor(ofSeconds(90));
+        fleet.runFor(ofSeconds(30));
+        assertNull(read(depot, "first"));
+        retireAt(depots.get(1), "train-2");
+        fleet.runFor(ofSeconds(40));
 
         assertEquals(List.of(OPEN), read(depot, "first").body());
         assertEquals(List.of(), read(depot, "first").conflicts());
@@ -110,7 +114,8 @@ class ReissuedOnceTest extends Script {
     void aDeleteReachesTheCopyThatAnotherDepotMadeMeanwhile() {
         strandEverywhere();
         Runnable rejoin = fleet.network().isolate(depot);
-        fleet.runFor(ofSeconds(30));
+        retireAt(depot, "depot-2", "depot-3");
+        retireAt(depots.getLast(), "depot-1");
         reissueAt(depot);
         reissueAt(depots.getLast());
         save(depot, Op.DELETE, Merge.KEEP, "second");
@@ -129,11 +134,12 @@ class ReissuedOnceTest extends Script {
         strandEverywhere();
         reissueAt(depot);
         save(depot, Op.DELETE, Merge.KEEP, "second");
-        fleet.network().isolate(depot);
+        Runnable rejoin = fleet.network().isolate(depot);
         fleet.runFor(ofSeconds(15));
         depot.cutPower();
         depot.start();
         park(depot, second);
+        rejoin.run();
 
         depot.acceptLoss();
         fleet.runFor(ofSeconds(15));
@@ -148,6 +154,7 @@ class ReissuedOnceTest extends Script {
         fleet.network().isolate(other);
         Parcel sound = parcelOf(other, "sound");
         save(other, Op.DELETE, Merge.KEEP, "sound");
+        retireAt(depot, "depot-3");
         park(depot, inOneBlock(second, sound));
 
         reissueAt(depot);
@@ -157,7 +164,7 @@ class ReissuedOnceTest extends Script {
 
     @RepeatedTest(SEEDS)
     void reissuingOwnWritesKeepsAnotherWritersInTheSameParcel() {
-        fleet.network().isolate(depot);
+        Runnable rejoin = fleet.network().isolate(depot);
         parcelOf(depot, "old");
         var backup = depot.backUp();
         parcelOf(depot, "destroyed too");
@@ -165,6 +172,7 @@ class ReissuedOnceTest extends Script {
         depot.restore(backup);
         depot.start();
         park(depot, inOneBlock(own, second));
+        rejoin.run();
 
         depot.acceptLoss(false);
         fleet.runUntil(() -> read(depot, "own") != null);
@@ -178,7 +186,7 @@ class ReissuedOnceTest extends Script {
     @RepeatedTest(SEEDS)
     void anotherWritersParcelThatArrivesAfterTheCommandKeepsItsNeeds() {
         fleet.network().isolate(depot);
-        fleet.runFor(ofSeconds(30));
+        retireAt(depot, "depot-2", "depot-3");
         save(depots.get(1), Op.PUT, Merge.KEEP, "cause", OPEN);
         fleet.runUntil(() -> read(depots.getLast(), "cause") != null);
         Parcel effect = parcelOf(depots.getLast(), "effect");
@@ -205,6 +213,7 @@ class ReissuedOnceTest extends Script {
         fleet.network().isolate(depot);
         depot.restore(backup);
         depot.start();
+        retireAt(depot, "depot-2", "depot-3");
         park(depot, destroyed, second);
         reissueAt(depot);
 

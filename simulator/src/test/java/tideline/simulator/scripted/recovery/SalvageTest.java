@@ -221,9 +221,12 @@ class SalvageTest extends Script {
         for (boolean isPrinted : List.of(false, true)) {
             startAfresh();
             addFleet();
+            List.of(near, fleet.at("depot-2")).forEach(holder -> fleet.network().separate(holder, far));
             readClosureAndWriteInTunnel();
             damageClosure(isPrinted);
-            fleet.runFor(ofSeconds(5));
+            fleet.network().separate(train, near);
+            leaveTunnel.run();
+            retireAt(far, "depot-1", "depot-2");
 
             train.acceptLoss();
             fleet.runUntil(() -> read(train, "work") != null);

@@ -181,7 +181,7 @@ class LastingTargetsTest extends StateScript {
         fleet.runFor(ofSeconds(15));
         assertEquals(CATCHING_UP, train.state());
 
-        depots.get(1).acceptLoss();
+        depots.get(1).acceptLossWithout("depot-1");
 
         become(CURRENT, depots.get(1), depots.get(2), depots.get(3), train);
         finish();

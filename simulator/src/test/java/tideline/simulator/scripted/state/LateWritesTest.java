@@ -46,7 +46,7 @@ class LateWritesTest extends StateScript {
         wipe(depot);
         witnessBack.run();
         stay(RESTORING, ofSeconds(30), depot);
-        depot.acceptLoss();
+        depot.acceptLossWithout("late", "away");
         become(CURRENT, depot);
         depot.restartWith(depot.settings());
 

@@ -63,7 +63,7 @@ class OwnWritesAtANeighbourTest extends StateScript {
     void anOperatorCanEndThatWait() {
         stay(RESTORING, ofSeconds(40), train);
 
-        train.acceptLoss();
+        train.acceptLossWithout(neighbour.toString());
         become(CURRENT, train);
     }
 }

@@ -162,7 +162,7 @@ class RestoringTest extends StateScript {
         wipe(lost);
         mend.forEach(Runnable::run);
         stay(RESTORING, ofSeconds(10), lost);
-        lost.acceptLoss();
+        lost.acceptLossWithout("train-1");
         become(CURRENT, lost);
         lost.leaveRoomFor(0);
         arrive.run();

@@ -175,6 +175,7 @@ class RollCallAmidFaultsTest extends StateScript {
         wipe(caller);
         stay(RESTORING, ofSeconds(20), caller);
 
+        fleet.retire("train-2", depot);
         depot.acceptLoss();
 
         become(CURRENT, caller);

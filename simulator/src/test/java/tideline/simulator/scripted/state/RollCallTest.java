@@ -339,7 +339,7 @@ class RollCallTest extends StateScript {
         fleet.retire("train-1", depots.getLast());
         fleet.runFor(ofSeconds(2));
         waitsFor(depots.getFirst(), "train-2");
-        depots.getFirst().acceptLoss();
+        depots.getFirst().acceptLossWithout("train-2");
         become(CURRENT, depots.getFirst());
 
         wipe(depots.getLast());

@@ -149,7 +149,7 @@ class WaysOutTest extends StateScript {
                 depots.get(1).status().waitingFor().subList(0, 1));
         assertEquals("depot-1", train.status().waitingFor().getFirst().peer());
 
-        depots.get(1).acceptLoss();
+        depots.get(1).acceptLossWithout("depot-1");
         fleet.runFor(ofSeconds(1));
         depots.get(1).cutPower();
 

@@ -310,7 +310,7 @@ class AbsentFellowTest extends Script {
         addSettlingDepot("depot-3");
         fleet.runFor(ofSeconds(10));
         // It waits for the lost depot, which must stay unretired for the sake of depot-2.
-        fellow.acceptLoss();
+        fellow.acceptLossWithout("depot-1", "witness");
         fleet.runFor(ofSeconds(10));
         Runnable mend = fleet.network().separate(depot, fellow);
         fleet.runFor(ofSeconds(12));
