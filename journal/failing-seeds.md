@@ -20,7 +20,6 @@ On d8a37b6d about one seed in 370 failed. From 7becd0a9 on, under the stricter a
 | 7becd0a9 | `--seed 361562434389` | The only depot that was ever level is cloned. Each copy then learns that it lacks the other's writes, so no sound replica is left and all stay `restoring`, with equal data. That needs `accept-loss`, which no operator ran in this seed. It has no scripted test. |
 | 7becd0a9 | `--damage --seed 120326816771` | A depot installs a snapshot, and six trains of a yard then take theirs one after another, 7 s apart. Each stays the others' fetcher for the 6 s in which it puts its snapshot off, probably while it looks for a delta at other depots. The clone plays no part. Two scripts did not reproduce that wait, so a change to `FetcherFitness` that makes such a train give way was not kept. |
 | 501eec97 | `--seed 954645070126` | Three trains' roll calls wait for a dead copy of a depot, whose entry only trains have. Depots do not believe trains about depots, so the living copy never outbids it. No fix was tried, and it has no scripted test. |
-| 9be41f55 | `--seed 383861077875` | Two trains stay `restoring`. Their roll calls wait for three depots, each of which has 107 parked writes. It was not traced. |
 
 ## Causes in the product
 
@@ -72,6 +71,7 @@ On d8a37b6d about one seed in 370 failed. From 7becd0a9 on, under the stricter a
 | 715143100783 | a5873f37 | Version 6 let a depot off a run that lived ([N324](bugs/N324-previous-release-lets-a-depot-off-a-living-run.md)). |
 | 16454657054 | 4a476015 | A target lapsed while its write was being applied ([N325](bugs/N325-target-lapses-while-its-writes-are-being-applied.md)). |
 | `--damage` 578068508091 and 359703632290 | d3559f2c | Nobody answered a train's roll call for a depot beyond version 6 ([N440](bugs/N440-nobody-answers-for-a-distant-depot-that-a-train-asks.md)). |
+| 383861077875 | 7f750409 | `accept-loss` never freed a circle of parcels, some of which needed a later clock of their own writer. The search for the earliest write ended at one that could not follow on, and gave up (`CircularNeedsTest.andThoseThatWait…`). |
 | 288145366291 | 0821ee23 | A wait for own writes ended when their depot restarted ([N520](bugs/N520-wait-for-own-writes-ends-when-their-depot-restarts.md)). |
 
 Most other failures were a replica that said `current` too early. The bug files on targets have those causes.

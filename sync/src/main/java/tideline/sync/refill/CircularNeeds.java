@@ -20,7 +20,8 @@ import tideline.sync.host.Environment;
  * that wait, but after a loss no log may have those writes any more. On the commit lane.
  *
  * <p>A parcel's needs include the causes of every write among them. So the true causes of a write lie within the needs of each
- * parcel that waits for it, and narrowing them down in that way leads to a write whose causes are all held.
+ * parcel that waits for it, and narrowing them down in that way leads to a write whose causes are all held. Only a write that
+ * follows on in its lineage can be that one, although needs that were made after damage may include later ones.
  */
 final class CircularNeeds {
     private final Environment env;
@@ -48,9 +49,7 @@ final class CircularNeeds {
 
     /** Adds a freed parcel for each circle. The others stay, and are admitted after it. */
     void breakAll(Predicate<Parcel> mayFree) {
-        while (findEarliest() instanceof Earliest found
-                && mayFree.test(found.parcel)
-                && held.admits(found.part.ranges())) {
+        while (findEarliest() instanceof Earliest found && mayFree.test(found.parcel)) {
             Parcel whole = found.parcel;
             Parcel part = whole.blocks().equals(List.of(found.part))
                     ? whole
@@ -77,7 +76,7 @@ final class CircularNeeds {
         parcel.blocks().stream()
                 .filter(block -> among.overlaps(block.ranges()))
                 .flatMap(block -> Blocks.splitByClock(block).stream())
-                .filter(part -> among.overlaps(part.ranges()))
+                .filter(part -> among.overlaps(part.ranges()) && held.admits(part.ranges()))
                 .findFirst()
                 .ifPresent(part -> {
                     CausalContext past = env.causalContext(parcel.needs().union(parcel.lastTags()));

@@ -40,6 +40,27 @@ class CircularNeedsTest extends Script {
         finish();
     }
 
+    /** A parcel that is made again from a damaged log can need the writes of its writer's next run, and so itself. */
+    @RepeatedTest(SEEDS)
+    void andThoseThatWaitForALaterClockOfTheirWriter() {
+        Machine depot = addDepotWithWitness();
+        Machine train = fleet.addTrain("train-1", "depot-1");
+        fleet.converge();
+        fleet.network().isolate(train);
+        Parcel first = parcelOf(train);
+        Parcel second = parcelOf(train);
+        train.kill();
+        train.start();
+        Parcel later = parcelOf(train);
+        depot.process().outbox().keep(List.of(later, after(later, first), after(later, second)));
+        retireAt(depot, "train-1");
+
+        depot.acceptLoss();
+        fleet.runFor(ofSeconds(15));
+
+        assertEquals(fleet.clients().saved(), fleet.at("witness").shown(), fleet::toString);
+    }
+
     private Parcel parcelOf(Machine writer) {
         save(writer, 1);
         List<Parcel> parcels = new ArrayList<>();
