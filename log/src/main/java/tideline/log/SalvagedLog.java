@@ -350,7 +350,7 @@ public final class SalvagedLog {
 
     /** Until the log is abandoned, its writes may still come back by themselves. */
     public boolean awaits(Chore chore) {
-        return !isSpent && isAbandoned() && disk.list().contains(chore.file);
+        return isAbandoned() && disk.list().contains(chore.file);
     }
 
     public boolean isAbandoned() {

@@ -211,17 +211,19 @@ public final class SetAsideLogs {
     }
 
     private Survey survey(CausalContext held, TickSet parked) {
+        // The folder of a spent log may have been deleted.
+        List<SalvagedLog> left = logs.stream().filter(log -> !log.isSpent()).toList();
         return new Survey(
-                logs.stream().anyMatch(log -> log.hasUnplaced(held)),
-                logs.stream().anyMatch(log -> log.hasUnplaced(held) && !log.isAbandoned()),
-                logs.stream().anyMatch(log -> !log.isAbandoned() && !log.wasPrinted() && log.hasUnplaced(held, parked)),
-                logs.stream().allMatch(SalvagedLog::isSpent),
-                logs.stream().flatMap(log -> log.nextToGiveWay().stream()).toList(),
+                left.stream().anyMatch(log -> log.hasUnplaced(held)),
+                left.stream().anyMatch(log -> log.hasUnplaced(held) && !log.isAbandoned()),
+                left.stream().anyMatch(log -> !log.isAbandoned() && !log.wasPrinted() && log.hasUnplaced(held, parked)),
+                left.isEmpty(),
+                left.stream().flatMap(log -> log.nextToGiveWay().stream()).toList(),
                 Stream.of(Chore.values())
-                        .filter(chore -> logs.stream().anyMatch(log -> log.awaits(chore)))
+                        .filter(chore -> left.stream().anyMatch(log -> log.awaits(chore)))
                         .toList(),
-                logs.stream()
-                        .filter(log -> !log.isSpent() && log.isAbandoned())
+                left.stream()
+                        .filter(SalvagedLog::isAbandoned)
                         .map(log -> new Abandoned(log.known(), log.isAccountedFor()))
                         .toList());
     }
