@@ -47,6 +47,9 @@ public final class LossAcceptance {
     /** Each round asks the whole fleet, and a train may stay away for days. */
     private static final long LONGEST_PAUSE_MILLIS = 30_000;
 
+    /** Between looks for retirements, since each goes through the roster. */
+    private static final long REVIEW_MILLIS = 1_000;
+
     private static final int MOST_LISTED = 20;
 
     private static final class Command {
@@ -63,6 +66,9 @@ public final class LossAcceptance {
 
         /** Whether some round has ended without all the members. */
         boolean wasHeldUp;
+
+        /** Whether the last round has left no member that its next step waits for. */
+        boolean isCleared;
 
         long pauseMillis = RETRY_MILLIS;
 
@@ -98,7 +104,7 @@ public final class LossAcceptance {
     private final StateMemory memory;
     private @Nullable Command waiting;
     private int underWay;
-    private long rosterSeen;
+    private long reviewMillis;
     private volatile List<String> unheard = List.of();
 
     /** This replica's own writes as the last command left them, with its copies. */
@@ -163,10 +169,9 @@ public final class LossAcceptance {
         if (!isForced && setAside.holdUnprintedWrites()) {
             return new LossOutcome.SalvageUnprinted();
         }
-        // A member that has been heard has said nothing of the writes that were parked later.
-        TickSet parked = waiting instanceof Command earlier && earlier.wasHeldUp
-                ? earlier.parked
-                : confirmations.parked().writes();
+        // A member that has been heard has said nothing of the writes that were parked later, so the two go together.
+        Command heldUp = waiting instanceof Command earlier && earlier.wasHeldUp ? earlier : null;
+        TickSet parked = heldUp == null ? confirmations.parked().writes() : heldUp.parked;
         var fetch = new LastFetch(
                 env,
                 parked,
@@ -189,10 +194,10 @@ public final class LossAcceptance {
             waits.end().run();
             waiting = null;
         } else {
-            var holders = waiting == null ? new PossibleHolders(env.name(), memory) : waiting.holders;
+            var holders = heldUp == null ? new PossibleHolders(env.name(), memory) : heldUp.holders;
             var command = new Command(fetch, holders, parked, isForced, without, !ofDamage.isEmpty());
             command.endWaits = waits.end();
-            command.wasHeldUp = waiting != null && waiting.wasHeldUp;
+            command.wasHeldUp = heldUp != null;
             waiting = command;
             gatherings.begin();
         }
@@ -218,10 +223,12 @@ public final class LossAcceptance {
         }
         command.fetch.review(linked.get());
         if (gatherings.isOwnOpen()) {
+            command.isCleared = false;
             startFetchingAfresh();
-        } else if (!blockersOf(command).isEmpty()) {
+        } else if (!command.isCleared && !blockersOf(command).isEmpty()) {
             pause(command);
         } else {
+            command.isCleared = true;
             unheard = List.of();
             if (!command.fetch.holders().isEmpty()) {
                 startFetchingAfresh();
@@ -256,16 +263,17 @@ public final class LossAcceptance {
             waits().stream().limit(1).forEach(wait -> env.report(new ReplicaEvent.Waiting(wait)));
         }
         command.wasHeldUp = true;
+        command.isCleared = false;
         command.nextRoundMillis = env.nowMillis() + command.pauseMillis;
         command.pauseMillis = Math.min(LONGEST_PAUSE_MILLIS, 2 * command.pauseMillis);
-        rosterSeen = memory.roster().revision();
+        reviewMillis = env.nowMillis() + REVIEW_MILLIS;
         startFetchingAfresh();
     }
 
     /** Even if the last member has been retired, it takes another round, in which commands on other replicas take turns. */
     private void resumeIfDue(Command command, long nextRoundMillis) {
-        if (rosterSeen != memory.roster().revision()) {
-            rosterSeen = memory.roster().revision();
+        if (env.nowMillis() >= reviewMillis) {
+            reviewMillis = env.nowMillis() + REVIEW_MILLIS;
             unheard = blockersOf(command);
         }
         if (unheard.isEmpty() || env.nowMillis() >= nextRoundMillis) {

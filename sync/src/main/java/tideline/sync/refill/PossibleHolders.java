@@ -27,9 +27,6 @@ final class PossibleHolders {
     /** Whether each was restoring when it was last heard. */
     private final Map<String, Boolean> heard = new HashMap<>();
 
-    private SortedSet<String> unheard = new TreeSet<>();
-    private long revisionSeen = -1;
-
     PossibleHolders(String self, StateMemory memory) {
         this.self = self;
         this.memory = memory;
@@ -38,19 +35,10 @@ final class PossibleHolders {
 
     void add(List<Heard> members) {
         members.forEach(member -> heard.put(member.name(), member.isRestoring()));
-        revisionSeen = -1;
     }
 
     /** Those that are neither heard nor retired. A peer that no member has recorded goes by its address. */
     SortedSet<String> unheard() {
-        if (revisionSeen != roster.revision()) {
-            revisionSeen = roster.revision();
-            unheard = findUnheard();
-        }
-        return unheard;
-    }
-
-    private SortedSet<String> findUnheard() {
         SortedSet<String> missing = new TreeSet<>(memory.unrecordedPeers());
         missing.removeIf(heard::containsKey);
         Set<String> seen = new HashSet<>(Set.of(self));
