@@ -42,7 +42,11 @@ None of the others was built, so there are no figures for them.
 
 Without a list of tables, an old value and a live one look alike. Only values within the store's reclaimed map can have lost their tombstones, so only those go to the review file, along with the removals that the store merely implies. Leaving them out would lose writes, and importing them would revive deletes. The replica refuses reads until a person has chosen.
 
-## A wrong first step
+## Wrong first steps
+
+An import refuses a line whose original is parked, and we first told the operator to run the command again with `--force`. `SalvageModelTest` then brought a replaced value back: the first command had reissued the later write without the earlier one that it replaced. So a command that finds printed lines also reissues the parked writes that its `salvage/` holds, in the same pass.
+
+A depot did not pass a request on to any peer of its asker's name. Beside a copy of the asker's machine, the trains of that copy were never heard (`--damage` seed 687449318247, `LossBesideACloneTest`). It now goes by the process.
 
 The command first answered as soon as one round had left a member unheard. Right after a start that is always so, because no link is up yet, and the runbook's next step then failed. It now waits its ten seconds as before.
 

@@ -178,21 +178,10 @@ class SalvageModelTest {
         }
     }
 
-    /** A replica that has lost its lineage may not know its own parked writes, and then needs force for them. */
     private static void acceptLoss(TestServer replica) throws Exception {
-        acceptLoss(replica, "");
-        if (replica.get("/v1/status").json().get("parked_writes").asLong() > 0) {
-            acceptLoss(replica, "?force=true");
-            eventually(
-                    "none is parked",
-                    () -> replica.get("/v1/status").json().get("parked_writes").asLong() == 0);
-        }
-    }
-
-    private static void acceptLoss(TestServer replica, String query) throws Exception {
         eventually(
                 "the loss is accepted",
-                () -> replica.call("POST", "/v1/accept-loss" + query, "")
+                () -> replica.call("POST", "/v1/accept-loss", "")
                         .expect(200)
                         .json()
                         .get("saved")

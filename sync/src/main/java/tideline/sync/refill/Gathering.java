@@ -112,25 +112,33 @@ final class Gathering {
     /**
      * Returns whether it is over.
      *
-     * @param asker its name, since it may link again. Null at the replica that has the command.
+     * @param asker null at the replica that has the command.
      * @param canBeAsked whether a peer has sent its standing yet
      */
-    boolean advance(List<Session> linked, @Nullable String asker, Predicate<Session> canBeAsked, boolean isInstalling) {
+    boolean advance(
+            List<Session> linked, @Nullable Session asker, Predicate<Session> canBeAsked, boolean isInstalling) {
         if (phase instanceof Refilling(ClockMap writes, long activeMillis)) {
             if (env.logged().covers(writes) || hasLostPatience(activeMillis)) {
                 phase = new Asking();
             } else if (isInstalling
                     || linked.stream()
-                            .anyMatch(peer -> (peer.isDepot() || peer.name().equals(asker)) && isDelivering(peer))) {
+                            .anyMatch(peer -> (peer.isDepot() || isSameProcess(peer, asker)) && isDelivering(peer))) {
                 phase = new Refilling(writes, env.nowMillis());
             }
         }
         List<Session> sources =
-                linked.stream().filter(peer -> !peer.name().equals(asker)).toList();
+                linked.stream().filter(peer -> !isSameProcess(peer, asker)).toList();
         if (phase instanceof Asking && ask(sources, canBeAsked, isInstalling)) {
             phase = new Placing(env.nowMillis());
         }
         return phase instanceof Placing(long sinceMillis) && setAside.isDoneAsOf(sinceMillis);
+    }
+
+    /** An asker may link again, and a copy of its machine may have other members behind it. */
+    static boolean isSameProcess(Session peer, @Nullable Session asker) {
+        return asker != null
+                && peer.name().equals(asker.name())
+                && peer.link().instance() == asker.link().instance();
     }
 
     /** Returns whether no peer is awaited any more. */

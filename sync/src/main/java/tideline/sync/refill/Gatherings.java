@@ -108,8 +108,7 @@ public final class Gatherings {
         }
         open.entrySet().removeIf(each -> {
             Session asker = askers.get(each.getKey());
-            String name = asker == null ? null : asker.name();
-            boolean isOver = each.getValue().advance(linked.get(), name, able::contains, isInstalling.getAsBoolean())
+            boolean isOver = each.getValue().advance(linked.get(), asker, able::contains, isInstalling.getAsBoolean())
                     && !(isTakingTurn
                             && ownId < each.getKey()
                             && (each.getValue().isRecent() || env.nowMillis() < turnEndMillis));
@@ -148,7 +147,7 @@ public final class Gatherings {
     }
 
     void on(Session peer, Gather request) {
-        if (askers.get(request.id()) instanceof Session asker && asker.name().equals(peer.name())) {
+        if (askers.get(request.id()) instanceof Session asker && Gathering.isSameProcess(peer, asker)) {
             // It has lost a link and begun again, so the one answer that it still needs is the one to come.
             askers.put(request.id(), peer);
             if (!asker.equals(peer)) {

@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tideline.base.disk.DiskFullException;
 import tideline.clock.ClockMap;
+import tideline.clock.Tag;
 import tideline.clock.TickSet;
 import tideline.sync.commit.Confirmations;
 import tideline.sync.commit.LostWrites;
@@ -332,9 +333,14 @@ public final class LossAcceptance {
 
     private void rescue(Command command) {
         long chance = env.host().random().nextLong() ^ env.loop().wallMillis();
+        // No import may copy a parked write, and a second command could no longer tie it to the writes that replaced
+        // it.
+        boolean awaitsImport = setAside.awaitedChore().isPresent();
+        Predicate<Tag> isForced =
+                awaitsImport && !command.isForced ? setAside.abandonedWrites() : _ -> command.isForced;
         Supplier<ParcelRescue.Result> work = () -> {
             outbox.catchUp();
-            var rescue = new ParcelRescue(env, command.parked, command.isForced, chance);
+            var rescue = new ParcelRescue(env, command.parked, isForced, chance);
             ParcelRescue.Result result;
             try {
                 result = rescue.run(copies, late);

@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import tideline.base.disk.DiskFullException;
 import tideline.clock.CausalContext;
@@ -46,7 +47,7 @@ final class ParcelRescue {
     private final Environment env;
     private final Outbox outbox;
     private final TickSet parked;
-    private final boolean isForced;
+    private final Predicate<Tag> isForced;
     private final CausalContext logged;
 
     /** The log, and the parcels that follow on from it with no hole. The next field is the same, as a map. */
@@ -69,9 +70,10 @@ final class ParcelRescue {
 
     /**
      * @param parked when the operator spoke. Other writers' later parcels may need writes that are on their way.
+     * @param isForced tells the other writers' writes that it may reissue
      * @param chance for the ids of new clocks
      */
-    ParcelRescue(Environment env, TickSet parked, boolean isForced, long chance) {
+    ParcelRescue(Environment env, TickSet parked, Predicate<Tag> isForced, long chance) {
         this.env = env;
         this.parked = parked;
         this.isForced = isForced;
@@ -175,7 +177,7 @@ final class ParcelRescue {
 
     private boolean staysParked(Block part) {
         return !reachable.covers(part.ranges())
-                && !(isForced && parked.covers(part.ranges()))
+                && !(isForced.test(part.ranges().lastTags().getFirst()) && parked.covers(part.ranges()))
                 && !mayBeOwn(part.ranges().lastTags().getFirst());
     }
 
