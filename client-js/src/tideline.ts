@@ -117,7 +117,9 @@ export class Tideline {
   }
 
   /** Ends the replica's wait for writes that are gone, and says what it gave up. Needs admin access. */
-  async acceptLoss(options: { force?: boolean; without?: string; salvage?: "imported" | "discard"; trust?: string } = {}): Promise<Answer<"acceptLoss">> {
+  async acceptLoss(
+    options: { force?: boolean; without?: string; salvage?: "imported" | "discard"; trust?: string } = {},
+  ): Promise<Answer<"acceptLoss">> {
     requireKnown(options, ["force", "without", "salvage", "trust"]);
     return (await answerTo(this.#http.POST("/v1/accept-loss", { params: { query: options } }))).data;
   }
