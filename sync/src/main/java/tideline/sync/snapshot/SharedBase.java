@@ -5,6 +5,7 @@ import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.clock.Tag;
 import tideline.sync.host.Environment;
+import tideline.sync.wire.Peer;
 
 /**
  * Chooses the writes that a scan leaves out of its snapshot. Only a peer that holds them all can share that snapshot, so
@@ -14,14 +15,23 @@ record SharedBase(Environment env) {
     /** Each allowance for latecomers adds at most one write to so many that a taker lacks. */
     private static final int EXTRA_ONE_IN = 10;
 
-    ClockMap of(List<SnapshotPool.Taker> takers) {
+    /** A peer for which the scan is made. */
+    interface Receiver {
+        Peer peer();
+
+        CausalContext held();
+
+        long missingWrites();
+    }
+
+    ClockMap of(List<? extends Receiver> takers) {
         ClockMap applied = env.store().applied();
         ClockMap common = applied;
-        for (SnapshotPool.Taker taker : takers) {
+        for (Receiver taker : takers) {
             common = common.meet(taker.held());
         }
         ClockMap base = withSlack(common, env.causalContext(applied));
-        for (SnapshotPool.Taker taker : takers) {
+        for (Receiver taker : takers) {
             base = withoutUploads(base, taker);
         }
         ClockMap reclaimed = env.store().reclaimed();
@@ -40,7 +50,7 @@ record SharedBase(Environment env) {
     }
 
     /** No other returning train has what this one wrote while it was away, so its head goes back to where its gap begins. */
-    private ClockMap withoutUploads(ClockMap base, SnapshotPool.Taker taker) {
+    private ClockMap withoutUploads(ClockMap base, Receiver taker) {
         ClockMap own = base.writtenBy(taker.peer().name(), env.lineage());
         ClockMap beforeGap =
                 env.log().checkpointBefore(env.log().find(taker.held())).held();

@@ -22,7 +22,6 @@ import tideline.sync.host.Lane;
 import tideline.sync.model.ReplicaEvent;
 import tideline.sync.roster.PeerDepots;
 import tideline.sync.wire.Message.ResumeHints;
-import tideline.sync.wire.Peer;
 
 /**
  * Finds each waiting peer a snapshot: the one that it had begun, or else a prepared one, or else one made on demand. Of
@@ -61,13 +60,7 @@ public final class SnapshotPool {
     private static final int READS_ON_HEAP = 16;
 
     /** A stream that needs a snapshot. */
-    interface Taker {
-        Peer peer();
-
-        CausalContext held();
-
-        long missingWrites();
-
+    interface Taker extends SharedBase.Receiver {
         /** Empty unless it goes on with a transfer that was interrupted. */
         byte[] fromKey();
 
