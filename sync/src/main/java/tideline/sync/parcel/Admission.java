@@ -128,7 +128,6 @@ public final class Admission {
                 blocked = writes.minus(held).minus(readable);
             }
             if (result.admissible().isEmpty() && result.blind().isEmpty()) {
-                busyUntilMillis = Long.MIN_VALUE;
                 phase = new Waiting(judged, env.nowMillis() + REST_MILLIS);
                 env.loop().schedule(REST_MILLIS, env::changed);
             } else {
