@@ -103,8 +103,8 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
     /** Whether the last confirmation left the peer far behind. */
     private boolean lagging;
 
-    /** A tail's next message, while the peer has yet to keep the parcels of its unsettled writes. */
-    private BlockPacker.@Nullable Batch awaitingParcels;
+    /** The next message, while a tail's peer has yet to keep its parcels, or the broadcast has yet to reach its end. */
+    private BlockPacker.@Nullable Batch heldBack;
 
     public DeltaSender(
             Environment env,
@@ -179,8 +179,8 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
         if (phase != Phase.READY || !hasRoom() || custody.isStreamPaused()) {
             return;
         }
-        if (awaitingParcels instanceof BlockPacker.Batch batch) {
-            awaitingParcels = null;
+        if (heldBack instanceof BlockPacker.Batch batch) {
+            heldBack = null;
             onRead(batch, env.log().extent().end());
             return;
         }
@@ -364,13 +364,21 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
     private void onRead(BlockPacker.Batch batch, long end) {
         switch (batch.read()) {
             case LogRead.Found(var blocks, long _)
-            when !isLoggedByPeer && !custody.keepsParcelsOf(lastTagsOf(blocks)) -> awaitingParcels = batch;
+            when !isLoggedByPeer && !custody.keepsParcelsOf(lastTagsOf(blocks)) -> heldBack = batch;
+            // A block that has been repacked may reach on into writes which the broadcast is giving time to settle.
+            case LogRead.Found(var _, long next)
+            when followsBroadcast && isLoggedByPeer && !batch.unsettled().isNone() && next > broadcast.end() ->
+                heldBack = batch;
             case LogRead.Found(var blocks, long next) -> {
                 position = batch.isPartial() ? position : next;
                 partlySentThrough = Math.max(partlySentThrough, next);
                 isSkipping = blocks.isEmpty() && position < end;
                 if (!blocks.isEmpty()) {
-                    send(blocks, batch.ownWrites(), batch.unsettled());
+                    Unsettled unsettled = batch.unsettled();
+                    if (followsBroadcast && !unsettled.isNone()) {
+                        unsettled = confirmations.unsettled().among(blocks);
+                    }
+                    send(blocks, batch.ownWrites(), unsettled);
                     readSize.noteSent(batch.wasTiny(), !peer.isWritable());
                 }
                 if (position >= end && !followsBroadcast) {
