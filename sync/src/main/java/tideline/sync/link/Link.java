@@ -152,7 +152,7 @@ public final class Link implements Connection.Listener, Peer {
                 membership,
                 owner::withholdsWord,
                 address == null ? () -> owner.makeRoomFor(this) : null);
-        gate = new PreviousReleaseGate(env, this, this::receive);
+        gate = new PreviousReleaseGate(env, this, this::receive, this::refuse);
         openedMillis = env.nowMillis();
         heardMillis = openedMillis;
         connection = connect.apply(this);
@@ -198,10 +198,6 @@ public final class Link implements Connection.Listener, Peer {
 
     public boolean hasBeenUp() {
         return handler != null;
-    }
-
-    boolean isClosed() {
-        return closed;
     }
 
     /** Whether anything at all has come back, which on a black-holed route nothing does. */
@@ -386,6 +382,9 @@ public final class Link implements Connection.Listener, Peer {
     }
 
     private void receive(Message message) {
+        if (closed) {
+            return;
+        }
         boolean isCostlyStep = address == null
                 && hello() != null
                 && handler == null

@@ -10,6 +10,7 @@ import tideline.sync.wire.Message;
 import tideline.sync.wire.Message.CommonHeads;
 import tideline.sync.wire.Message.Heartbeat;
 import tideline.sync.wire.Message.Refusal;
+import tideline.sync.wire.Peer;
 import tideline.sync.wire.StateMessage.Standing;
 import tideline.sync.wire.TrustMessage.LevelReached;
 
@@ -31,14 +32,16 @@ final class PreviousReleaseGate {
     private static final int HEARTBEATS_TO_WAIT = 2;
 
     private final Environment env;
-    private final Link link;
+    private final Peer link;
     private final Consumer<Message> receiver;
+    private final Consumer<String> refuse;
     private final List<Message> held = new ArrayList<>();
 
-    PreviousReleaseGate(Environment env, Link link, Consumer<Message> receiver) {
+    PreviousReleaseGate(Environment env, Peer link, Consumer<Message> receiver, Consumer<String> refuse) {
         this.env = env;
         this.link = link;
         this.receiver = receiver;
+        this.refuse = refuse;
     }
 
     void on(Message message) {
@@ -49,9 +52,9 @@ final class PreviousReleaseGate {
         switch (message) {
             case Standing standing
             when !standing.gathers() ->
-                link.refuse("%s runs a build from before release 0.4.0: upgrade it to 0.4.0".formatted(link.name()));
+                refuse.accept("%s runs a build from before release 0.4.0: upgrade it to 0.4.0".formatted(link.name()));
             case LevelReached(int level)
-            when Math.max(level, FeatureLevel.reached(env)) < FeatureLevel.BASELINE -> link.refuse(whyTooEarly());
+            when Math.max(level, FeatureLevel.reached(env)) < FeatureLevel.BASELINE -> refuse.accept(whyTooEarly());
             case LevelReached _ -> release(message);
             case Refusal _ -> receiver.accept(message);
             case CommonHeads _
@@ -71,13 +74,13 @@ final class PreviousReleaseGate {
         MalformedException.unless(
                 held.size() < MOST_HELD && link.receivedBytes() < MOST_HELD_BYTES, "no feature level has come");
         if (held.stream().filter(Heartbeat.class::isInstance).count() == HEARTBEATS_TO_WAIT) {
-            link.refuse(whyTooEarly());
+            refuse.accept(whyTooEarly());
         }
     }
 
     private void release(Message last) {
         held.add(last);
-        while (!held.isEmpty() && !link.isClosed()) {
+        while (!held.isEmpty()) {
             receiver.accept(held.removeFirst());
         }
     }

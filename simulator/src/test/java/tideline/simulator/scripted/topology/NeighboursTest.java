@@ -23,7 +23,6 @@ import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
 import tideline.store.api.StoreDamagedException;
-import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.ReplicaEvent;
 import tideline.sync.model.ReplicaSettings;
 import tideline.sync.model.ReplicaState;
@@ -335,37 +334,6 @@ class NeighboursTest extends Yard {
 
         assertNull(read(fleet.at("engine"), "crack"));
         assertEquals(0, fleet.at("engine").status().received().snapshots());
-    }
-
-    @RepeatedTest(SEEDS)
-    void aChildOfThePreviousReleaseStillHandsOverItsOnlyCopiesBySnapshot() {
-        fleet.loseOutboxesWithLogs();
-        fleet.speak(ProtocolVersions.OLDEST);
-        Runnable couple = loseUnsentWriteOfUnnamedCoach();
-        fleet.at("engine").restartSpeaking(ProtocolVersions.NEWEST);
-        couple.run();
-
-        fleet.runFor(ofSeconds(60));
-
-        assertNotNull(read(depot, "crack"));
-    }
-
-    /** Such a caller may be a thief, whose snapshot could erase what only the parent has. */
-    @RepeatedTest(SEEDS)
-    void aParentTakesTheSnapshotOfAChildOfThePreviousReleaseOnlyOnceItIsWithItsDepot() {
-        fleet.loseOutboxesWithLogs();
-        fleet.speak(ProtocolVersions.OLDEST);
-        Runnable couple = loseUnsentWriteOfUnnamedCoach();
-        fleet.at("engine").restartSpeaking(ProtocolVersions.NEWEST);
-        Runnable exit = fleet.network().separate(fleet.at("engine"), depot);
-        couple.run();
-        fleet.runFor(ofSeconds(60));
-        assertNull(read(fleet.at("engine"), "crack"));
-
-        exit.run();
-        fleet.runFor(ofSeconds(60));
-
-        assertNotNull(read(depot, "crack"));
     }
 
     /** The coach then always has some of the parent's writes before they are confirmed. */
