@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tideline.sync.host.Revocations;
 
 /** The roster's other depots, and which of them this replica can reach. */
@@ -24,6 +25,9 @@ public final class PeerDepots {
     private List<Long> heardRuns = List.of();
     private Set<String> reported = Set.of();
     private List<String> revoked;
+
+    /** Null until it is next asked for. While a fleet is founded, that is for each link at each message. */
+    private @Nullable List<String> outOfReach;
 
     public PeerDepots(Roster roster, Revocations revocations, String self, int largeFleetDepots, boolean hasUnnamed) {
         this.largeFleetDepots = largeFleetDepots;
@@ -81,9 +85,13 @@ public final class PeerDepots {
 
     /** Those to which no chain of links leads. */
     public List<String> outOfReach() {
-        return names().stream()
-                .filter(name -> !linked.contains(name) && !(isAnyLinked() && reported.contains(name)))
-                .toList();
+        List<String> all = names();
+        if (outOfReach == null) {
+            outOfReach = all.stream()
+                    .filter(name -> !linked.contains(name) && !(isAnyLinked() && reported.contains(name)))
+                    .toList();
+        }
+        return outOfReach;
     }
 
     public boolean areAllInReach() {
@@ -91,7 +99,10 @@ public final class PeerDepots {
     }
 
     public void noteLinks(List<String> names, List<Long> runs) {
-        linked = names.equals(linked) ? linked : names;
+        if (!names.equals(linked)) {
+ linked = names;
+ outOfReach = null;
+}
         linkedRuns = runs.equals(linkedRuns) ? linkedRuns : runs;
     }
 
@@ -108,6 +119,7 @@ public final class PeerDepots {
      */
     public List<String> tick(Collection<String> inReach) {
         reported = Set.copyOf(inReach);
+        outOfReach = null;
         List<String> before = revoked;
         revoked = findRevoked();
         return revoked.stream().filter(name -> !before.contains(name)).toList();
@@ -132,6 +144,7 @@ public final class PeerDepots {
 
     private void refresh() {
         revisionSeen = roster.depotsRevision();
+        outOfReach = null;
         names = Stream.concat(roster.depotNames().stream(), hasUnnamed ? Stream.of(UNNAMED) : Stream.of())
                 .filter(name -> !name.equals(self))
                 .toList();
