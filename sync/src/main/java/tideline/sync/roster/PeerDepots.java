@@ -100,9 +100,9 @@ public final class PeerDepots {
 
     public void noteLinks(List<String> names, List<Long> runs) {
         if (!names.equals(linked)) {
- linked = names;
- outOfReach = null;
-}
+            linked = names;
+            outOfReach = null;
+        }
         linkedRuns = runs.equals(linkedRuns) ? linkedRuns : runs;
     }
 

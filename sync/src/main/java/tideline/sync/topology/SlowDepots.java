@@ -14,6 +14,9 @@ import tideline.sync.wire.Message.Heartbeat;
  * streams would only add to it.
  */
 final class SlowDepots {
+    /** On a quiet depot, a heartbeat that has fallen due waits up to half a second for the next tick. */
+    private static final long USUAL_SILENCE_MILLIS = Heartbeat.INTERVAL_MILLIS + 500;
+
     private static final long MARGIN_MILLIS = 400;
     private static final long CONFIRMING_MARGIN_MILLIS = 1_200;
 
@@ -57,6 +60,6 @@ final class SlowDepots {
     }
 
     private static long delayMillis(Session depot) {
-        return Math.max(depot.heard().roundTripMillis(), depot.link().silentMillis() - Heartbeat.INTERVAL_MILLIS);
+        return Math.max(depot.heard().roundTripMillis(), depot.link().silentMillis() - USUAL_SILENCE_MILLIS);
     }
 }

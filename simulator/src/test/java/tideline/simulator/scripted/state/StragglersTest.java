@@ -7,11 +7,13 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import static tideline.sync.model.ReplicaState.CATCHING_UP;
 import static tideline.sync.model.ReplicaState.CURRENT;
 
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
 import tideline.simulator.model.WriteSet;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
+import tideline.sync.model.ReplicaEvent;
 
 class StragglersTest extends LargeFleetScript {
     /** Heartbeats get through, late, and a backlog takes most of a minute. */
@@ -91,6 +93,20 @@ class StragglersTest extends LargeFleetScript {
 
         assertEquals(List.of(), watcher.status().stragglers());
         assertEquals(CATCHING_UP, watcher.state());
+    }
+
+    /** The writes end at any moment between two ticks, and so do the heartbeats that went with them. */
+    @RepeatedTest(SEEDS)
+    void aDepotThatFallsQuietIsNoStraggler() {
+        for (int round = 0; round < 12; round++) {
+            for (int write = 0; write < 30; write++) {
+                fleet.clients().write(depot(6), 1);
+                fleet.runFor(Duration.ofMillis(37 + round));
+            }
+            fleet.runFor(ofSeconds(2));
+        }
+
+        assertFalse(wasReported(ReplicaEvent.StragglersChanged.class));
     }
 
     private void slowDown(Machine slow) {
