@@ -23,6 +23,7 @@ What older pages call a *removal* is now a tombstone.
 - [The roster, targets and roll calls](roster.md). It **supersedes** [the account of known gaps](known-gaps.md).
 - [Refilling after damage, blind writes, and accepting a loss](refill.md)
 - [A blind write never guesses](blind-writes-never-guess.md)
+- [Looking outside a virtual machine before each commit](revert-signals.md)
 - [A new disk refuses keys that may be retries](retry-window.md)
 - [Hearing from every possible holder before a loss is accepted](hearing-every-holder.md)
 - [What a train must prove](signatures.md)

@@ -4,6 +4,8 @@ Status: partly mended
 
 Scripts: `parted-depots-stream-before-they-compare`
 
+A machine that has any sign of its revert [no longer reuses tags](../revert-signals.md). One that has none is [outside the failure model](../../docs/failure-model.md#what-is-outside-the-model), and the repair that this page describes is not being extended.
+
 ## How it showed
 
 A machine that is reverted together with its memory reuses tags, loses writes, and differs from its depot for good. `reverted-machine-reuses-tags` (emulated)

@@ -11,6 +11,7 @@ import tideline.sync.model.ReplicaSettings;
  * All that a replica's process is told at its start.
  *
  * @param listen where peers may dial it, or null if it only dials
+ * @param vmclock the device by which a hypervisor tells of a revert, or null if there is none
  */
 public record Config(
         ReplicaSettings replica,
@@ -19,10 +20,26 @@ public record Config(
         @Nullable Address listen,
         Duration logRetention,
         long logMaxBytes,
-        Security security) {
+        Security security,
+        @Nullable Path vmclock) {
+
+    public Config(
+            ReplicaSettings replica,
+            Path data,
+            Address http,
+            @Nullable Address listen,
+            Duration logRetention,
+            long logMaxBytes,
+            Security security) {
+        this(replica, data, http, listen, logRetention, logMaxBytes, security, null);
+    }
+
+    public Config withVmclock(@Nullable Path device) {
+        return new Config(replica, data, http, listen, logRetention, logMaxBytes, security, device);
+    }
 
     Config withListen(@Nullable Address other) {
-        return new Config(replica, data, http, other, logRetention, logMaxBytes, security);
+        return new Config(replica, data, http, other, logRetention, logMaxBytes, security, vmclock);
     }
 
     public record CertificateFiles(Path chain, Path key) {}

@@ -140,6 +140,13 @@ public final class Server implements AutoCloseable {
         this.resources = resources;
         this.clients = clients;
         guard = new AccessGuard(config);
+        VmClock vmClock = VmClock.open(config.vmclock());
+        if (config.vmclock() != null) {
+            LOG.info(
+                    "watching {} for reverts{}",
+                    config.vmclock(),
+                    vmClock.hasGeneration() ? "" : ", though this hypervisor does not tell them from migrations");
+        }
         folder = resources.add(DataFolder.open(config.data(), config.replica().name()));
         folder.mendIdentity();
         folder.reserve().releaseIfNeeded();
@@ -157,6 +164,7 @@ public final class Server implements AutoCloseable {
                 new Host(
                         loop,
                         new ProcessorUse(),
+                        vmClock,
                         HeapShare.heapBytes(),
                         links,
                         guard.revocations(),

@@ -1,6 +1,7 @@
 package tideline.cli.serve;
 
 import java.io.PrintStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.Security;
 import java.time.Duration;
@@ -42,6 +43,9 @@ import tideline.sync.model.SyncTuning;
                         + " that from the config file, except --new-fleet. With neither --tls nor --insecure, only loopback addresses are used.")
 @SuppressWarnings("NullAway.Init") // picocli fills in the required options
 public final class ServeCommand implements Callable<Integer> {
+    /** The kernel lets only root read the device. deploy/60-tideline.rules opens it to others, and gives it this name. */
+    private static final String USUAL_VMCLOCK = "/dev/tideline-vmclock";
+
     public static final String DEFAULT_HTTP = "127.0.0.1:7400";
 
     /** Left in a file or a variable, it would let a depot that has lost its disk take itself for a new fleet. */
@@ -123,6 +127,13 @@ public final class ServeCommand implements Callable<Integer> {
 
     @Option(names = "--log-max-size", paramLabel = "SIZE", description = "Where the log is cut anyway (default: 64G).")
     String logMaxSize = "64G";
+
+    @Option(
+            names = "--vmclock",
+            paramLabel = "DEVICE",
+            description = "Tells of a virtual machine's reverts (default: " + USUAL_VMCLOCK + ", if it exists).")
+    @Nullable
+    Path vmclock;
 
     /**
      * With auto, a train on a link of 300 Mbit/s is current within 60 s after nine hours out, against about 90 minutes
@@ -322,7 +333,8 @@ public final class ServeCommand implements Callable<Integer> {
                 retention,
                 maxBytes,
                 new Config.Security(
-                        tls, httpTls, tokens, insecure, allowedHosts, allowedOrigins, isolated, httpCertificate()));
+                        tls, httpTls, tokens, insecure, allowedHosts, allowedOrigins, isolated, httpCertificate()),
+                vmclock == null && Files.exists(Path.of(USUAL_VMCLOCK)) ? Path.of(USUAL_VMCLOCK) : vmclock);
     }
 
     private ReplicaSettings settings(@Nullable Address address) {

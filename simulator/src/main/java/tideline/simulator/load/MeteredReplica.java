@@ -23,6 +23,7 @@ import tideline.record.Op;
 import tideline.sync.Replica;
 import tideline.sync.commit.GroupCommitter;
 import tideline.sync.host.Host;
+import tideline.sync.host.Hypervisor;
 import tideline.sync.host.Processors;
 import tideline.sync.host.Revocations;
 import tideline.sync.host.Signatures;
@@ -78,6 +79,7 @@ final class MeteredReplica implements Processors, Signatures {
         var host = new Host(
                 loop,
                 this,
+                Hypervisor.NONE,
                 4L << 30,
                 (address, listener) -> new MeteredConnection(this, at.apply(address), listener),
                 Revocations.NONE,

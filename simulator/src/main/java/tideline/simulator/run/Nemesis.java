@@ -407,15 +407,23 @@ final class Nemesis {
                     () -> revert.areAllAnswered()
                             && (stopped || fleet.nowMillis() >= revertMillis)
                             && revert.isAtEveryDepot(),
-                    () -> writeAgain(revert, train));
+                    () -> goBack(revert, train, millis % 4 == 0));
         }
         return () -> {};
     }
 
-    private void writeAgain(Revert revert, Machine train) {
-        fleet.tell(() -> train + " is reverted");
+    private void goBack(Revert revert, Machine train, boolean hasSignal) {
+        fleet.tell(() -> train + " is reverted" + (hasSignal ? ", with a signal" : ""));
         WriteSet first = revert.ownWrites();
-        revert.revert();
+        if (hasSignal) {
+            revert.revertWithSignal(() -> writeAgain(revert, train, first));
+        } else {
+            revert.revert();
+            writeAgain(revert, train, first);
+        }
+    }
+
+    private void writeAgain(Revert revert, Machine train, WriteSet first) {
         revert.write("second", random.nextInt(10));
         fleet.timeline()
                 .after(

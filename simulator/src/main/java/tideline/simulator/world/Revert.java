@@ -1,9 +1,12 @@
 package tideline.simulator.world;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import tideline.clock.Tag;
 import tideline.record.Edit;
 import tideline.record.Field;
 import tideline.record.Key;
@@ -16,7 +19,8 @@ import tideline.sync.model.Role;
 import tideline.sync.model.WriteOutcome;
 
 /**
- * A virtual machine that is reverted together with its memory and its wall clock, and so uses tags twice.
+ * A virtual machine that is reverted together with its memory and its wall clock, and so uses tags twice, unless its
+ * hypervisor gives it a signal.
  *
  * <p>Memory cannot be copied, but a replica is deterministic. So the snapshot is a disk, a seed, a wall time and some
  * writes, and reverting starts the replica from those again. Each write has a record of its own, in a collection that the
@@ -34,7 +38,9 @@ public final class Revert {
     private final List<Key> deleted = new ArrayList<>();
     private WriteSet acknowledged = WriteSet.EMPTY;
     private final List<SimulatedProcess> awaited = new ArrayList<>();
+    private final Map<Tag, Key> tagged = new HashMap<>();
     private long setBackMillis;
+    private boolean isSignalled;
 
     /** Restarts the replica, has it make so many writes, and takes the snapshot before any of them has left it. */
     public Revert(Fleet fleet, Machine machine, int writesBefore) {
@@ -92,6 +98,21 @@ public final class Revert {
         comeToSnapshot();
     }
 
+    /** Goes back to the snapshot with a signal, and runs {@code then} before the replica's loop can have seen that. */
+    public void revertWithSignal(Runnable then) {
+        revert();
+        isSignalled = true;
+        Runnable signal = () -> {
+            machine.signalRevert();
+            then.run();
+        };
+        if (areAllAnswered()) {
+            signal.run();
+        } else {
+            once(this::areAllAnswered, signal);
+        }
+    }
+
     public void correctWallClock() {
         machine.jumpWallClock(setBackMillis);
     }
@@ -117,6 +138,13 @@ public final class Revert {
         }
     }
 
+    private void noteSaved(Key key, Tag tag) {
+        saved.add(key);
+        Key earlier = tagged.put(tag, key);
+        Violation.unless(
+                !isSignalled || earlier == null || earlier.equals(key), "%s was used again in spite of a signal", tag);
+    }
+
     private List<Edit> editsOf(String label, int count) {
         return IntStream.range(0, count)
                 .mapToObj(number -> new Edit(
@@ -137,7 +165,9 @@ public final class Revert {
                     if (outcome instanceof WriteOutcome.Saved(var tags)) {
                         acknowledged =
                                 acknowledged.plus(WriteSet.of(tags.stream().mapToInt(fleet.ledger()::numberOf)));
-                        edits.forEach(edit -> saved.add(edit.key()));
+                        for (int i = 0; i < edits.size(); i++) {
+                            noteSaved(edits.get(i).key(), tags.get(i));
+                        }
                     }
                 }));
     }

@@ -81,6 +81,7 @@ public final class SimulatedProcess {
         Host host = new Host(
                 loop,
                 machine,
+                machine,
                 HEAP_BYTES,
                 this::dial,
                 fleet.revocations(),

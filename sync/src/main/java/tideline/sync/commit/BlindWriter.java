@@ -55,9 +55,11 @@ final class BlindWriter {
 
     /**
      * @param requests none of them salvaged
+     * @return null if nothing was saved, because the running clock has been spent meanwhile
      * @throws DiskFullException if nothing was saved
      * @throws RequestFault likewise
      */
+    @Nullable
     List<WriteOutcome> commit(List<ClientRequest> requests, long wallMillis, long chance) throws RequestFault {
         if (requests.stream()
                 .flatMap(request -> request.edits().stream())
@@ -75,6 +77,9 @@ final class BlindWriter {
             throw notTheRequests;
         } catch (RuntimeException e) {
             throw new RequestFault(e);
+        }
+        if (env.isClockSpent()) {
+            return null;
         }
         List<WriteOutcome> answers = new ArrayList<>();
         int from = 0;

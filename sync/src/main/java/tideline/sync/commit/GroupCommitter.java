@@ -101,7 +101,7 @@ public final class GroupCommitter {
     }
 
     public void write(List<Edit> edits, @Nullable String key, Consumer<WriteOutcome> done) {
-        requests.add(new ClientRequest(edits, key, done));
+        requests.add(new ClientRequest(edits, key, env.vmGeneration(), done));
         commitNext();
     }
 

@@ -34,6 +34,9 @@ import tideline.sync.wire.Message;
 /**
  * Does the work of a commit: tags local edits, fits remote blocks to the end of the log, and appends both with one
  * fsync. Everything here runs on the commit lane.
+ *
+ * <p>The clock is reviewed again once the writes are made, and they are made anew if it is spent. A machine that is reverted
+ * to a moment after that logs the very same writes under the same tags, which does no harm.
  */
 final class LogWriter {
     /**
@@ -49,12 +52,7 @@ final class LogWriter {
             List<RemoteBatch.Outcome> outcomes) {}
 
     /** What a commit needs of the loop's clocks and chance. */
-    record Moment(long wallMillis, long steadyMillis, WallTime stampTime, long chance) {
-        /** A reverted machine draws the same numbers again, but not at the same time. */
-        long newClock() {
-            return chance ^ Long.rotateLeft(wallMillis, Integer.SIZE) ^ steadyMillis;
-        }
-    }
+    record Moment(long wallMillis, long steadyMillis, WallTime stampTime, long chance) {}
 
     /** Showing a draft may take a small file, and once it is logged it can only wait for room. */
     private static final long ROOM_TO_SHOW_BYTES = 1 << 20;
@@ -111,11 +109,11 @@ final class LogWriter {
      */
     Commit commit(List<ClientRequest> requests, List<RemoteBatch> deliveries, Moment now) throws RequestFault {
         reviewClock(now);
-
+        ClientRequest.requireOfThisGeneration(requests, env);
         if (requests.isEmpty() || !requests.getFirst().isSalvaged()) {
             return log(requests, deliveries, now);
         }
-        long clock = SalvagedCopies.clockFor(requests.getFirst().edits(), lastTick > 0 ? now.newClock() : running.id());
+        long clock = SalvagedCopies.clockFor(requests.getFirst().edits(), lastTick > 0 ? newClock(now) : running.id());
         if (clock != running.id()) {
             leaveClock(clock);
         }
@@ -127,13 +125,13 @@ final class LogWriter {
             // Any other failure ends the process, and may have left the copies in the log.
             if (copyNotes.withdraw(notedClock)) {
                 // What is left of the note must not take other writes for its copies.
-                leaveClock(~now.newClock());
+                leaveClock(~newClock(now));
             }
             throw nothingLogged;
         }
         if (lastTick > 0) {
             // Its next value in a field would replace the copy's, seen or not.
-            leaveClock(~now.newClock());
+            leaveClock(~newClock(now));
         }
         return commit;
     }
@@ -155,6 +153,9 @@ final class LogWriter {
             throw new RequestFault(e);
         }
         List<Write> writes = fitted.writes();
+        if (!writes.isEmpty() && !isSalvaged && env.isClockSpent()) {
+            return commit(requests, deliveries, now);
+        }
         List<WriteOutcome> answers =
                 isSalvaged ? List.of(new WriteOutcome.Saved(fitted.tags())) : preconditions.outcomes(fitted.tags());
         if (!writes.isEmpty()) {
@@ -197,7 +198,7 @@ final class LogWriter {
                 env,
                 own,
                 fork.isShadowed() ? ShadowedWrites.find(env, fork.untraced()).copies() : fork.theirs(),
-                ~now.newClock());
+                ~newClock(now));
     }
 
     /**
@@ -209,6 +210,7 @@ final class LogWriter {
     @Nullable
     Commit commit(HeavyRequests.Drafted drafted, Moment now) throws RequestFault {
         reviewClock(now);
+        ClientRequest.requireOfThisGeneration(drafted.group(), env);
         if (running.id() != drafted.clock()) {
             return null;
         }
@@ -220,7 +222,7 @@ final class LogWriter {
         } catch (RuntimeException e) {
             throw new RequestFault(e);
         }
-        if (finished == null) {
+        if (finished == null || env.isClockSpent()) {
             return null;
         }
         List<WriteOutcome> answers = drafted.preconditions().outcomes(finished.tags());
@@ -262,8 +264,14 @@ final class LogWriter {
 
     /** See {@link BlindWriter}. */
     List<WriteOutcome> commitBlind(List<ClientRequest> requests, Moment now) throws RequestFault {
-        reviewClock(now);
-        return blindWriter.commit(requests, now.stampTime().millis(), ~now.newClock());
+        while (true) {
+            reviewClock(now);
+            ClientRequest.requireOfThisGeneration(requests, env);
+            if (blindWriter.commit(requests, now.stampTime().millis(), ~newClock(now))
+                    instanceof List<WriteOutcome> answers) {
+                return answers;
+            }
+        }
     }
 
     /**
@@ -277,6 +285,10 @@ final class LogWriter {
             CausalContext before = logged.copy();
             List<Block> fresh = fit(blind, List.of());
             BlindRemovals made = prepare(removals, before, now);
+            if (!made.writes().isEmpty() && env.isClockSpent()) {
+                forgetAllBut(List.of());
+                return admit(blind, removals, now);
+            }
             List<Block> own = Blocks.encode(made.writes(), env.lineage());
             List<Write> writes =
                     fresh.stream().flatMap(block -> block.writes().stream()).toList();
@@ -295,7 +307,7 @@ final class LogWriter {
     }
 
     private BlindRemovals prepare(Removals removals, CausalContext held, Moment now) {
-        long clock = removalClock.id(~now.newClock());
+        long clock = removalClock.id(~newClock(now));
         var first = new Tag(clock, held.tickOf(clock) + 1);
         List<BlindRemovals> made = new ArrayList<>(1);
         Function<View, List<Write>> make = view -> {
@@ -318,8 +330,7 @@ final class LogWriter {
     }
 
     private void reviewClock(Moment now) {
-        env.reviewRunningClock();
-        if (running.isSpent()) {
+        if (env.isClockSpent()) {
             leaveClock(now);
         }
         leaveClockIfStampsMustFall(now);
@@ -378,8 +389,16 @@ final class LogWriter {
         }
     }
 
+    /** A reverted machine draws the same numbers again, but seldom at the same time, and not with the same salt. */
+    private long newClock(Moment now) {
+        return now.chance()
+                ^ Long.rotateLeft(now.wallMillis(), Integer.SIZE)
+                ^ now.steadyMillis()
+                ^ env.reverts().salt();
+    }
+
     private void leaveClock(Moment now) {
-        leaveClock(now.newClock());
+        leaveClock(newClock(now));
     }
 
     private void leaveClock(long next) {

@@ -34,6 +34,7 @@ public record Environment(
         Storage storage,
         LinkCounters counters,
         RunningClock runningClock,
+        RevertDetector reverts,
         FleetTime fleetTime,
         LastContext lastContext,
         StoreHealth storeHealth,
@@ -44,11 +45,20 @@ public record Environment(
                 settings,
                 host,
                 storage,
-                new LinkCounters(),
+                onChange,
                 new RunningClock(
                         Clock.idFor(settings.name(), host.random().nextLong()),
-                        wallLeadMillis(host),
-                        host.revocations().digest()),
+                        host.revocations().digest()));
+    }
+
+    private Environment(ReplicaSettings settings, Host host, Storage storage, Runnable onChange, RunningClock running) {
+        this(
+                settings,
+                host,
+                storage,
+                new LinkCounters(),
+                running,
+                new RevertDetector(host.loop(), host.hypervisor(), running),
                 new FleetTime(host.loop()),
                 new LastContext(),
                 new StoreHealth(host.loop()),
@@ -84,7 +94,19 @@ public record Environment(
 
     /** From any thread. */
     public void reviewRunningClock() {
-        runningClock.review(wallLeadMillis(host), host.revocations().digest());
+        reverts.review();
+        runningClock.review(host.revocations().digest());
+    }
+
+    /** As of this instant. From any thread. */
+    public boolean isClockSpent() {
+        reviewRunningClock();
+        return runningClock.isSpent();
+    }
+
+    /** See {@link Hypervisor#generation}. From any thread. */
+    public long vmGeneration() {
+        return host.hypervisor().generation();
     }
 
     /** Null without TLS, when nothing is signed. */
@@ -191,10 +213,6 @@ public record Environment(
             }
         };
         loop().offload(lane, attempt, Runnable::run);
-    }
-
-    private static long wallLeadMillis(Host host) {
-        return host.loop().wallMillis() - host.loop().nowMillis();
     }
 
     private static boolean isDisksFault(RuntimeException failure) {

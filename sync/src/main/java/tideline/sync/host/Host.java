@@ -17,6 +17,7 @@ import tideline.sync.model.ReplicaEvent;
 public record Host(
         Loop loop,
         Processors processors,
+        Hypervisor hypervisor,
         long heapBytes,
         Network network,
         Revocations revocations,

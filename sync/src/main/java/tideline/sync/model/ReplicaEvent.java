@@ -70,6 +70,9 @@ public sealed interface ReplicaEvent {
     /** This replica's disk has lost some of its own writes, which a peer still has. */
     record OldDisk(String peer) implements ReplicaEvent {}
 
+    /** The hypervisor has said so. */
+    record Reverted() implements ReplicaEvent {}
+
     record Waiting(Wait awaited) implements ReplicaEvent {}
 
     /** @param depots all the slow depots that this one no longer waits for */
@@ -162,6 +165,8 @@ public sealed interface ReplicaEvent {
                         : "no longer waiting for these stragglers, which answer far later than the other depots: "
                                 + String.join(", ", depots);
             case OldDisk(var peer) -> "this disk is old: " + peer + " holds writes of this replica's that it lacks";
+            case Reverted() ->
+                "this virtual machine has gone back to a saved state, so the replica must catch up before it answers";
             case Waiting(var awaited) -> "waiting: " + awaited.message();
             case LossAccepted(var what) -> "an operator has accepted the loss of " + what;
             case NewFleetIgnored() ->

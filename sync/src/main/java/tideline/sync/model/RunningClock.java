@@ -10,23 +10,18 @@ import tideline.clock.CausalContext;
  * forged them. Thread-safe.
  */
 public final class RunningClock {
-    /** The two clocks are read a moment apart, and time daemons step the wall clock by fractions of a second. */
-    private static final long JUMP_MILLIS = 2_000;
-
     private static final int MOST_REMEMBERED = 64;
 
-    /** The latest clocks of this process, since its wall clock last jumped, oldest first. */
+    /** The latest clocks of this process, since the last sign of a revert, oldest first. */
     private final SequencedSet<Long> ofThisRun = new LinkedHashSet<>();
 
     private long id;
     private long usedTick;
     private boolean isSpent;
-    private long wallLeadMillis;
     private long revocations;
 
-    /** The last two are as in {@link #review}. */
-    public RunningClock(long id, long wallLeadMillis, long revocations) {
-        this.wallLeadMillis = wallLeadMillis;
+    /** @param revocations as in {@link #review} */
+    public RunningClock(long id, long revocations) {
         this.revocations = revocations;
         replace(id);
     }
@@ -45,20 +40,19 @@ public final class RunningClock {
         isSpent |= held.covers(id, usedTick + 1);
     }
 
+    /** For a machine that may have been reverted, so that others may know more of this run than the process does. */
+    public synchronized void doubtRun() {
+        isSpent = true;
+        ofThisRun.clear();
+    }
+
     /**
-     * A jump of the wall clock may be a reverted machine's only sign. And a thief that has been revoked knew this clock,
-     * but will never learn of the next.
+     * A thief that has been revoked knew this clock, but will never learn of the next.
      *
-     * @param leadMillis how far the wall clock is ahead of the steady one
      * @param revocationsNow the digest of the revoked certificates
      */
-    public synchronized void review(long leadMillis, long revocationsNow) {
-        if (Math.abs(leadMillis - wallLeadMillis) > JUMP_MILLIS) {
-            isSpent = true;
-            ofThisRun.clear();
-        }
+    public synchronized void review(long revocationsNow) {
         isSpent |= revocationsNow != revocations && usedTick > 0;
-        wallLeadMillis = leadMillis;
         revocations = revocationsNow;
     }
 

@@ -43,6 +43,7 @@ public final class RetryWindow {
 
     private long diskInRoster;
     private boolean hasMetUnread;
+    private volatile long vmGeneration;
     private volatile @Nullable Opening opening;
     private @Nullable Ids saved;
     private boolean isSaving;
@@ -67,6 +68,11 @@ public final class RetryWindow {
 
     /** Empty while it is closed. From any thread. */
     public Optional<Open> current() {
+        if (env.vmGeneration() != vmGeneration) {
+            // The loop has yet to open it, and no request can name this id.
+            return Optional.of(
+                    new Open(HexFormat.of().toHexDigits(env.host().hypervisor().entropy()), 0));
+        }
         return Optional.ofNullable(opening)
                 .map(open -> new Open(HexFormat.of().toHexDigits(open.idForClients()), ageMillisOf(open)));
     }
@@ -86,6 +92,7 @@ public final class RetryWindow {
         if (opening instanceof Opening open && own.isRestored() && (lacksNothing() || ageMillisOf(open) >= MILLIS)) {
             opening = null;
         }
+        vmGeneration = own.vmGeneration();
     }
 
     /** Brings the file up to date. A failure is tried again at the next call. */

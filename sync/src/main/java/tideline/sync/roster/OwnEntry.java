@@ -9,6 +9,7 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import tideline.base.Invariant;
 import tideline.sync.host.Environment;
+import tideline.sync.model.ReplicaEvent;
 import tideline.sync.wire.Listing;
 import tideline.sync.wire.Member;
 
@@ -23,6 +24,7 @@ import tideline.sync.wire.Member;
  * LEVEL_CALLING    RESTORED         it holds every answer, or the name's earlier disks are retired
  * JOINING          CALLING          the name turns out to have had another disk; this takes a new disk id
  * RESTORED         CALLING          the disk proves to be old; this takes a new disk id
+ * any              CALLING          the hypervisor says that the machine has gone back; this takes a new disk id
  * any              RESTORED         an operator accepts the loss, or all who called the disk old are revoked
  * </pre>
  */
@@ -56,6 +58,7 @@ public final class OwnEntry {
     private Stage stage = Stage.JOINING;
     private long disk;
     private long joiningId;
+    private long vmGeneration;
     private long generation = 1;
     private int featureLevel;
     private String certificate = "";
@@ -75,6 +78,7 @@ public final class OwnEntry {
         this.env = env;
         this.roster = roster;
         this.joiningId = joiningId;
+        vmGeneration = env.vmGeneration();
         this.run = env.isDepot() ? run : 0;
         disk = saved == null || saved.isStandIn() ? env.host().random().nextLong() : saved.disk();
         if (saved != null) {
@@ -168,6 +172,25 @@ public final class OwnEntry {
             accusers.add(accuser);
         }
         publish(false);
+    }
+
+    /** Begins a roll call if the machine has gone back to a saved state, whose disk may be old. */
+    public void reviewVmGeneration() {
+        long present = env.vmGeneration();
+        if (present != vmGeneration) {
+            vmGeneration = present;
+            env.reviewRunningClock();
+            env.report(new ReplicaEvent.Reverted());
+            disownRun();
+            accusers.clear();
+            openCall();
+            publish(false);
+        }
+    }
+
+    /** The one that the stage takes account of. */
+    public long vmGeneration() {
+        return vmGeneration;
     }
 
     /** For a machine that was reverted with its memory, and so may have lost writes that this very run announced. */
@@ -268,7 +291,7 @@ public final class OwnEntry {
 
     /** Answers that were given before now say nothing of what this disk lacks, so the call needs a new id. */
     private void openCall() {
-        disk = env.host().random().nextLong();
+        disk = env.host().random().nextLong() ^ env.reverts().salt();
         stage = Stage.CALLING;
         hasCalled = true;
     }

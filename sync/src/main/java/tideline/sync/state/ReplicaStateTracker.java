@@ -51,6 +51,9 @@ public final class ReplicaStateTracker {
 
     private volatile long restoreId;
 
+    /** The one that {@link #pending} takes account of. */
+    private volatile long vmGeneration;
+
     private boolean relaysWrites;
     private @Nullable ReplicaState reported;
     private @Nullable Long currentAsOfMillis;
@@ -68,6 +71,9 @@ public final class ReplicaStateTracker {
 
     /** From any thread, as are the next two. */
     public ReplicaState state() {
+        if (env.vmGeneration() != vmGeneration) {
+            return RESTORING;
+        }
         long nowMillis = judgedMillis();
         for (Pending each : pending) {
             if (each.fromMillis() <= nowMillis) {
@@ -183,6 +189,7 @@ public final class ReplicaStateTracker {
 
     private void update(Surroundings around, boolean isSavedAsRestoring) {
         boolean wasRestoring = isRestoring();
+        memory.own().reviewVmGeneration();
         memory.review(around, state() == CURRENT);
 
         List<Pending> waits = new ArrayList<>();
@@ -198,6 +205,7 @@ public final class ReplicaStateTracker {
         }
         waits.sort(Comparator.comparingInt(each -> WORST_FIRST.indexOf(each.state())));
         pending = waits;
+        vmGeneration = memory.own().vmGeneration();
         if (memory.restoreId() != 0 || !isRestoring()) {
             restoreId = memory.restoreId();
         }

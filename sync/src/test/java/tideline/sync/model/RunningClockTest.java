@@ -13,7 +13,7 @@ import tideline.clock.Tag;
 
 /** A writer has used 20 ticks. */
 class RunningClockTest {
-    private final RunningClock clock = new RunningClock(7, 0, 0);
+    private final RunningClock clock = new RunningClock(7, 0);
 
     @BeforeEach
     void write() {
@@ -32,20 +32,20 @@ class RunningClockTest {
 
     @Test
     void eachRevocationSpendsOneClock() {
-        clock.review(0, 5);
+        clock.review(5);
         assertTrue(clock.isSpent());
 
         clock.replace(8);
         clock.useThrough(1);
-        clock.review(0, 5);
+        clock.review(5);
 
         assertFalse(clock.isSpent());
         assertTrue(clock.isOfThisRun(7));
     }
 
     @Test
-    void afterAJumpOfTheWallClockOthersMayKnowMoreOfItThanThisProcessDoes() {
-        clock.review(60_000, 0);
+    void afterASignOfARevertOthersMayKnowMoreOfItThanThisProcessDoes() {
+        clock.doubtRun();
 
         assertTrue(clock.isSpent());
         assertFalse(clock.isOfThisRun(7));

@@ -32,6 +32,7 @@ import tideline.sync.model.BlindConditionException;
 import tideline.sync.model.ForeignSalvageException;
 import tideline.sync.model.ParkedOriginalsException;
 import tideline.sync.model.ReplicaState;
+import tideline.sync.model.RevertedException;
 import tideline.sync.model.WriteOutcome;
 
 /** The calls that change records. Each checks all of its input before it saves any. */
@@ -175,6 +176,10 @@ public final class RecordWrites {
             case WriteOutcome.Failed(BlindConditionException _) ->
                 throw Problem.unavailable(
                         "Nothing was saved, because this replica is being refilled after damage, and cannot check a condition until that is over. Try again, or try another replica.");
+            case WriteOutcome.Failed(RevertedException _) ->
+                throw Problem.unavailable(
+                        "Nothing was saved, because this replica's virtual machine was saved and resumed"
+                                + " while the request was under way. Send it again.");
             case WriteOutcome.Failed(ParkedOriginalsException _) ->
                 throw new Problem(
                         409,
