@@ -210,6 +210,38 @@ class RecoveryFromDamageTest {
         }
     }
 
+    /** The outbox is put back as a kill leaves it, before it has the last commit. So restoring does not wait for that. */
+    @Test
+    void aRetryIsNotSavedAgainWhileItsUnansweredWriteWaitsInTheDamagedLog() throws Exception {
+        String path = "/v1/records/notes/resent";
+        try (var depot = TestServer.depot(dir, "depot")) {
+            try (var train = train(depot.listenAddress())) {
+                train.get("/v1/status?wait_for=current&timeout=60s").expect(200);
+                write(depot, 10, "");
+                train.get(path + "?timeout=60s&wait_for="
+                                + depot.put(path + "-not", "{}").tag())
+                        .expect(404);
+            }
+            FileTrees.copy(file("outbox"), dir.resolve("outbox-before"));
+            String tag;
+            try (var train = train(NOBODY)) {
+                tag = train.call("PUT", path, "{}", "Idempotency-Key", "k").tag();
+            }
+            loseFlushes();
+            FileTrees.copy(dir.resolve("outbox-before"), file("outbox"));
+            spoil(file(FIRST_SEGMENT), 50);
+
+            try (var train = train(depot.listenAddress())) {
+                eventually(
+                        "the retry is answered",
+                        () -> train.call("PUT", path, "{}", "Idempotency-Key", "k")
+                                        .status()
+                                != 503);
+                assertEquals(tag, train.get(path + "?wait_for=" + tag).tag());
+            }
+        }
+    }
+
     /** Every read of a folder is refused, as one of a bad sector is. */
     @Test
     void aFileThatTheDiskWillNotReadPreventsNoStartButSeveralDo() throws Exception {

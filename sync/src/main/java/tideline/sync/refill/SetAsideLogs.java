@@ -86,6 +86,7 @@ public final class SetAsideLogs {
         readAgainMillis = env.nowMillis() + READ_AGAIN_MILLIS;
     }
 
+    /** From any thread. */
     public boolean holdWaitingWrites() {
         return survey.hasWaiting;
     }

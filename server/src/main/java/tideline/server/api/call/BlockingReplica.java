@@ -110,6 +110,10 @@ public final class BlockingReplica {
         return replica.retryWindow();
     }
 
+    public boolean mayRegainWrites() {
+        return replica.mayRegainWrites();
+    }
+
     public ReplicaState state() {
         return replica.state();
     }

@@ -27,10 +27,10 @@ final class EarlierAttempts {
         copies = new CopyFinder(lineage);
     }
 
-    /** A crash may have come between a receipt and its writes. A replica that is restoring may also have lost them. */
+    /** A crash may have come between a receipt and its writes. They may also be lost for now, and come back. */
     @Nullable
-    List<Tag> savedAmong(List<Receipt> attempts, ClockMap applied, boolean isRestoring) {
-        var held = new CausalContext(lineage, applied);
+    List<Tag> savedAmong(List<Receipt> attempts, ClockMap logged, boolean mayRegainWrites) {
+        var held = new CausalContext(lineage, logged);
         // A blind write is saved once it is parked, unless a power cut could still take its parcel.
         boolean mayLoseParcels = outbox.mayLoseLastChange();
         if (!mayLoseParcels) {
@@ -40,8 +40,9 @@ final class EarlierAttempts {
                 .flatMap(receipt -> heldTagsOf(receipt, held).stream())
                 .findFirst()
                 .orElse(null);
-        if (saved == null && isRestoring) {
-            throw Problem.unavailable("This replica is restoring, and cannot tell yet whether it had saved this.");
+        if (saved == null && mayRegainWrites) {
+            throw Problem.unavailable(
+                    "This replica is restoring, or has writes in salvage/ that are not back, so it cannot tell yet whether it had saved this.");
         }
         if (saved == null && mayLoseParcels) {
             throw Problem.unavailable("This replica cannot tell whether it had saved this until its disk has room.");

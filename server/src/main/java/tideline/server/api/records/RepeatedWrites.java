@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import tideline.base.budget.LimitExceededException;
+import tideline.clock.ClockMap;
 import tideline.clock.Tag;
 import tideline.record.Edit;
 import tideline.server.api.call.BlockingReplica;
@@ -20,7 +21,6 @@ import tideline.server.http.Request;
 import tideline.server.http.Response;
 import tideline.sync.commit.Receipt;
 import tideline.sync.commit.ReceiptFile;
-import tideline.sync.model.ReplicaState;
 import tideline.sync.receipts.RetryWindow;
 
 /**
@@ -142,9 +142,11 @@ public final class RepeatedWrites {
     }
 
     private @Nullable List<Tag> savedAmong(List<Receipt> attempts) {
-        // The state comes first, since writes that were missing are applied before restoring ends.
-        boolean isRestoring = replica.state() == ReplicaState.RESTORING;
-        return earlierAttempts.savedAmong(attempts, replica.storage().store().applied(), isRestoring);
+        // This comes first, since writes that were missing are logged before it changes.
+        boolean mayRegainWrites = replica.mayRegainWrites();
+        ClockMap logged = replica.storage().log().extent().newest();
+        return earlierAttempts.savedAmong(
+                attempts, logged.union(replica.storage().store().applied()), mayRegainWrites);
     }
 
     private Problem withReach(Problem refusal, String keyHash) {
