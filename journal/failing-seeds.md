@@ -9,6 +9,7 @@ On d8a37b6d about one seed in 370 failed. From 7becd0a9 on, under the stricter a
 | commit | options | what happens |
 |---|---|---|
 | d8a37b6d | `--damage --seed 730000001488` | A small log causes one snapshot after another ([N94](bugs/N94-small-log-causes-one-snapshot-after-another.md)). |
+| 7f750409 | `--revocations --seed 939028398287` | The same. The hub of five depots keeps 3,000 bytes of log and sends 50 kB/s. It gives each of three fellows two or more snapshots in a row, and each install makes that fellow's trains need another. |
 | 7e6941a9 | `--seed 28269119586` | It looks the same, and the depot's log is as small. It was not traced. |
 | 84803675 | `--damage --seed 478289290391` | Not all say `current` after healing. It looks like N203, which was not confirmed. |
 | dee485f8 | `--seed 296627714291` | A train is `current` only 71 s after healing. It queues for 32 s, because its depot's 50 kB/s are in use. A socket window of 256 bytes, 100 ms of latency and reads of 100 bytes then allow it one block each 100 ms. We found no fault in the product, and left the seed's limits as they are. |
@@ -20,6 +21,8 @@ On d8a37b6d about one seed in 370 failed. From 7becd0a9 on, under the stricter a
 | 7becd0a9 | `--seed 361562434389` | The only depot that was ever level is cloned. Each copy then learns that it lacks the other's writes, so no sound replica is left and all stay `restoring`, with equal data. That needs `accept-loss`, which no operator ran in this seed. It has no scripted test. |
 | 7becd0a9 | `--damage --seed 120326816771` | A depot installs a snapshot, and six trains of a yard then take theirs one after another, 7 s apart. Each stays the others' fetcher for the 6 s in which it puts its snapshot off, probably while it looks for a delta at other depots. The clone plays no part. Two scripts did not reproduce that wait, so a change to `FetcherFitness` that makes such a train give way was not kept. |
 | 501eec97 | `--seed 954645070126` | Three trains' roll calls wait for a dead copy of a depot, whose entry only trains have. Depots do not believe trains about depots, so the living copy never outbids it. No fix was tried, and it has no scripted test. |
+
+Most of the seeds above from before 7f750409 were replayed on that commit: all but 730000001488, 296627714291 and the one that was not recorded. They pass there, which proves nothing, since they unfold differently.
 
 ## Causes in the product
 
@@ -72,6 +75,7 @@ On d8a37b6d about one seed in 370 failed. From 7becd0a9 on, under the stricter a
 | 16454657054 | 4a476015 | A target lapsed while its write was being applied ([N325](bugs/N325-target-lapses-while-its-writes-are-being-applied.md)). |
 | `--damage` 578068508091 and 359703632290 | d3559f2c | Nobody answered a train's roll call for a depot beyond version 6 ([N440](bugs/N440-nobody-answers-for-a-distant-depot-that-a-train-asks.md)). |
 | 383861077875 | 7f750409 | `accept-loss` never freed a circle of parcels, some of which needed a later clock of their own writer. The search for the earliest write ended at one that could not follow on, and gave up (`CircularNeedsTest.andThoseThatWait…`). |
+| `--damage` 687449318247 | before 3b3b4bff | `accept-loss` on a copy of a depot never heard the trains of the original (`LossBesideACloneTest`). |
 | 288145366291 | 0821ee23 | A wait for own writes ended when their depot restarted ([N520](bugs/N520-wait-for-own-writes-ends-when-their-depot-restarts.md)). |
 
 Most other failures were a replica that said `current` too early. The bug files on targets have those causes.

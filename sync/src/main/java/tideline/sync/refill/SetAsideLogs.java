@@ -97,10 +97,10 @@ public final class SetAsideLogs {
 
     /** What an operator must do before the replica may answer without the writes that were printed. */
     public Optional<Wait> awaitedChore() {
-        return survey.chores.stream().findFirst().map(chore -> switch (chore) {
-            case IMPORT -> Wait.forImport();
-            case REVIEW -> Wait.forReview();
-        });
+        List<Chore> chores = survey.chores;
+        return chores.isEmpty()
+                ? Optional.empty()
+                : Optional.of(chores.contains(Chore.IMPORT) ? Wait.forImport() : Wait.forReview());
     }
 
     /** Tells the writes that may be in an abandoned log, or in the store beside it. From any thread. */
