@@ -42,6 +42,7 @@ What older pages call a *removal* is now a tombstone.
 - [Conditional writes](conditional-writes.md)
 - [Records larger than memory](large-records.md)
 - [Reclaiming removals](reclaiming.md)
+- [Users, roles and tokens](users.md)
 
 ## Bytes
 

@@ -1,7 +1,7 @@
 import { conflictTags, fieldLosingUnseen, hasNull, showsOnlyPart, wouldReplaceUnseen } from "./conflicts.js";
-import { isRefusal, NoAnswer, Refused } from "./errors.js";
+import { isMissing, isRefusal, NoAnswer, Refused } from "./errors.js";
 import { follow } from "./events.js";
-import { answerTo, type Http, paged, requireKnown, waiting, waitingToOpen } from "./http.js";
+import { answerTo, type Http, paged, ranging, requireKnown, waiting, waitingToOpen } from "./http.js";
 import { queryAsJson, requireUnrounded } from "./json.js";
 import type { MatchOptions, Page, Path, Query, Selector } from "./query.js";
 import type { components, operations } from "./schema.js";
@@ -12,6 +12,7 @@ import type {
   Body,
   MergeOptions,
   Patch,
+  RangeOptions,
   ReadOptions,
   Saved,
   SaveOptions,
@@ -70,8 +71,7 @@ export class Collection<T extends object = Body> {
       return { record: { ...(JSON.parse(data) as Stored<T>), etag }, text: data };
     } catch (error) {
       if (error instanceof SyntaxError) throw new NoAnswer(error);
-      // A proxy that changes the path gets a 404 too, which says nothing of the record.
-      if (isRefusal(error, 404) && !(error as Refused).message.startsWith("There is no such call")) return undefined;
+      if (isMissing(error)) return undefined;
       throw error;
     }
   }
@@ -82,7 +82,7 @@ export class Collection<T extends object = Body> {
     const page = (after?: string) => {
       const params = {
         path: { collection: this.name },
-        query: { prefix, after, limit: PAGE_RECORDS, ...waiting(options, "prefix", "after") },
+        query: { prefix, after, limit: PAGE_RECORDS, ...ranging(options, "prefix", "after") },
       };
       return answerTo(this.#http.GET("/v1/records/{collection}", { params, signal }), signal);
     };
@@ -90,24 +90,24 @@ export class Collection<T extends object = Body> {
   }
 
   /** One page of the matches, read at one instant. Pass its `bookmark` in the same query for the next. */
-  async query(query: Query<T>, options: ReadOptions = {}): Promise<Page<T>> {
+  async query(query: Query<T>, options: RangeOptions = {}): Promise<Page<T>> {
     return (await this.#ask(query, options)) as Page<T>;
   }
 
-  async count(selector: Selector<T> = {}, options: ReadOptions & MatchOptions = {}): Promise<number> {
+  async count(selector: Selector<T> = {}, options: RangeOptions & MatchOptions = {}): Promise<number> {
     const { conflicts, ...others } = options;
     return ((await this.#ask({ selector, conflicts, count: true }, others)) as Count).count;
   }
 
   /** A query's page as it is now, and again whenever it changes or a lost connection is back. */
-  live(query: Query<T>, options: StreamOptions & ReadOptions = {}): AsyncGenerator<Page<T>, void> {
+  live(query: Query<T>, options: StreamOptions & RangeOptions = {}): AsyncGenerator<Page<T>, void> {
     return this.#follow(query, options);
   }
 
   /** As `live`, for the number of matches. */
   async *liveCount(
     selector: Selector<T> = {},
-    options: StreamOptions & ReadOptions & MatchOptions = {},
+    options: StreamOptions & RangeOptions & MatchOptions = {},
   ): AsyncGenerator<number, void> {
     const { conflicts, ...others } = options;
     for await (const { count } of this.#follow<Count>({ selector, conflicts, count: true }, others)) yield count;
@@ -208,21 +208,21 @@ export class Collection<T extends object = Body> {
     }
   }
 
-  async #ask(query: Query<T> & { count?: boolean }, options: ReadOptions) {
+  async #ask(query: Query<T> & { count?: boolean }, options: RangeOptions) {
     const { signal } = options;
     const body = { ...query, collection: this.name } as components["schemas"]["Query"];
     const text = queryAsJson(body);
-    const params = { query: waiting(options) };
+    const params = { query: ranging(options) };
     const call = this.#http.POST("/v1/query", { params, body, bodySerializer: () => text, signal });
     return (await answerTo(call, signal)).data;
   }
 
   async *#follow<Result>(
     query: Query<T> & { count?: boolean },
-    options: StreamOptions & ReadOptions,
+    options: StreamOptions & RangeOptions,
   ): AsyncGenerator<Result, void> {
     const q = queryAsJson({ ...query, collection: this.name });
-    const wait = waiting(options, "onDisconnect");
+    const wait = ranging(options, "onDisconnect");
     const open = (lastEventId: string | undefined, signal: AbortSignal) =>
       this.#openStream({ path: "/v1/query/live", query: { q, ...waitingToOpen(wait, lastEventId) } }, signal);
     for await (const { data } of follow(open, LIVE_SILENCE_MILLIS, options, LIVE_OPENING_MILLIS))

@@ -48,3 +48,7 @@ export function failureOfFetch(failure: unknown): NoAnswer {
 }
 
 export const isRefusal = (error: unknown, status: number) => error instanceof Refused && error.status === status;
+
+/** A proxy that changes the path gets a 404 too, which says nothing of what was asked for. */
+export const isMissing = (error: unknown) =>
+  isRefusal(error, 404) && !(error as Refused).message.startsWith("There is no such call");

@@ -1,7 +1,7 @@
 import createClient, { type Client } from "openapi-fetch";
 import { failureOfFetch, NoAnswer, Refused } from "./errors.js";
 import type { paths } from "./schema.js";
-import type { PartialOptions, ReadOptions, State } from "./types.js";
+import type { PartialOptions, RangeOptions, ReadOptions, State } from "./types.js";
 
 export interface Connection {
   /** Such as `http://localhost:7400`. */
@@ -85,9 +85,17 @@ export function waiting(options: ReadOptions, ...others: string[]) {
   return { wait_for: options.waitFor, timeout: options.timeout, ...allowing(options) };
 }
 
+/** As `waiting`, for a call that reads many records. */
+export const ranging = (options: RangeOptions, ...others: string[]) => ({
+  within: options.within,
+  ...waiting(options, "within", ...others),
+});
+
 /** A stream that has begun goes on in a tunnel, so it does not wait for `current` again when it reconnects. */
-export const waitingToOpen = (wait: ReturnType<typeof waiting>, lastEventId: string | undefined) =>
-  lastEventId !== undefined && wait.wait_for === "current" ? { allow_partial: wait.allow_partial } : wait;
+export const waitingToOpen = (wait: ReturnType<typeof ranging>, lastEventId: string | undefined) =>
+  lastEventId !== undefined && wait.wait_for === "current"
+    ? { ...wait, wait_for: undefined, timeout: undefined }
+    : wait;
 
 /** The records of one page after another. Each page is read at one instant, but not all at the same. */
 export async function* paged<T>(

@@ -6,3 +6,4 @@ export type * from "./query.js";
 export type { components, paths } from "./schema.js";
 export { type FeedOptions, Tideline } from "./tideline.js";
 export type * from "./types.js";
+export type { Users } from "./users.js";

@@ -2,7 +2,17 @@ import { wholeBackup } from "./backup.js";
 import { Collection } from "./collection.js";
 import { NoAnswer } from "./errors.js";
 import { follow } from "./events.js";
-import { answerTo, connect, type Connection, type Http, paged, requireKnown, waiting, waitingToOpen } from "./http.js";
+import {
+  answerTo,
+  connect,
+  type Connection,
+  type Http,
+  paged,
+  ranging,
+  requireKnown,
+  waiting,
+  waitingToOpen,
+} from "./http.js";
 import type { Index } from "./query.js";
 import { type Bytes, download, linesOf, type OpenStream, overFetch, overWebSocket } from "./streams.js";
 import type {
@@ -14,26 +24,31 @@ import type {
   FeedEvent,
   Fleet,
   LocatedRecord,
+  Me,
+  RangeOptions,
   ReadOptions,
   Status,
   StreamOptions,
   Tag,
 } from "./types.js";
+import { Users } from "./users.js";
 import { save } from "./writes.js";
 
 /** A feed says something every five seconds. */
 const FEED_SILENCE_MILLIS = 15_000;
 
-export interface FeedOptions extends StreamOptions, ReadOptions {
+export interface FeedOptions extends StreamOptions, RangeOptions {
   collection?: string;
   /** `"now"`, which is the default, `"oldest"`, or the `eventId` of the last event that was handled. */
   from?: string;
 }
 
 const reading = (options: ReadOptions) => ({ params: { query: waiting(options) }, signal: options.signal });
+const readingMany = (options: RangeOptions) => ({ params: { query: ranging(options) }, signal: options.signal });
 
 /** One replica, usually the one beside the application. It holds nothing open, so there is nothing to close. */
 export class Tideline {
+  readonly users: Users;
   readonly #http: Http;
   readonly #openStream: OpenStream;
 
@@ -41,6 +56,7 @@ export class Tideline {
     const { url, webSockets = "location" in globalThis } = connection;
     if (/[?#]/.test(url)) throw new RangeError(`A replica's URL has no "?" or "#": ${url}`);
     this.#http = connect(connection);
+    this.users = new Users(this.#http);
     this.#openStream = webSockets ? overWebSocket(this.#http, url) : overFetch(this.#http);
   }
 
@@ -55,29 +71,29 @@ export class Tideline {
   }
 
   /** The records that hold concurrent values. */
-  conflicts(options: ReadOptions & { collection?: string } = {}): AsyncGenerator<LocatedRecord, void> {
+  conflicts(options: RangeOptions & { collection?: string } = {}): AsyncGenerator<LocatedRecord, void> {
     const { collection, signal } = options;
     return paged((after) => {
-      const query = { collection, after, ...waiting(options, "collection") };
+      const query = { collection, after, ...ranging(options, "collection") };
       return answerTo(this.#http.GET("/v1/conflicts", { params: { query }, signal }), signal);
     });
   }
 
   /** The names of the collections that have records, in order. */
-  async collections(options: ReadOptions = {}): Promise<string[]> {
-    return (await answerTo(this.#http.GET("/v1/collections", reading(options)), options.signal)).data.collections;
+  async collections(options: RangeOptions = {}): Promise<string[]> {
+    return (await answerTo(this.#http.GET("/v1/collections", readingMany(options)), options.signal)).data.collections;
   }
 
   /** The fleet's indexes, and how far each is built on this replica. */
-  async indexes(options: ReadOptions = {}): Promise<Index[]> {
-    return (await answerTo(this.#http.GET("/v1/indexes", reading(options)), options.signal)).data.indexes;
+  async indexes(options: RangeOptions = {}): Promise<Index[]> {
+    return (await answerTo(this.#http.GET("/v1/indexes", readingMany(options)), options.signal)).data.indexes;
   }
 
   /** Every record as of one instant. An export that is cut short throws `NoAnswer`, rather than ending. */
-  async *export(options: ReadOptions = {}): AsyncGenerator<ExportedRecord, void> {
+  async *export(options: RangeOptions = {}): AsyncGenerator<ExportedRecord, void> {
     // A proxy may give a proper end to half an export, so this asks for one that ends with an empty line.
     const headers = { Accept: "application/x-ndjson; end=empty-line" };
-    const call = this.#http.GET("/v1/export", { ...reading(options), headers, parseAs: "stream" });
+    const call = this.#http.GET("/v1/export", { ...readingMany(options), headers, parseAs: "stream" });
     const data = await download(call, options.signal);
     for await (const line of linesOf(data, options.signal)) {
       if (line === "") return;
@@ -93,13 +109,18 @@ export class Tideline {
   }
 
   /** The same on replicas that hold the same data. */
-  async digest(options: ReadOptions = {}): Promise<Answer<"getDigest">> {
-    return (await answerTo(this.#http.GET("/v1/digest", reading(options)), options.signal)).data;
+  async digest(options: RangeOptions = {}): Promise<Answer<"getDigest">> {
+    return (await answerTo(this.#http.GET("/v1/digest", readingMany(options)), options.signal)).data;
   }
 
   /** The replica's clock maps, each as the tags of its heads. */
   async clocks(options: ReadOptions = {}): Promise<Answer<"getClocks">> {
     return (await answerTo(this.#http.GET("/v1/clocks", reading(options)), options.signal)).data;
+  }
+
+  /** Whose the token is, and what it allows. */
+  async me(options: ReadOptions = {}): Promise<Me> {
+    return (await answerTo(this.#http.GET("/v1/me", reading(options)), options.signal)).data;
   }
 
   async status(options: ReadOptions = {}): Promise<Status> {
@@ -129,7 +150,7 @@ export class Tideline {
    * opens with a `ready`. After a `reset`, some writes could not be shown: read your records again.
    */
   async *changes(options: FeedOptions = {}): AsyncGenerator<FeedEvent, void> {
-    const wait = waiting(options, "collection", "from", "onDisconnect");
+    const wait = ranging(options, "collection", "from", "onDisconnect");
     const { collection, from } = options;
     const open = (lastEventId: string | undefined, signal: AbortSignal) => {
       const query = { collection, from: lastEventId ?? from, ...waitingToOpen(wait, lastEventId) };

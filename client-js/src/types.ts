@@ -7,6 +7,12 @@ export type Tag = Schemas["Tag"];
 export type State = Schemas["State"];
 export type Status = Schemas["Status"];
 export type Fleet = Schemas["Fleet"];
+export type Rights = Schemas["Rights"];
+export type User = Schemas["User"];
+export type RoleRights = Schemas["RoleRights"];
+export type UserRole = Schemas["UserRole"];
+export type Token = Schemas["Token"];
+export type Me = Schemas["Me"];
 export type Merge = Schemas["Merge"];
 export type Body = Schemas["Body"];
 export type LocatedRecord = Schemas["LocatedRecord"];
@@ -25,7 +31,7 @@ export interface BatchLine extends Omit<Schemas["BatchLine"], "body" | "resolves
 /** Any field may be missing: an edit that was concurrent with a delete brings back only the fields that it set. */
 export interface Stored<T> extends Omit<Schemas["Record"], "body" | "conflicts" | "winners"> {
   body: Partial<T>;
-  conflicts: { [Field in keyof T]?: { value: T[Field]; tag: Tag; written_at_millis: number }[] };
+  conflicts: { [Field in keyof T]?: { value: T[Field]; tag: Tag; written_at_millis: number; written_by?: string }[] };
   /** For each field that has conflicts, the write whose value is in the body. */
   winners?: { [Field in keyof T]?: Schemas["Winners"][string] };
 }
@@ -48,6 +54,12 @@ export interface ReadOptions extends PartialOptions {
   /** How long `waitFor` may take, such as `"500ms"`. The default is 10 s. */
   timeout?: string;
   signal?: AbortSignal;
+}
+
+/** For a call that reads many records. */
+export interface RangeOptions extends ReadOptions {
+  /** Cover only the ranges that the user may read. Without this, a call that reaches beyond them gets 403. */
+  within?: "scope";
 }
 
 export interface SaveOptions extends PartialOptions {
@@ -92,7 +104,7 @@ export interface Saved {
   onPeer: boolean;
 }
 
-export type ScanOptions = ReadOptions &
+export type ScanOptions = RangeOptions &
   Pick<NonNullable<operations["scanRecords"]["parameters"]["query"]>, "prefix" | "after">;
 
 /** `eventId` is where to go on from, as `from`, in a later feed on the same replica. */

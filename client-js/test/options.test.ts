@@ -31,7 +31,7 @@ const api = JSON.parse(
 const NOT_NEEDED: Record<string, RegExp> = {
   "a single write goes as a batch of one": /^(put|patch|delete)Record\b/,
   "these are for people and monitors": /^get(Metrics|Health|OpenApi|Page)$/,
-  "only `tideline import` sends salvaged writes": /^writeBatch salvaged$/,
+  "only `tideline import` sends salvaged writes": /^writeBatch (salvaged|written_by)$/,
   "a feed resumes by `from`, which a WebSocket can send too": /^followChanges Last-Event-ID$/,
   "the client pages by itself": /^listConflicts (after|limit)$/,
   "a count has no page": /^(query|liveQuery)\+count (sort|fields|limit|bookmark)$/,
@@ -70,27 +70,39 @@ function optionsIn(method: string, url: URL, headers: string[], body: string): s
 function everyCall(replica: Tideline): Promise<unknown>[] {
   const read = { waitFor: "current", timeout: "1s", allowPartial: true } as const;
   const write = { waitFor: "peer", timeout: "1s", allowPartial: true } as const;
-  const match = { ...read, conflicts: "any" } as const;
+  const keyed = (key: string) => ({ ...write, idempotencyKey: key, keyCreated: new Date() });
+  const many = { ...read, within: "scope" } as const;
+  const match = { ...many, conflicts: "any" } as const;
   const query = { selector: {}, sort: [], fields: [], limit: 1, bookmark: "b", conflicts: "any" } as const;
   const notes = replica.collection("notes");
   return [
     notes.get("1", read),
-    notes.scan({ ...read, prefix: "a", after: "a" }).next(),
-    notes.query(query, read),
+    notes.scan({ ...many, prefix: "a", after: "a" }).next(),
+    notes.query(query, many),
     notes.count({}, match),
-    notes.live(query, read).next(),
+    notes.live(query, many).next(),
     notes.liveCount({}, match).next(),
     notes.put("1", {}, { ...write, merge: "latest", resolves: [], ifMatch: "e", idempotencyKey: "k" }),
     notes.delete("1", { idempotencyKey: "k2", keyCreated: new Date() }),
     replica.batch([{ op: "patch", collection: "notes", id: "1", nulls: [], merge: "keep", if_none_match: "*" }]),
     notes.putIndex("i", ["a"], write),
     notes.deleteIndex("i", write),
-    replica.conflicts({ ...read, collection: "notes" }).next(),
-    replica.changes({ ...read, collection: "notes", from: "oldest" }).next(),
-    replica.export(read).next(),
-    ...(["collections", "indexes", "backup", "digest", "clocks", "status", "fleet"] as const).map((call) =>
-      replica[call](read),
-    ),
+    replica.conflicts({ ...many, collection: "notes" }).next(),
+    replica.changes({ ...many, collection: "notes", from: "oldest" }).next(),
+    replica.export(many).next(),
+    replica.users.list(read),
+    replica.users.get("ann", read),
+    replica.users.put("ann", { read: [], write: [], roles: [], admin: true, expires_at_millis: 1 }, keyed("u0")),
+    replica.users.remove("ann", keyed("u1")),
+    replica.users.issueToken("ann", { ...write, expiresAtMillis: 1 }),
+    replica.users.tokens("ann", read),
+    replica.users.revokeToken("ann", "1", keyed("u2")),
+    replica.users.roles(read),
+    replica.users.getRole("crew", read),
+    replica.users.putRole("crew", { read: [], write: [] }, keyed("u3")),
+    replica.users.removeRole("crew", keyed("u4")),
+    ...(["collections", "indexes", "digest"] as const).map((call) => replica[call](many)),
+    ...(["backup", "me", "clocks", "status", "fleet"] as const).map((call) => replica[call](read)),
     replica.retire("train-1"),
     replica.acceptLoss({ force: true, without: "train-1" }),
     replica.acceptLoss({ trust: "train-1" }),

@@ -33,8 +33,10 @@ import tideline.cli.data.GetCommand;
 import tideline.cli.data.ImportCommand;
 import tideline.cli.data.IndexCommand;
 import tideline.cli.data.QueryCommand;
+import tideline.cli.data.RoleCommand;
 import tideline.cli.data.ScanCommand;
 import tideline.cli.data.StatusCommand;
+import tideline.cli.data.UserCommand;
 import tideline.cli.data.WriteCommand;
 import tideline.cli.folder.RestoreCommand;
 import tideline.cli.folder.SalvageCommand;
@@ -76,6 +78,8 @@ public final class TidelineCommand {
             ScanCommand.class,
             QueryCommand.class,
             IndexCommand.class,
+            UserCommand.class,
+            RoleCommand.class,
             ConflictsCommand.class,
             ImportCommand.class,
             ExportCommand.class,

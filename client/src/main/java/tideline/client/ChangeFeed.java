@@ -1,5 +1,6 @@
 package tideline.client;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.time.Duration;
@@ -28,6 +29,8 @@ public final class ChangeFeed implements AutoCloseable {
      * A write, as it was made. The record may show something else, if a concurrent write outranks it.
      *
      * @param nulls the fields that a patch sets to null. It removes any other that is null in its body
+     * @param writtenAtMillis null from a replica of an earlier release
+     * @param writtenBy the user, or null for an anonymous token
      */
     public record Change(
             Edit.Op op,
@@ -35,8 +38,14 @@ public final class ChangeFeed implements AutoCloseable {
             String id,
             @Nullable Json body,
             Tag tag,
-            @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> nulls)
+            @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> nulls,
+            @JsonProperty("written_at_millis") @Nullable Long writtenAtMillis,
+            @JsonProperty("written_by") @Nullable String writtenBy)
             implements Event {
+        public Change(Edit.Op op, String collection, String id, @Nullable Json body, Tag tag, List<String> nulls) {
+            this(op, collection, id, body, tag, nulls, null, null);
+        }
+
         public Change(Edit.Op op, String collection, String id, @Nullable Json body, Tag tag) {
             this(op, collection, id, body, tag, List.of());
         }

@@ -2,9 +2,11 @@ package tideline.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Pattern;
@@ -137,6 +139,12 @@ final class Http implements AutoCloseable {
         } catch (IllegalArgumentException ignored) {
             throw noAnswer("the answer was cut short");
         }
+    }
+
+    /** Of an answer that has one tag. */
+    Saved saved(Answer answer, Wait wait) {
+        record Written(@JsonProperty(required = true) Tag tag) {}
+        return new Saved(List.of(parse(answer, Written.class).tag()), wait.wasMet(answer.status()));
     }
 
     @Override

@@ -2,17 +2,19 @@ package tideline.client;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An index, and how far one replica has built it.
  *
  * @param state {@code building} or {@code ready}
- * @param behindWrites how many logged writes it has yet to take in
+ * @param recordsRead null for a user who may read only part of the collection
+ * @param behindWrites how many logged writes it has yet to take in; null likewise
  */
 public record Index(
         String collection,
         String name,
         List<String> fields,
         String state,
-        @JsonProperty("records_read") long recordsRead,
-        @JsonProperty("behind_writes") long behindWrites) {}
+        @JsonProperty("records_read") @Nullable Long recordsRead,
+        @JsonProperty("behind_writes") @Nullable Long behindWrites) {}

@@ -5,13 +5,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tideline.client.Stored.Conflict;
 import tideline.client.TidelineException.Refused;
 
 /** The reading calls, each made under the same wait. */
-record Reads(Http http, Wait condition) {
+record Reads(Http http, Wait condition, boolean isWithinScope) {
     private static final int PAGE_RECORDS = 1000;
     private static final int MOST_RECORDS = 10_000;
 
@@ -23,10 +24,20 @@ record Reads(Http http, Wait condition) {
             Tag tag,
             Map<String, List<Conflict>> conflicts,
             @Nullable Map<String, Stored.Winner> winners,
-            @JsonProperty("written_at_millis") @Nullable Long writtenAtMillis) {
+            @JsonProperty("written_at_millis") @Nullable Long writtenAtMillis,
+            @JsonProperty("written_by") @Nullable String writtenBy) {
         Stored<Json> in(String asked, @Nullable String etag) {
             return new Stored<>(
-                    asked, id, body, tag, conflicts, winners == null ? Map.of() : winners, writtenAtMillis, etag);
+                    asked,
+                    id,
+                    body,
+                    tag,
+                    conflicts,
+                    winners == null ? Map.of() : winners,
+                    writtenAtMillis,
+                    etag,
+                    null,
+                    writtenBy);
         }
 
         Stored<Json> located() {
@@ -76,9 +87,15 @@ record Reads(Http http, Wait condition) {
     private record Count(long count) {}
 
     Optional<Stored<Json>> get(String collection, String id) {
-        try {
+        return unlessMissing(() -> {
             Http.Answer answer = http.get(Target.of("records", collection, id), condition);
-            return Optional.of(http.parse(answer, Shown.class).in(collection, answer.etag()));
+            return http.parse(answer, Shown.class).in(collection, answer.etag());
+        });
+    }
+
+    static <T> Optional<T> unlessMissing(Supplier<T> read) {
+        try {
+            return Optional.of(read.get());
         } catch (Refused refused) {
             // A proxy that changes the path gets a 404 too, which says nothing of the record.
             if (refused.status() == 404 && !String.valueOf(refused.getMessage()).startsWith("There is no such call")) {
@@ -89,7 +106,7 @@ record Reads(Http http, Wait condition) {
     }
 
     Stream<Stored<Json>> scan(String collection, Range range) {
-        Target target = Target.of("records", collection).with("prefix", range.prefix());
+        Target target = overMany("records", collection).with("prefix", range.prefix());
         return pages(target, range.after(), range.limit()).map(shown -> shown.in(collection, null));
     }
 
@@ -123,13 +140,22 @@ record Reads(Http http, Wait condition) {
 
     /** @param collection null for all */
     Stream<Stored<Json>> conflicts(@Nullable String collection) {
-        return pages(Target.of("conflicts").with("collection", collection), null, Long.MAX_VALUE)
+        return pages(overMany("conflicts").with("collection", collection), null, Long.MAX_VALUE)
                 .map(Shown::located);
     }
 
     Stream<Stored<Json>> export() {
-        return lines(Target.of("export"), Map.of("Accept", Download.MARKED_NDJSON))
+        return lines(overMany("export"), Map.of("Accept", Download.MARKED_NDJSON))
                 .map(line -> http.parse(line, Shown.class).located());
+    }
+
+    Reads under(Wait other) {
+        return new Reads(http, other, isWithinScope);
+    }
+
+    /** For a call that reads many records. */
+    Target overMany(String... path) {
+        return Target.of(path).with("within", isWithinScope ? "scope" : null);
     }
 
     <T> T read(Target target, Class<T> type) {
@@ -137,11 +163,11 @@ record Reads(Http http, Wait condition) {
     }
 
     private <T> T ask(Json question, Class<T> type) {
-        return http.parse(http.send("POST", Target.of("query"), condition, question, null), type);
+        return http.parse(http.send("POST", overMany("query"), condition, question, null), type);
     }
 
     private <T> Stream<T> follow(Json question, Class<T> type) {
-        return lines(Target.of("query", "live").with("q", question), Map.of())
+        return lines(overMany("query", "live").with("q", question), Map.of())
                 .filter(line -> line.startsWith("data:"))
                 .map(line -> http.parse(line.substring("data:".length()), type));
     }

@@ -260,24 +260,23 @@ public final class Records<T> {
 
     private Saved putIndex(String name, List<String> fields, Wait wait) {
         Json definition = Json.of(Map.of("fields", fields));
-        return saved(
-                reads.http()
-                        .send(
-                                "PUT",
-                                Target.of("indexes", collection, name),
-                                wait,
-                                definition,
-                                replica.idempotencyKey()),
-                wait);
+        return reads.http()
+                .saved(
+                        reads.http()
+                                .send(
+                                        "PUT",
+                                        Target.of("indexes", collection, name),
+                                        wait,
+                                        definition,
+                                        replica.idempotencyKey()),
+                        wait);
     }
 
     private Saved deleteIndex(String name, Wait wait) {
-        return saved(reads.http().delete(Target.of("indexes", collection, name), wait, replica.idempotencyKey()), wait);
-    }
-
-    private Saved saved(Http.Answer answer, Wait wait) {
-        record Written(Tag tag) {}
-        return new Saved(List.of(reads.http().parse(answer, Written.class).tag()), wait.wasMet(answer.status()));
+        return reads.http()
+                .saved(
+                        reads.http().delete(Target.of("indexes", collection, name), wait, replica.idempotencyKey()),
+                        wait);
     }
 
     private Optional<Tag> attempt(Edit conditional) {

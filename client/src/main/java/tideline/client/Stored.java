@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param etag for {@link Edit#ifUnchanged}. Only a record that was read alone has one, and not those of a scan.
  * @param wholeBody the JSON from which {@code body} was converted, with the members that its class lacks. Null if it
  *     was not converted. It is not serialised, since that would disclose the members that the class leaves out.
+ * @param writtenBy the user who made the write that {@code tag} names. Null for an anonymous token, and in an export.
  */
 public record Stored<T>(
         String collection,
@@ -34,7 +35,23 @@ public record Stored<T>(
         Long writtenAtMillis,
 
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String etag,
-        @JsonIgnore @Nullable Json wholeBody) {
+        @JsonIgnore @Nullable Json wholeBody,
+
+        @JsonInclude(JsonInclude.Include.NON_NULL) @JsonProperty("written_by") @Nullable
+        String writtenBy) {
+    public Stored(
+            String collection,
+            String id,
+            T body,
+            Tag tag,
+            Map<String, List<Conflict>> conflicts,
+            Map<String, Winner> winners,
+            @Nullable Long writtenAtMillis,
+            @Nullable String etag,
+            @Nullable Json wholeBody) {
+        this(collection, id, body, tag, conflicts, winners, writtenAtMillis, etag, wholeBody, null);
+    }
+
     public Stored(
             String collection,
             String id,
@@ -57,13 +74,29 @@ public record Stored<T>(
             Tag tag,
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @JsonProperty("written_at_millis") @Nullable
-            Long writtenAtMillis) {}
+            Long writtenAtMillis,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @JsonProperty("written_by") @Nullable
+            String writtenBy) {
+        public Conflict(Json value, Tag tag, @Nullable Long writtenAtMillis) {
+            this(value, tag, writtenAtMillis, null);
+        }
+    }
 
     public record Winner(
-            Tag tag, @JsonProperty("written_at_millis") long writtenAtMillis) {}
+            Tag tag,
+            @JsonProperty("written_at_millis") long writtenAtMillis,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @JsonProperty("written_by") @Nullable
+            String writtenBy) {
+        public Winner(Tag tag, long writtenAtMillis) {
+            this(tag, writtenAtMillis, null);
+        }
+    }
 
     <B> Stored<B> with(B other) {
-        return new Stored<>(collection, id, other, tag, conflicts, winners, writtenAtMillis, etag, bodyAsRead());
+        return new Stored<>(
+                collection, id, other, tag, conflicts, winners, writtenAtMillis, etag, bodyAsRead(), writtenBy);
     }
 
     Json bodyAsRead() {

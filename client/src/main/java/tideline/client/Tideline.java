@@ -31,14 +31,14 @@ public final class Tideline implements AutoCloseable {
     private final Reads reads;
     private final @Nullable IdempotencyKey idempotencyKey;
 
-    private Tideline(Http http, Wait beforeReads, @Nullable IdempotencyKey idempotencyKey) {
-        this.http = http;
+    private Tideline(Reads reads, @Nullable IdempotencyKey idempotencyKey) {
+        this.http = reads.http();
         this.idempotencyKey = idempotencyKey;
-        this.reads = new Reads(http, beforeReads);
+        this.reads = reads;
     }
 
     public static Tideline connect(Endpoint endpoint) {
-        return new Tideline(new Http(endpoint), Wait.NONE, null);
+        return new Tideline(new Reads(new Http(endpoint), Wait.NONE, false), null);
     }
 
     /**
@@ -66,7 +66,7 @@ public final class Tideline implements AutoCloseable {
      */
     public Tideline allowingPartial() {
         Wait wait = reads.condition();
-        return new Tideline(http, new Wait(wait.condition(), wait.timeout(), true), idempotencyKey);
+        return new Tideline(reads.under(new Wait(wait.condition(), wait.timeout(), true)), idempotencyKey);
     }
 
     /**
@@ -80,7 +80,7 @@ public final class Tideline implements AutoCloseable {
      * @param key random text for this one write or batch, such as a UUID
      */
     public Tideline withIdempotencyKey(String key) {
-        return new Tideline(http, reads.condition(), new IdempotencyKey(key, null));
+        return new Tideline(reads, new IdempotencyKey(key, null));
     }
 
     /**
@@ -90,7 +90,24 @@ public final class Tideline implements AutoCloseable {
      * @param created a time before the key was first sent
      */
     public Tideline withIdempotencyKey(String key, Instant created) {
-        return new Tideline(http, reads.condition(), new IdempotencyKey(key, Objects.requireNonNull(created)));
+        return new Tideline(reads, new IdempotencyKey(key, Objects.requireNonNull(created)));
+    }
+
+    /**
+     * A view whose scans, queries, lists, exports and feeds cover only the ranges that the user may read. Without this, one
+     * that reaches beyond them is refused with 403, so that a part is never taken for the whole.
+     */
+    public Tideline withinScope() {
+        return new Tideline(new Reads(http, reads.condition(), true), idempotencyKey);
+    }
+
+    public Users users() {
+        return new Users(reads, reads.condition().forWrite(), idempotencyKey);
+    }
+
+    /** Whose the token is, and what it allows. */
+    public Me me() {
+        return reads.read(Target.of("me"), Me.class);
     }
 
     /** A collection whose records Jackson maps to {@code type}. {@link Json} takes any record. */
@@ -122,7 +139,7 @@ public final class Tideline implements AutoCloseable {
     /** The names of the collections that have records, in order. */
     public List<String> collections() {
         record Names(List<String> collections) {}
-        return reads.read(Target.of("collections"), Names.class).collections();
+        return reads.read(reads.overMany("collections"), Names.class).collections();
     }
 
     /** Every record as of one instant. Close the stream. One that is cut short throws, rather than ending. */
@@ -137,7 +154,8 @@ public final class Tideline implements AutoCloseable {
 
     /** @param collection the only one whose writes are wanted, or null for all */
     public ChangeFeed changes(@Nullable String cursor, @Nullable String collection) {
-        return ChangeFeed.open(http, Target.of("changes").with("collection", collection), reads.condition(), cursor);
+        return ChangeFeed.open(
+                http, reads.overMany("changes").with("collection", collection), reads.condition(), cursor);
     }
 
     /** The bytes of a backup as of one instant, for {@code tideline restore}. Close the stream. Needs admin access. */
@@ -148,11 +166,11 @@ public final class Tideline implements AutoCloseable {
     /** The fleet's indexes, and how far this replica has built each. */
     public List<Index> indexes() {
         record Indexes(List<Index> indexes) {}
-        return reads.read(Target.of("indexes"), Indexes.class).indexes();
+        return reads.read(reads.overMany("indexes"), Indexes.class).indexes();
     }
 
     public Digest digest() {
-        return reads.read(Target.of("digest"), Digest.class);
+        return reads.read(reads.overMany("digest"), Digest.class);
     }
 
     /** The replica's state, links and progress, as {@code /openapi.json} describes them. */
@@ -254,7 +272,7 @@ public final class Tideline implements AutoCloseable {
             throw new IllegalStateException(
                     "This view already waits for " + first + ". Make the next from the client itself.");
         }
-        return new Tideline(http, reads.condition().until(condition, timeout), idempotencyKey);
+        return new Tideline(reads.under(reads.condition().until(condition, timeout)), idempotencyKey);
     }
 
     private Saved save(List<Edit> batch, Wait wait) {

@@ -45,10 +45,11 @@ class OpenApiOptionsTest {
 
     private static List<Executable> everyCall(Tideline client) {
         Duration second = Duration.ofSeconds(1);
-        Tideline replica = client.whenCurrent(second).allowingPartial();
+        Tideline replica = client.whenCurrent(second).allowingPartial().withinScope();
         Records<Json> notes = replica.records("notes", Json.class);
         Query query = Query.ALL.ascending("a").only(List.of("a")).following("b").orAnyConflict();
         Edit edit = Edit.patch("notes", "1", Map.of()).keepingNull(List.of("a")).resolving(List.of(new Tag("a:1:1")));
+        Users users = replica.withIdempotencyKey("k").users().through(second);
         return List.of(
                 () -> notes.get("1"),
                 () -> notes.scan(Range.ALL.startingWith("a").following("a")).close(),
@@ -62,11 +63,23 @@ class OpenApiOptionsTest {
                 () -> replica.withIdempotencyKey("k", Instant.now())
                         .writeThrough(List.of(edit.ifUnchanged("e")), second),
                 () -> replica.write(edit.ifAbsent()),
-                () -> replica.writeSalvaged(List.of("{\"salvaged\":{}}")),
+                () -> replica.writeSalvaged(List.of("{\"salvaged\":{},\"written_by\":\"ann\"}")),
                 () -> replica.changes(ChangeFeed.OLDEST, "notes").close(),
                 () -> replica.changes("a-cursor").close(),
                 () -> replica.export().close(),
                 () -> replica.backup().close(),
+                () -> users.put("ann", Rights.ADMIN.until(Instant.EPOCH)),
+                () -> users.get("ann"),
+                () -> users.remove("ann"),
+                users::list,
+                () -> users.issueToken("ann", Instant.EPOCH),
+                () -> users.tokens("ann"),
+                () -> users.revokeToken("ann", "1"),
+                () -> users.putRole(new Users.Role("crew", List.of(), List.of())),
+                () -> users.getRole("crew"),
+                () -> users.removeRole("crew"),
+                users::roles,
+                replica::me,
                 replica::collections,
                 replica::indexes,
                 replica::digest,

@@ -1,5 +1,6 @@
 package tideline.query;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -8,8 +9,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tideline.record.Key;
 import tideline.record.Merged;
+import tideline.record.range.RangeSet;
 import tideline.store.api.RecordCursor;
 import tideline.store.api.View;
+import tideline.store.row.RowKeys;
 
 /** Finds a query's matches by reading its collection in order of id, or as much of it as conditions on the id leave. */
 public record CollectionScan(Query query, View view) implements CandidateSource {
@@ -22,6 +25,21 @@ public record CollectionScan(Query query, View view) implements CandidateSource 
         return isListOfIds(query)
                 || bounds(query, true).findAny().isPresent()
                 || bounds(query, false).findAny().isPresent();
+    }
+
+    /** Whether the conditions on the id keep every match within some ranges. */
+    public static boolean staysWithin(Query query, RangeSet ranges) {
+        Optional<List<String>> listed = listedIds(query);
+        if (listed.isPresent()) {
+            return listed.get().stream().allMatch(id -> ranges.contains(new Key(query.collection(), id)));
+        }
+        return ranges.isAll()
+                || ranges.ranges().stream()
+                        .anyMatch(range ->
+                                idBounds(query, true).anyMatch(lower -> compare(query, lower, range.fromKey()) >= 0)
+                                        && idBounds(query, false)
+                                                .anyMatch(upper -> compare(query, upper, range.untilKey())
+                                                        < (upper.inclusive() ? 0 : 1)));
     }
 
     @Override
@@ -76,12 +94,21 @@ public record CollectionScan(Query query, View view) implements CandidateSource 
 
     /** They may let in more than the conditions do, which are checked anyway. */
     private static Stream<byte[]> bounds(Query query, boolean areLower) {
+        return idBounds(query, areLower).map(Selector.Beyond::bound);
+    }
+
+    private static int compare(Query query, Selector.Beyond onId, byte[] key) {
+        String id = Objects.requireNonNullElse(Collation.textOf(onId.bound()), "");
+        return Arrays.compareUnsigned(RowKeys.of(query.collection(), id), key);
+    }
+
+    private static Stream<Selector.Beyond> idBounds(Query query, boolean areLower) {
         return query.selector()
                 .conjuncts()
                 .flatMap(condition -> condition instanceof Selector.Beyond beyond
                                 && beyond.path().isId()
                                 && beyond.above() == areLower
-                        ? Stream.of(beyond.bound())
+                        ? Stream.of(beyond)
                         : Stream.empty());
     }
 

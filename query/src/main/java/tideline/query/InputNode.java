@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -60,6 +61,18 @@ public record InputNode(
     public List<InputNode> members() {
         require(isObject(), "give an object.");
         return children;
+    }
+
+    /** By name, without those that are null. Any member that is not known is refused. */
+    public Map<String, InputNode> givenMembers(List<String> known) {
+        Map<String, InputNode> given = new HashMap<>();
+        for (InputNode member : members()) {
+            member.require(known.contains(member.name), "leave this out. The members are " + known + ".");
+            if (member.token != JsonToken.VALUE_NULL) {
+                given.put(member.name, member);
+            }
+        }
+        return given;
     }
 
     public List<InputNode> elements() {

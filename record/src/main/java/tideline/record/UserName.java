@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 /** The rule for a user's name, which each of the user's writes carries. */
 public final class UserName {
-    public static final int MAX_BYTES = 64;
+    public static final String FORM = "[A-Za-z0-9][A-Za-z0-9._@-]{0,63}";
+
+    private static final int MAX_BYTES = 64;
 
     private static final boolean[] ALLOWED = new boolean[256];
 
@@ -16,7 +18,7 @@ public final class UserName {
 
     private UserName() {}
 
-    /** Whether it matches {@code [A-Za-z0-9][A-Za-z0-9._@-]{0,63}}. */
+    /** Whether it matches {@link #FORM}. */
     public static boolean isLegal(String name) {
         byte[] bytes = name.getBytes(UTF_8);
         return isLegal(bytes, 0, bytes.length);

@@ -31,6 +31,7 @@ import tideline.server.api.HttpApi;
 import tideline.server.api.admin.BackupCall;
 import tideline.server.api.admin.Metrics;
 import tideline.server.api.auth.CrossOrigin;
+import tideline.server.api.auth.UserDirectory;
 import tideline.server.api.call.BlockingReplica;
 import tideline.server.api.feeds.FeedEpochs;
 import tideline.server.api.records.OwedByCopies;
@@ -197,11 +198,13 @@ public final class Server implements AutoCloseable {
         replica.noteCopiesIn(owed);
         var api = new HttpApi(
                 config.replica().name(),
+                config.replica().role(),
                 blockingReplica,
                 queries,
                 feedEpochs,
                 new PutsWhileRestoring(folder.putsWhileRestoring(), replica::restoringSpell),
                 guard::tokens,
+                new UserDirectory(stored.store(), () -> replica.state() == ReplicaState.RESTORING, replica::noteDamage),
                 new BackupCall(blockingReplica, guard::revocationsToBackUp),
                 new Metrics(this::vitals),
                 answers);

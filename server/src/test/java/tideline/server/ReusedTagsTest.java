@@ -1,6 +1,7 @@
 package tideline.server;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static tideline.server.TestServer.eventually;
 
 import java.io.IOException;
@@ -32,6 +33,7 @@ import tideline.record.Op;
 import tideline.record.Write;
 import tideline.server.Config.Security;
 import tideline.server.certs.CertificateAuthority;
+import tideline.store.api.View;
 import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.Role;
 
@@ -432,6 +434,26 @@ class ReusedTagsTest {
         }
 
         assertEquals(404, depot.get(note("copy")).status());
+    }
+
+    @Test
+    void aCallersBranchOfADepotsWritesChangesNoUser() throws Exception {
+        depot.put(note("a"), "{}").expect(200);
+        long clock = Lineage.parse(depot.put(note("b"), "{}").tag()).clock();
+        var user = new Key(Key.USERS, "user:eve");
+        try (var thief =
+                new Forger(depot, ClockMap.of(List.of(new Tag(clock, 2))), Role.TRAIN, ProtocolVersions.NEWEST)) {
+            var change =
+                    new Write(new Tag(7, 1), 1, Op.PATCH, Merge.LATEST, user, List.of(Field.of("a", "1")), List.of());
+            thief.showOtherWrites(List.of(
+                    thief.blockOf(List.of(change, Forger.put(7, 2, 2, "copy"))).bytes()));
+            eventually(
+                    "the other write is copied", () -> depot.get(note("copy")).status() == 200);
+        }
+
+        try (View view = depot.storage().store().view()) {
+            assertNull(view.get(user));
+        }
     }
 
     private TestServer startBeside(String name, Tunnel toDepot, String neighbour) throws Exception {

@@ -1,5 +1,6 @@
 package tideline.server;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
@@ -20,16 +21,22 @@ import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.clock.Tag;
 import tideline.log.outbox.Parcel;
+import tideline.record.Edit;
+import tideline.record.Field;
 import tideline.record.Key;
 import tideline.record.Merge;
 import tideline.record.Op;
 import tideline.record.Replaced;
 import tideline.record.Write;
 import tideline.server.Config.Security;
+import tideline.server.api.auth.Principal;
+import tideline.server.api.auth.Rights;
+import tideline.server.api.auth.UserToken;
 import tideline.server.backup.BackupReader;
 import tideline.server.certs.CertificateAuthority;
 import tideline.server.certs.CertificateTerms;
 import tideline.server.offline.Restore;
+import tideline.store.api.View;
 import tideline.sync.host.FeatureLevel;
 import tideline.sync.model.Role;
 
@@ -230,6 +237,38 @@ class StolenKeyTest {
     }
 
     @Test
+    void aThiefMakesNoAdminByAStreamAParcelOrASnapshotButAnOperatorCanTrustATrainsChange() throws Exception {
+        String secret = UserToken.newSecretFor("eve");
+        String[] asEve = {"Authorization", "Bearer " + secret};
+        try (var depot = start("depot-1", Role.DEPOT)) {
+            Tag last = saveWhenCurrent(depot);
+            Path key = issue("stolen");
+            assertFalse(isParcelKept(depot, makingAdmin(1, secret, depot), last, false));
+            try (var thief = new Forger(depot, key)) {
+                thief.sendSnapshotOf(makingAdmin(2, secret, depot), clockOfThief(2));
+            }
+            Write streamed = makingAdmin(3, secret, depot);
+            try (var thief = new Forger(depot, key)) {
+                thief.push(List.of(thief.blockOf(List.of(streamed)).bytes()));
+                thief.awaitRequestForSignature();
+            }
+            depot.call("GET", "/v1/users", "", asEve).expect(401);
+
+            // The control, which shows that the forgery is well formed.
+            depot.call("POST", "/v1/accept-loss?trust=stolen", "").expect(200);
+            try (var carrier = new Forger(depot, key)) {
+                assertTrue(carrier.upload(carrier.blockOf(List.of(streamed)).bytes()));
+            }
+            eventually(
+                    "eve is an admin",
+                    () -> depot.call("GET", "/v1/users", "", asEve).status() == 200);
+            assertEquals(
+                    0,
+                    depot.storage().store().applied().headTick(clockOfThief(2).id()));
+        }
+    }
+
+    @Test
     void aDepotWhoseCertificateStatesNoRoleIsRefusedUntilItHasANewOne() throws Exception {
         // As an authority of release 0.3.0, which gave no roles, would have it.
         Files.writeString(dir.resolve("certs/issued.txt"), "1f york\n", StandardOpenOption.APPEND);
@@ -278,6 +317,24 @@ class StolenKeyTest {
 
     private static Tag after(Tag last) {
         return new Tag(last.clock(), last.tick() + 1);
+    }
+
+    private static Write makingAdmin(long clockNumber, String secret, TestServer victim) {
+        try (View view = victim.storage().store().view()) {
+            Principal eve = Principal.read(view, Principal.Kind.USER, "eve");
+            Edit rights = eve.settingPrivileges("{\"admin\":true}".getBytes(UTF_8));
+            Edit token = eve.issuing(new Principal.Issued(UserToken.of(secret), Rights.NEVER));
+            List<Field> fields =
+                    List.of(rights.fields().getFirst(), token.fields().getFirst());
+            return new Write(
+                    new Tag(clockOfThief(clockNumber).id(), 1),
+                    1,
+                    Op.PATCH,
+                    Merge.LATEST,
+                    rights.key(),
+                    fields,
+                    List.of());
+        }
     }
 
     private static Write delete(long clockNumber, Tag... removed) {

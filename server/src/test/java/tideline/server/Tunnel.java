@@ -7,23 +7,23 @@ import tideline.testkit.link.Direction;
 import tideline.testkit.link.LinkProxy;
 
 /** A way to a replica's link port that can be cut. Both ends learn of a cut at once, so no test waits for a timeout. */
-final class Tunnel implements AutoCloseable {
+public final class Tunnel implements AutoCloseable {
     private final LinkProxy proxy;
 
-    Tunnel(String target) throws IOException {
+    public Tunnel(String target) throws IOException {
         Address address = Address.parse(target);
         proxy = LinkProxy.to(new InetSocketAddress(address.host(), address.port()));
     }
 
-    String address() {
+    public String address() {
         return "127.0.0.1:" + proxy.address().getPort();
     }
 
-    void enter() {
+    public void enter() {
         proxy.setRefusing(true);
     }
 
-    void leave() {
+    public void leave() {
         proxy.setRefusing(false);
     }
 

@@ -316,6 +316,11 @@ public final class RocksStore implements Store {
         return openView();
     }
 
+    /** A view whose {@link View#step} is at least this shows the users as they are now. From any thread, without blocking. */
+    public long usersChangedAtStep() {
+        return memtables.usersChangedAtStep();
+    }
+
     /** Replaces the listener. Any step that the new one misses is in a view that is taken after this call. */
     public void listen(StoreListener listener) {
         memtables.listen(listener);

@@ -17,13 +17,16 @@ public enum HeapShare {
     /** The shard that a depot is making into a prepared snapshot. */
     PREPARING(47),
 
+    /** The users' tokens that have been checked, with their rights. */
+    USERS(8),
+
     INDEXES(98),
 
     /** Clients' writes, from when their bodies are parsed until they are saved. */
     EDITS(70),
 
     /** The lists of the values that one commit replaces. */
-    REPLACED(125),
+    REPLACED(117),
 
     /** The head and the buffers of each HTTP connection, and the text of its query. */
     CONNECTIONS(140),

@@ -44,6 +44,11 @@ public enum Limit {
     INDEX_FIELDS(8, 400, "An index may have %s fields. Give fewer."),
     INDEX_DEFINITION_BYTES(16 << 10, 413, "An index's definition may have %s bytes. Use shorter names."),
 
+    USER_BYTES(16 << 10, 413, "A user or a role may have %s bytes. Give fewer ranges."),
+    USER_RANGES(256, 400, "A user or a role may read %s ranges, and write as many. Give wider ones."),
+    USER_ROLES(16, 400, "A user may have %s roles. Combine some."),
+    USER_TOKENS(1_000, 409, "A user may have %s tokens. Revoke some."),
+
     READS(1_600, 503, "This replica has %s reads under way. Try again, or try another replica."),
     WAITING_READS(1_024, 503, "This replica has %s reads that wait_for something. Try again, or try another replica."),
     LARGE_QUERIES(16, 503, "This replica has %s queries of over 72 KiB under way. Try again, or split the query."),

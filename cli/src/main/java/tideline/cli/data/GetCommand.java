@@ -29,7 +29,8 @@ public final class GetCommand extends ReadCommand {
                 record.writtenAtMillis() instanceof Long millis ? "\n  written: " + Instant.ofEpochMilli(millis) : "";
         print(
                 record,
-                record.body().indented() + "\n  tag: " + record.tag() + written + etag + HumanText.conflicts(record));
+                record.body().indented() + "\n  tag: " + record.tag() + written + HumanText.by(record.writtenBy())
+                        + etag + HumanText.conflicts(record));
         return ExitCode.DONE;
     }
 }

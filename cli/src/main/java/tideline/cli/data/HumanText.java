@@ -73,16 +73,24 @@ final class HumanText {
             List<Stored.Conflict> rivals = values.stream()
                     .filter(conflict -> !Objects.equals(conflict.value(), shown.get(field)))
                     .toList();
-            if (!rivals.isEmpty() && record.winners().get(field) instanceof Stored.Winner(Tag tag, long millis)) {
-                lines.append(
-                        "\n  shown:    %s = %s  (%s)".formatted(oneLine(field), shown.get(field), origin(tag, millis)));
+            if (!rivals.isEmpty()
+                    && record.winners().get(field) instanceof Stored.Winner(Tag tag, long millis, var user)) {
+                lines.append("\n  shown:    %s = %s  (%s)"
+                        .formatted(oneLine(field), shown.get(field), origin(tag, millis) + by(user)));
             }
             for (Stored.Conflict rival : rivals) {
                 lines.append("\n  conflict: %s = %s  (%s)"
-                        .formatted(oneLine(field), rival.value(), origin(rival.tag(), rival.writtenAtMillis())));
+                        .formatted(
+                                oneLine(field),
+                                rival.value(),
+                                origin(rival.tag(), rival.writtenAtMillis()) + by(rival.writtenBy())));
             }
         });
         return lines.toString();
+    }
+
+    static String by(@Nullable String user) {
+        return user == null ? "" : " by " + user;
     }
 
     private static String origin(Tag tag, @Nullable Long millis) {

@@ -20,7 +20,8 @@ record ImportLine(Edit edit, boolean hasConflicts, boolean isSalvaged) {
             "op", "collection", "id", "body", "nulls", "merge", "resolves", "if_match", "if_none_match", "salvaged");
 
     /** These tell of the record that was read, and ask nothing of the new write. */
-    private static final List<String> OF_A_RECORD = List.of("tag", "conflicts", "winners", "written_at_millis", "etag");
+    private static final List<String> OF_A_RECORD =
+            List.of("tag", "conflicts", "winners", "written_at_millis", "written_by", "etag");
 
     private static final Json NULL = Json.parse("null");
 

@@ -56,8 +56,10 @@ public final class IndexCommand {
         @Override
         ExitCode read(Tideline replica) throws IOException {
             for (Index index : replica.indexes()) {
-                String progress = "%s, %,d records read, %,d writes behind"
-                        .formatted(index.state(), index.recordsRead(), index.behindWrites());
+                String progress = index.recordsRead() == null
+                        ? index.state()
+                        : "%s, %,d records read, %,d writes behind"
+                                .formatted(index.state(), index.recordsRead(), index.behindWrites());
                 print(
                         index,
                         index.collection() + "/" + index.name() + "  "

@@ -23,6 +23,11 @@ abstract class ReadCommand extends DataCommand {
     @Option(names = "--timeout", paramLabel = "DURATION", description = "How long to wait. Default: 10s.")
     private Duration timeout = Duration.ofSeconds(10);
 
+    @Option(
+            names = "--within-scope",
+            description = "Read only the ranges that the user may read, in place of being refused.")
+    private boolean isWithinScope;
+
     @Mixin
     private final PartialOption partial = new PartialOption();
 
@@ -35,7 +40,7 @@ abstract class ReadCommand extends DataCommand {
 
     @Override
     final ExitCode run(Tideline connected) throws IOException {
-        Tideline replica = partial.applyTo(connected);
+        Tideline replica = partial.applyTo(isWithinScope ? connected.withinScope() : connected);
         return read(
                 switch (waitFor) {
                     case null -> replica;

@@ -19,9 +19,6 @@ import tideline.client.Tideline;
 
 /** The three commands that make one write and print its tag. */
 public abstract sealed class WriteCommand extends DataCommand {
-    private enum WaitFor {
-        PEER
-    }
 
     @Parameters(index = "0", paramLabel = "COLLECTION")
     String collection = "";
@@ -44,11 +41,8 @@ public abstract sealed class WriteCommand extends DataCommand {
     @Option(names = "--if-none-match", description = "Only if there is no such record.")
     private boolean ifAbsent;
 
-    @Option(names = "--wait-for", paramLabel = "peer", description = "Wait until a second replica has the write.")
-    private @Nullable WaitFor waitFor;
-
-    @Option(names = "--timeout", paramLabel = "DURATION", description = "How long to wait. Default: 10s.")
-    private Duration timeout = Duration.ofSeconds(10);
+    @Mixin
+    private final PeerOption peer = new PeerOption();
 
     @Mixin
     private final PartialOption partial = new PartialOption();
@@ -61,11 +55,11 @@ public abstract sealed class WriteCommand extends DataCommand {
         var batch = List.of(withCondition(edit())
                 .merging(merge)
                 .resolving(resolves.stream().map(Tag::new).toList()));
-        Saved saved = waitFor == WaitFor.PEER ? replica.writeThrough(batch, timeout) : replica.write(batch);
+        Saved saved = peer.timeout() instanceof Duration timeout
+                ? replica.writeThrough(batch, timeout)
+                : replica.write(batch);
         printSaved(Map.of("tag", saved.last()), saved.last().text());
-        return waitFor == WaitFor.PEER && !saved.onPeer()
-                ? fail(ExitCode.NOT_YET, "saved here, but no peer has it yet; it is sent as soon as one can be reached")
-                : ExitCode.DONE;
+        return peer.outcomeOf(saved);
     }
 
     private Edit withCondition(Edit edit) {

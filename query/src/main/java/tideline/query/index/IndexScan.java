@@ -31,6 +31,7 @@ import tideline.query.segment.LiveSegment;
 import tideline.query.segment.SegmentLevels;
 import tideline.record.Key;
 import tideline.record.Merged;
+import tideline.record.range.RecordRange;
 import tideline.store.api.View;
 
 /**
@@ -55,6 +56,7 @@ final class IndexScan implements CandidateSource {
     private final Selector onIndex;
 
     private final boolean settlesAll;
+    private final boolean showsWholeCollection;
 
     /** The rows that were visited before the walk. */
     private final Map<IndexSegment, BitSet> visited = new HashMap<>();
@@ -77,6 +79,7 @@ final class IndexScan implements CandidateSource {
                 .sorted(Comparator.comparing(condition -> condition.paths().anyMatch(FieldPath::isId)))
                 .toList());
         settlesAll = query.selector().paths().allMatch(isKnown);
+        showsWholeCollection = view.shownRanges().contains(RecordRange.ofCollection(query.collection()));
     }
 
     @Override
@@ -141,7 +144,7 @@ final class IndexScan implements CandidateSource {
                 Document document = IndexedDocument.ofRow(columns, () -> idOf(entry), row);
                 if (document == null) {
                     read(entry, visitor);
-                } else if (onIndex.matches(document)) {
+                } else if (onIndex.matches(document) && isShown(entry)) {
                     visit.accept(new Found(entry, document, true));
                 }
             });
@@ -162,7 +165,18 @@ final class IndexScan implements CandidateSource {
     private @Nullable Found matchOf(SegmentEntries entry) {
         Document document = documentOf(entry);
         boolean isRegular = entry.regularFrom() == 0;
-        return !isRegular || onIndex.matches(document) ? new Found(entry, document, isRegular) : null;
+        return (!isRegular || onIndex.matches(document)) && isShown(entry)
+                ? new Found(entry, document, isRegular)
+                : null;
+    }
+
+    /** A match may be counted without its record being read, so the view's ranges must be applied here too. */
+    private boolean isShown(SegmentEntries entry) {
+        if (showsWholeCollection) {
+            return true;
+        }
+        BlockTableReader row = entry.row();
+        return view.shownRanges().contains(row.key(), 0, row.keySize());
     }
 
     private void offer(Found found, TopKeys top, Visitor visitor) {

@@ -1,5 +1,7 @@
 package tideline.server.api;
 
+import static tideline.server.api.auth.Principal.Kind.ROLE;
+import static tideline.server.api.auth.Principal.Kind.USER;
 import static tideline.server.api.auth.Tokens.Access.ADMIN;
 import static tideline.server.api.auth.Tokens.Access.PUBLIC;
 import static tideline.server.api.auth.Tokens.Access.READ;
@@ -18,6 +20,7 @@ import tideline.base.disk.DiskFullException;
 import tideline.query.BadQueryException;
 import tideline.query.index.QueryEngine;
 import tideline.record.Op;
+import tideline.record.range.RangeSet;
 import tideline.server.api.admin.AcceptLossCall;
 import tideline.server.api.admin.BackupCall;
 import tideline.server.api.admin.FleetCalls;
@@ -25,7 +28,9 @@ import tideline.server.api.admin.Metrics;
 import tideline.server.api.admin.StaticPages;
 import tideline.server.api.admin.StatusCalls;
 import tideline.server.api.auth.Authorisation;
+import tideline.server.api.auth.Identification;
 import tideline.server.api.auth.Tokens;
+import tideline.server.api.auth.UserDirectory;
 import tideline.server.api.call.BlockingReplica;
 import tideline.server.api.call.Call;
 import tideline.server.api.call.ReadScheduler;
@@ -33,6 +38,7 @@ import tideline.server.api.call.Route;
 import tideline.server.api.feeds.ChangeFeeds;
 import tideline.server.api.feeds.FeedEpochs;
 import tideline.server.api.json.JsonOutput;
+import tideline.server.api.json.ScopeHeader;
 import tideline.server.api.json.StateHeader;
 import tideline.server.api.queries.IndexCalls;
 import tideline.server.api.queries.QueryCalls;
@@ -41,6 +47,9 @@ import tideline.server.api.records.PutsWhileRestoring;
 import tideline.server.api.records.RecordReads;
 import tideline.server.api.records.RecordWrites;
 import tideline.server.api.records.RepeatedWrites;
+import tideline.server.api.records.WriteRights;
+import tideline.server.api.users.UserReads;
+import tideline.server.api.users.UserWrites;
 import tideline.server.http.Handler;
 import tideline.server.http.Problem;
 import tideline.server.http.Quota;
@@ -52,15 +61,18 @@ import tideline.server.http.SpoolSpace;
 import tideline.store.api.Store;
 import tideline.store.api.StoreDamagedException;
 import tideline.sync.model.ReplicaState;
+import tideline.sync.model.Role;
 
 /** The HTTP API: its routes, who may call each, and what every answer carries. */
 public final class HttpApi implements Handler {
     private static final int REPORTS_AT_ONCE = 4;
     private static final String WAIT = "wait_for&timeout&allow_partial";
+    private static final String WITHIN = "within&" + WAIT;
     private static final List<List<String>> REPORTS = List.of(List.of("v1", "status"), List.of("metrics"));
 
     private final BlockingReplica replica;
     private final Supplier<Tokens> tokens;
+    private final UserDirectory users;
     private final Metrics metrics;
     private final RecordReads reads;
     private final RepeatedWrites repeats;
@@ -70,53 +82,78 @@ public final class HttpApi implements Handler {
 
     public HttpApi(
             String name,
+            Role role,
             BlockingReplica replica,
             QueryEngine engine,
             FeedEpochs feedEpochs,
             PutsWhileRestoring ownPuts,
             Supplier<Tokens> tokens,
+            UserDirectory users,
             BackupCall backups,
             Metrics metrics,
             SpoolSpace spools) {
         this.replica = replica;
         this.tokens = tokens;
+        this.users = users;
         this.metrics = metrics;
         Store store = replica.storage().store();
         var scheduler = new ReadScheduler(store::view, store::lastingView, spools);
         this.reads = new RecordReads(replica, scheduler, ownPuts);
         var queries = new QueryCalls(replica, reads, engine, scheduler);
         this.repeats = new RepeatedWrites(replica);
-        var writes = new RecordWrites(replica, repeats, new PreconditionCost(store, scheduler), ownPuts, metrics);
+        var rights = new WriteRights(replica, role);
+        var writes =
+                new RecordWrites(replica, repeats, rights, new PreconditionCost(store, scheduler), ownPuts, metrics);
         var indexes = new IndexCalls(engine, writes);
         var changeFeeds = new ChangeFeeds(replica, name, replica::confirmed, feedEpochs, spools);
         var statusCalls = new StatusCalls(replica, metrics);
         var fleetCalls = new FleetCalls(replica);
+        var userReads = new UserReads(reads, scheduler);
+        var userWrites = new UserWrites(replica, rights, writes);
         routes = List.of(
                 Route.of("GET /v1/records/*/*?" + WAIT, READ, reads::get),
                 Route.of("PUT /v1/records/*/*?merge&resolves&" + WAIT, WRITE, call -> writes.one(Op.PUT, call)),
                 Route.of("PATCH /v1/records/*/*?merge&resolves&" + WAIT, WRITE, call -> writes.one(Op.PATCH, call)),
                 Route.of("DELETE /v1/records/*/*?merge&resolves&" + WAIT, WRITE, call -> writes.one(Op.DELETE, call)),
                 Route.of("POST /v1/batch?merge&" + WAIT, WRITE, writes::batch),
-                Route.of("GET /v1/records/*?prefix&after&limit&" + WAIT, READ, reads::scan),
-                Route.of("GET /v1/export?" + WAIT, READ, reads::export),
-                Route.of("GET /v1/conflicts?collection&after&limit&" + WAIT, READ, queries::conflicts),
-                Route.of("POST /v1/query?" + WAIT, READ, queries::query),
-                Route.of("GET /v1/query/live?q&ticket&" + WAIT, READ, whenRestored(queries::live)),
-                Route.of("GET /v1/indexes?" + WAIT, READ, whenRestored(_ -> indexes.list())),
+                Route.of("GET /v1/records/*?prefix&after&limit&" + WITHIN, READ, reads::scan),
+                Route.of("GET /v1/export?" + WITHIN, READ, reads::export),
+                Route.of("GET /v1/conflicts?collection&after&limit&" + WITHIN, READ, queries::conflicts),
+                Route.of("POST /v1/query?" + WITHIN, READ, queries::query),
+                Route.of("GET /v1/query/live?q&ticket&" + WITHIN, READ, whenRestored(queries::live)),
+                Route.of(
+                        "GET /v1/indexes?" + WITHIN,
+                        READ,
+                        whenRestored(call -> indexes.list(call.readable(RangeSet.ALL)))),
                 Route.of("PUT /v1/indexes/*/*?" + WAIT, ADMIN, indexes::put),
                 Route.of("DELETE /v1/indexes/*/*?" + WAIT, ADMIN, indexes::delete),
-                Route.of("GET /v1/collections?" + WAIT, READ, reads::collections),
-                Route.of("GET /v1/digest?" + WAIT, READ, reads::digest),
-                Route.of("GET /v1/changes?collection&from&ticket&" + WAIT, READ, afterWaiting(changeFeeds::follow)),
-                Route.of("POST /v1/tickets", READ, _ -> tokens.get().issueTicket()),
-                Route.of("GET /v1/clocks?" + WAIT, READ, afterWaiting(inTurn(_ -> statusCalls.clocks()))),
-                Route.of("GET /v1/status?" + WAIT, READ, afterWaiting(inTurn(_ -> statusCalls.status()))),
-                Route.of("GET /v1/fleet?" + WAIT, READ, afterWaiting(inTurn(_ -> fleetCalls.list()))),
+                Route.of("GET /v1/collections?" + WITHIN, READ, reads::collections),
+                Route.of("GET /v1/digest?" + WITHIN, READ, reads::digest),
+                Route.of("GET /v1/changes?collection&from&ticket&" + WITHIN, READ, afterWaiting(changeFeeds::follow)),
+                Route.of(
+                        "POST /v1/tickets",
+                        READ,
+                        call -> tokens.get().issueTicket(call.authorisation().caller())),
+                Route.of("GET /v1/me?" + WAIT, READ, afterWaiting(UserReads::me)),
+                Route.of("GET /v1/users?" + WAIT, ADMIN, call -> userReads.list(USER, call)),
+                Route.of("GET /v1/users/*?" + WAIT, ADMIN, call -> userReads.get(USER, call)),
+                Route.of("PUT /v1/users/*?" + WAIT, ADMIN, call -> userWrites.put(USER, call)),
+                Route.of("DELETE /v1/users/*?" + WAIT, ADMIN, call -> userWrites.remove(USER, call)),
+                Route.of("GET /v1/users/*/tokens?" + WAIT, ADMIN, userReads::tokens),
+                Route.of("POST /v1/users/*/tokens?" + WAIT, ADMIN, userWrites::issueToken),
+                Route.of("DELETE /v1/users/*/tokens/*?" + WAIT, ADMIN, userWrites::revokeToken),
+                Route.of("GET /v1/roles?" + WAIT, ADMIN, call -> userReads.list(ROLE, call)),
+                Route.of("GET /v1/roles/*?" + WAIT, ADMIN, call -> userReads.get(ROLE, call)),
+                Route.of("PUT /v1/roles/*?" + WAIT, ADMIN, call -> userWrites.put(ROLE, call)),
+                Route.of("DELETE /v1/roles/*?" + WAIT, ADMIN, call -> userWrites.remove(ROLE, call)),
+                Route.of("GET /v1/clocks?" + WAIT, READ, ofEverything(afterWaiting(inTurn(_ -> statusCalls.clocks())))),
+                Route.of("GET /v1/status?" + WAIT, READ, ofEverything(afterWaiting(inTurn(_ -> statusCalls.status())))),
+                Route.of("GET /v1/fleet?" + WAIT, READ, ofEverything(afterWaiting(inTurn(_ -> fleetCalls.list())))),
                 Route.of("DELETE /v1/fleet/*", ADMIN, fleetCalls::retire),
                 Route.of(
                         "POST /v1/accept-loss?force&without&salvage&trust", ADMIN, new AcceptLossCall(replica)::accept),
                 Route.of("GET /v1/backup?" + WAIT, ADMIN, whenRestored(backups::take)),
-                Route.of("GET /metrics", READ, inTurn(_ -> statusCalls.prometheus())),
+                Route.of("GET /metrics", READ, ofEverything(inTurn(_ -> statusCalls.prometheus()))),
                 Route.of("GET /health", PUBLIC, _ -> statusCalls.health()),
                 Route.of("GET /openapi.json", PUBLIC, _ -> StaticPages.openApi()),
                 Route.of("GET /page/*", PUBLIC, StaticPages::part),
@@ -131,8 +168,8 @@ public final class HttpApi implements Handler {
     private Response serve(Request request) throws IOException {
         RequestTarget target = request.target();
         Route route = route(request.method().equals("HEAD") ? "GET" : request.method(), target.path());
-        var authorisation = new Authorisation(
-                tokens, route.access(), (latest, needed) -> latest.admit(request, needed, route.ticketIn(target)));
+        var authorisation =
+                new Authorisation(new Identification(tokens, users, request, route.ticketIn(target)), route.access());
         var call = new Call(request, target, authorisation);
         if (route.access() == PUBLIC) {
             request.markPublic();
@@ -154,8 +191,11 @@ public final class HttpApi implements Handler {
         if (isConditional && response.status() == 200 && ReadConditions.unmet(request, null) instanceof Problem unmet) {
             throw unmet;
         }
+        if (route.access() == READ && call.isWithinScope()) {
+            response = response.header(ScopeHeader.NAME, ScopeHeader.valueOf(authorisation.beingRead()));
+        }
         // A write has been saved by now, and a 401 would say that it had not.
-        if (route.isRead()) {
+        if (route.isRead() && route.access() != PUBLIC) {
             response = authorisation.guard(response);
         }
         metrics.countAnswer(response.status());
@@ -219,6 +259,14 @@ public final class HttpApi implements Handler {
         return call -> {
             call.request().acquire(reporting);
             call.authorisation().require();
+            return report.answer(call);
+        };
+    }
+
+    /** A report counts the writes to every collection, and may name any record. */
+    private static Route.Action ofEverything(Route.Action report) {
+        return call -> {
+            call.authorisation().requireReadable(RangeSet.ALL);
             return report.answer(call);
         };
     }

@@ -28,6 +28,16 @@ public final class Problem extends RuntimeException {
         return new Problem(400, detail);
     }
 
+    public static Problem unauthorised(String detail) {
+        return new Problem(401, detail, Map.of("WWW-Authenticate", "Bearer realm=\"tideline\""));
+    }
+
+    /** For a valid token that does not allow the request. */
+    public static Problem forbidden(String detail) {
+        return new Problem(
+                403, detail, Map.of("WWW-Authenticate", "Bearer realm=\"tideline\", error=\"insufficient_scope\""));
+    }
+
     public static Problem tooLarge(String detail) {
         return new Problem(413, detail);
     }

@@ -7,6 +7,9 @@ import java.io.OutputStream;
 
 /** An answer. Its body is written after the handler returns, at the pace at which the client reads. */
 public record Response(int status, HttpHeaders headers, Body body) {
+    /** Without this header, nginx holds an endless answer back until its buffer is full. */
+    private static final String BUFFERING = "X-Accel-Buffering";
+
     public interface Body {
         /** Flushing sends what there is so far, and the head with it. Until then a {@link Problem} can replace it. */
         void writeTo(OutputStream out) throws IOException;
@@ -16,9 +19,17 @@ public record Response(int status, HttpHeaders headers, Body body) {
         return new Response(status, new DefaultHttpHeaders().set("Content-Type", contentType), body);
     }
 
-    /** Without that header, nginx holds events back until its buffer is full. */
     public static Response ofEvents(Body body) {
-        return of(200, "text/event-stream", body).header("X-Accel-Buffering", "no");
+        return endless("text/event-stream", body);
+    }
+
+    /** An answer that goes on for as long as its client listens. */
+    public static Response endless(String contentType, Body body) {
+        return of(200, contentType, body).header(BUFFERING, "no");
+    }
+
+    public boolean isEndless() {
+        return headers.contains(BUFFERING);
     }
 
     public Response header(String name, String value) {

@@ -42,8 +42,9 @@ final class WebSocketBridge extends ChannelDuplexHandler {
     private long countedSecond;
     private int pings;
     private boolean isClosing;
+    private boolean isFinished;
 
-    /** A 403 stays a failed handshake, so that a page from another site can read nothing at all. */
+    /** A 403 that is not about the token stays a failed handshake, so that a page from another site can read nothing at all. */
     static boolean suits(HttpRequest request, Response response) {
         HttpHeaders asked = request.headers();
         return asked.contains(HttpHeaderNames.UPGRADE, HttpHeaderValues.WEBSOCKET, true)
@@ -52,6 +53,7 @@ final class WebSocketBridge extends ChannelDuplexHandler {
                 && asked.contains(HttpHeaderNames.SEC_WEBSOCKET_KEY)
                 && request.method().equals(HttpMethod.GET)
                 && (response.headers().contains(HttpHeaderNames.CONTENT_TYPE, "text/event-stream", false)
+                        || response.headers().contains(HttpHeaderNames.WWW_AUTHENTICATE)
                         || (response.status() >= 400 && response.status() != 403));
     }
 
@@ -85,6 +87,21 @@ final class WebSocketBridge extends ChannelDuplexHandler {
         }
     }
 
+    /** A stream that is cut off, as when its user is removed, must say so: the JDK's client can overlook a bare hang-up. */
+    @Override
+    public void close(ChannelHandlerContext context, ChannelPromise promise) {
+        if (isFinished || isClosing) {
+            context.close(promise);
+            return;
+        }
+        isFinished = true;
+        // This is usually called from within a flush, where Netty ignores another.
+        context.executor().execute(() -> {
+            context.writeAndFlush(new CloseWebSocketFrame(WebSocketCloseStatus.ENDPOINT_UNAVAILABLE));
+            context.close(promise);
+        });
+    }
+
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
         switch (message) {
@@ -107,7 +124,8 @@ final class WebSocketBridge extends ChannelDuplexHandler {
         return pings <= Limit.WEBSOCKET_PINGS.max();
     }
 
-    private static void writeLast(ChannelHandlerContext context, WebSocketFrame last, ChannelPromise promise) {
+    private void writeLast(ChannelHandlerContext context, WebSocketFrame last, ChannelPromise promise) {
+        isFinished = true;
         context.write(last);
         context.write(new CloseWebSocketFrame(WebSocketCloseStatus.NORMAL_CLOSURE), promise);
     }

@@ -81,6 +81,9 @@ final class MemoryInstaller implements SnapshotInstaller {
     public void checkTombstonesWith(TombstoneListener check) {}
 
     @Override
+    public void refuseUsersWith(Runnable refuse) {}
+
+    @Override
     public void add(byte[] chunk) {
         use();
         ByteReader in = new ByteReader(chunk);

@@ -50,6 +50,11 @@ public final class WatchedInstaller implements SnapshotInstaller {
     }
 
     @Override
+    public void refuseUsersWith(Runnable refuse) {
+        installer.refuseUsersWith(refuse);
+    }
+
+    @Override
     public void add(byte[] chunk) {
         installer.add(chunk);
         ChunkFrame.Kind kind = ChunkFrame.parse(chunk).kind();

@@ -14,6 +14,12 @@ public enum Forgery {
     NEW_CLOCK,
     /** A write under the thief's own name, and the id that another writer might give its next clock. */
     TAKEN_CLOCK_ID,
+    /** A change to a user, under the thief's own clock. */
+    USER,
+    /** The same, after a map that covers it and that the thief has signed. */
+    USER_UNDER_OWN_SIGNATURE,
+    /** The same, in a parcel that the thief has signed. */
+    USER_IN_PARCEL,
     /** A snapshot whose map has ticks that are yet to be used. */
     SNAPSHOT,
     /** It calls itself a depot. */

@@ -136,10 +136,24 @@ public final class StolenTrain implements Connection {
                 }
                 stream(request, blockOf(next, writer));
             }
+            case USER, USER_UNDER_OWN_SIGNATURE, USER_IN_PARCEL -> forgeUser(request, !hasForged);
             case DEPOTS_ROLE, DEPOT_WITH_NO_ROLE -> throw new IllegalStateException("its link never comes up");
         }
         hasForged = true;
         fleet.milestones().count(Milestone.FORGERY);
+    }
+
+    private void forgeUser(Message.Request request, boolean maySign) {
+        var own = new Tag(Clock.idFor(name, fleet.random().nextLong()), 1);
+        Block block = blockOf(own, name, new Key(Key.USERS, "user:thief"));
+        if (maySign && forgery == Forgery.USER_IN_PARCEL) {
+            offerParcel(Parcel.of(request.newest(), List.of(block)));
+            return;
+        }
+        if (maySign && forgery == Forgery.USER_UNDER_OWN_SIGNATURE) {
+            showMap(ClockMap.of(List.of(own)));
+        }
+        stream(request, block);
     }
 
     private void stream(Message.Request request, Block block) {
@@ -177,10 +191,13 @@ public final class StolenTrain implements Connection {
     }
 
     private static Block blockOf(Tag tag, String writer) {
+        return blockOf(tag, writer, new Key("junk", "forged"));
+    }
+
+    private static Block blockOf(Tag tag, String writer, Key key) {
         var lineage = new Lineage();
         lineage.add(new Clock(tag.clock(), writer, List.of()));
-        var write = new Write(
-                tag, 1, Op.PUT, Merge.LATEST, new Key("junk", "forged"), List.of(Field.of("by", "1")), List.of());
+        var write = new Write(tag, 1, Op.PUT, Merge.LATEST, key, List.of(Field.of("by", "1")), List.of());
         return Blocks.encode(List.of(write), lineage).getFirst();
     }
 

@@ -35,6 +35,9 @@ public interface SnapshotInstaller extends AutoCloseable {
     /** @param check hears of each new tombstone of the latest snapshot and the writes after it, and may throw to fail a later call */
     void checkTombstonesWith(TombstoneListener check);
 
+    /** @param refuse is run if the latest snapshot, or a write after it, has anything new about users. It throws, to fail a later call */
+    void refuseUsersWith(Runnable refuse);
+
     /**
      * Stages the next chunk, and adds any clocks that it carries to the lineage. May block.
      *

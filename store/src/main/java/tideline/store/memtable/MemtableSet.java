@@ -18,6 +18,7 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tideline.base.budget.Thresholds;
 import tideline.clock.Lineage;
+import tideline.record.Key;
 import tideline.store.memtable.StoreState.Layer;
 import tideline.store.rocks.DiskView;
 import tideline.store.rocks.RangeCompaction;
@@ -45,6 +46,8 @@ public final class MemtableSet implements AutoCloseable {
     private static final long LEAST_FILE_BYTES = Thresholds.of(12 << 20, 2_000);
     private static final long BACKLOG_LINGER_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+    private static final KeyRange USERS = KeyRange.ofCollection(Key.USERS);
+
     private final RocksDatabase database;
     private final Lineage lineage;
     private final WorkerPool workers;
@@ -54,6 +57,7 @@ public final class MemtableSet implements AutoCloseable {
     private volatile StoreState contents;
     private final Lock ingesting;
     private volatile long backlogUntilNanos;
+    private volatile long usersChangedAtStep;
     private volatile boolean hasOverflows;
 
     private volatile boolean closed;
@@ -97,8 +101,12 @@ public final class MemtableSet implements AutoCloseable {
     /** Shows more runs, and the map that goes with them, at one instant. */
     public void add(List<SortedRun> runs, UnaryOperator<AppliedMaps> advance) {
         runs.forEach(run -> appliedBytes.add(run.inputBytes()));
+        boolean hasUsers = runs.stream().anyMatch(run -> run.bytesIn(USERS) > 0);
         update(now -> {
             StoreState next = now.adding(runs, advance.apply(now.applied()));
+            if (hasUsers) {
+                usersChangedAtStep = next.step();
+            }
             listener.beforeWrites(stepOf(next), runs);
             return next;
         });
@@ -112,6 +120,11 @@ public final class MemtableSet implements AutoCloseable {
     /** Returns once no step is under way that the listener before was told of. */
     public synchronized void listen(StoreListener next) {
         listener = next;
+    }
+
+    /** The last step that may have changed a user. It is set before any view shows that step. */
+    public long usersChangedAtStep() {
+        return usersChangedAtStep;
     }
 
     public StoreListener listener() {
@@ -184,6 +197,7 @@ public final class MemtableSet implements AutoCloseable {
             ingest(snapshot, flushed, (now, rows) -> {
                 StoreState next = now.afterInstall(
                         rows, flushed, joined.join(now.applied().since(before), lineage));
+                usersChangedAtStep = next.step();
                 listener.beforeInstall(stepOf(next));
                 return next;
             });
@@ -202,6 +216,7 @@ public final class MemtableSet implements AutoCloseable {
             AppliedMaps flushed = advance.apply(contents().disk().flushed());
             ingest(writes, flushed, (now, rows) -> {
                 StoreState next = now.afterInstall(rows, flushed, advance.apply(now.applied()));
+                usersChangedAtStep = next.step();
                 listener.beforeUnseenWrites(stepOf(next), keys);
                 return next;
             });

@@ -9,6 +9,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.Clock;
 import tideline.clock.Tag;
+import tideline.record.Key;
 import tideline.record.Op;
 import tideline.record.Write;
 import tideline.record.block.Block;
@@ -44,12 +45,17 @@ public final class ForkCopies {
     private final long theirClock;
 
     private final Queue<Block> theirs;
+
+    /** Copies are this replica's own writes, so a thief's made-up branch must not change users by way of them. */
+    private final boolean mayCopyUsers;
+
     private TickSpan left;
     private @Nullable Batch batch;
     private boolean leavesTrace;
 
     /** @param own this replica's writes that are to be copied, which may be none */
-    ForkCopies(Environment env, TickSpan own, List<Block> theirs, long chance) {
+    ForkCopies(Environment env, TickSpan own, List<Block> theirs, boolean isPeerTrusted, long chance) {
+        mayCopyUsers = env.isDepot() && isPeerTrusted;
         this.env = env;
         this.theirs = new ArrayDeque<>(theirs);
         agreedTick = own.afterTick();
@@ -89,7 +95,12 @@ public final class ForkCopies {
                     ? new Batch(ownClock, own)
                     : theirs.isEmpty()
                             ? null
-                            : new Batch(theirClock, theirs.remove().writes());
+                            : new Batch(
+                                    theirClock,
+                                    theirs.remove().writes().stream()
+                                            .filter(write -> mayCopyUsers
+                                                    || !write.key().collection().equals(Key.USERS))
+                                            .toList());
         }
         return batch != null;
     }

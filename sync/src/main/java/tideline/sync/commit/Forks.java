@@ -60,6 +60,11 @@ public final class Forks {
             return differing.isEmpty();
         }
 
+        /** Whether {@link #theirs} may be a thief's. */
+        boolean isOnCallersWord(Environment env) {
+            return !mayCostStore && !isShadowed() && isOwn(env);
+        }
+
         /** If not, two depots have found it among their {@link ParallelDeliveries}, and only the differing ticks are copied. */
         boolean isOwn(Environment env) {
             return env.name().equals(env.lineage().writerOf(differing.clock()));

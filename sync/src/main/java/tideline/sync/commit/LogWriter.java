@@ -198,6 +198,7 @@ final class LogWriter {
                 env,
                 own,
                 fork.isShadowed() ? ShadowedWrites.find(env, fork.untraced()).copies() : fork.theirs(),
+                !fork.isOnCallersWord(env),
                 ~newClock(now));
     }
 

@@ -18,8 +18,11 @@ public final class FeatureLevel {
      */
     public static final int BASELINE = 2;
 
+    /** Writes may name their users, and depots may write to {@link tideline.record.Key#USERS}. */
+    public static final int USERS = 3;
+
     /** The highest that this release supports. */
-    public static final int HIGHEST = BASELINE;
+    public static final int HIGHEST = USERS;
 
     public static final String KEY = "feature-level";
 

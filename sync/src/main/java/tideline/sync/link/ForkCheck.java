@@ -401,7 +401,11 @@ final class ForkCheck {
     private void report(TickSpan differing, List<Block> theirs, boolean lacksTheirs) {
         // If another link has come first, these ticks are looked at again once its fork is reissued.
         if (forks.open() == null && differing.afterTick() >= forks.reissuedTick(differing.clock())) {
-            forks.found(new Forks.Fork(differing, theirs, lacksTheirs, isPeerTrusted()));
+            // Changes to users are not copied on a caller's word, so a depot must be asked for them.
+            boolean leavesOutUsers = !isPeerTrusted()
+                    && theirs.stream()
+                            .anyMatch(block -> !block.lastUserChanges().isEmpty());
+            forks.found(new Forks.Fork(differing, theirs, lacksTheirs || leavesOutUsers, isPeerTrusted()));
         }
         carryOn();
     }

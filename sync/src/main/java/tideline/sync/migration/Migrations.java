@@ -24,7 +24,11 @@ public final class Migrations {
     /** Changes nothing but the count, which keeps out the builds that would misread the sparing writes in a store. */
     private static final Migration SPARING_WRITES = (_, _) -> Map.of();
 
-    private static final List<Migration> ALL = List.of(new UnsentWrites(), SPARING_WRITES, new RestoredLevel());
+    /** Likewise for the builds that would misread an entry that names its user. */
+    private static final Migration AUTHORS = (_, _) -> Map.of();
+
+    private static final List<Migration> ALL =
+            List.of(new UnsentWrites(), SPARING_WRITES, new RestoredLevel(), AUTHORS);
 
     private Migrations() {}
 

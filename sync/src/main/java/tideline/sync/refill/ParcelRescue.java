@@ -175,9 +175,11 @@ final class ParcelRescue {
         }
     }
 
+    /** No replica would take a train's copy of a change to users. */
     private boolean staysParked(Block part) {
+        boolean mayCopy = env.isDepot() || part.lastUserChanges().isEmpty();
         return !reachable.covers(part.ranges())
-                && !(isForced.test(part.ranges().lastTags().getFirst()) && parked.covers(part.ranges()))
+                && !(mayCopy && isForced.test(part.ranges().lastTags().getFirst()) && parked.covers(part.ranges()))
                 && !mayBeOwn(part.ranges().lastTags().getFirst());
     }
 

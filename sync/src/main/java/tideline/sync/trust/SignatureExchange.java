@@ -131,8 +131,7 @@ public final class SignatureExchange implements LinkFeature, WaitSource {
         boolean parksUnproven = trust.isLaggingDepot() && !env.logged().covers(parcel.needs());
         ClockMap removed = parksUnproven ? ClockMap.EMPTY : RemovalCheck.removedBy(parcel);
         return !isChecked()
-                || parcel.blocks().stream()
-                        .allMatch(block -> passes(check.unsignedAmong(block.ranges(), author, removed)));
+                || parcel.blocks().stream().allMatch(block -> passes(check.unsignedAmong(block, author, removed)));
     }
 
     /** Whether the peer's unsettled writes must come as parcels, because its stream cannot prove them. */

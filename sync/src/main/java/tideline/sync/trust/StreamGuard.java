@@ -73,7 +73,7 @@ final class StreamGuard {
     }
 
     private ClockMap unsignedIn(Block block) {
-        return check.unsignedAmong(block.ranges(), author, RemovalCheck.removedBy(block));
+        return check.unsignedAmong(block, author, RemovalCheck.removedBy(block));
     }
 
     private ClockMap signedOrHeldOf(ClockMap unsigned) {

@@ -13,6 +13,7 @@ import tideline.clock.ClockMap;
 import tideline.clock.OwnClocks;
 import tideline.clock.Tag;
 import tideline.clock.TickRanges;
+import tideline.record.block.Block;
 import tideline.sync.host.Environment;
 
 /** Finds, among the writes that one train sends, those for which this replica has nobody's word. On the loop. */
@@ -35,18 +36,21 @@ final class WriteCheck {
 
     /**
      * The last tag of each clock that has any such write. A write that is held already does no harm. The train's own
-     * count as unsigned if they fail the {@link RemovalCheck}.
+     * count as unsigned if they fail the {@link RemovalCheck}. Only a depot's word will do for a change to users.
      *
      * @param author the writer whose word there is for the contents of these writes, if any
      * @param removed the last tag of each clock whose values they remove
      */
-    ClockMap unsignedAmong(TickRanges ranges, @Nullable String author, ClockMap removed) {
+    ClockMap unsignedAmong(Block block, @Nullable String author, ClockMap removed) {
+        TickRanges ranges = block.ranges();
         Map<Long, Clock> openings = ranges.openings().stream().collect(toMap(Clock::id, each -> each));
-        List<Tag> unsigned = new ArrayList<>();
+        List<Tag> unsigned = new ArrayList<>(block.lastUserChanges()
+                .where(last -> !isHeldOrSignedByDepot(last))
+                .heads());
         List<Tag> onTrainsWord = new ArrayList<>();
         for (Tag last : ranges.lastTags()) {
             long clock = last.clock();
-            if (last.tick() <= signed.byDepots().headTick(clock) || env.logged().covers(last)) {
+            if (isHeldOrSignedByDepot(last)) {
                 continue;
             }
             Clock opening = openings.get(clock);
@@ -118,5 +122,10 @@ final class WriteCheck {
         return Stream.of(train, env.lineage().writerOf(one), env.lineage().writerOf(other))
                 .filter(Objects::nonNull)
                 .allMatch(writer -> ownClocks.isOwn(writer, one, null) == ownClocks.isOwn(writer, other, null));
+    }
+
+    private boolean isHeldOrSignedByDepot(Tag write) {
+        return write.tick() <= signed.byDepots().headTick(write.clock())
+                || env.logged().covers(write);
     }
 }

@@ -4,6 +4,7 @@ import io.netty.handler.codec.http.HttpHeaders;
 import java.io.IOException;
 import tideline.server.api.json.DiskIdHeader;
 import tideline.server.api.json.KeysKeptHeader;
+import tideline.server.api.json.ScopeHeader;
 import tideline.server.api.json.StateHeader;
 import tideline.server.http.Handler;
 import tideline.server.http.Problem;
@@ -18,8 +19,8 @@ public record CrossOrigin(Handler api, AllowedOrigins allowed) implements Handle
     /** Chromium remembers a preflight for no longer. */
     private static final String PREFLIGHT_SECONDS = "7200";
 
-    private static final String EXPOSED_HEADERS =
-            String.join(", ", "ETag", "Retry-After", StateHeader.NAME, KeysKeptHeader.NAME, DiskIdHeader.NAME);
+    private static final String EXPOSED_HEADERS = String.join(
+            ", ", "ETag", "Retry-After", StateHeader.NAME, KeysKeptHeader.NAME, DiskIdHeader.NAME, ScopeHeader.NAME);
 
     @Override
     public Response handle(Request request) throws IOException {

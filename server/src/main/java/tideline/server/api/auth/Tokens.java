@@ -16,24 +16,26 @@ import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.Checksums;
 import tideline.base.text.UserText;
 import tideline.server.api.json.JsonOutput;
-import tideline.server.http.Problem;
 import tideline.server.http.Request;
 import tideline.server.http.Response;
 
-/** Who may do what. Secrets are looked up by their hash, so that the time a refusal takes says nothing about them. */
+/** The anonymous tokens. Secrets are looked up by their hash, so that the time a refusal takes says nothing about them. */
 public final class Tokens {
     /** Each includes those before it. */
     public enum Access {
         PUBLIC,
         READ,
         WRITE,
-        ADMIN
+        ADMIN;
+
+        public boolean includes(Access other) {
+            return compareTo(other) >= 0;
+        }
     }
 
     private static final Pattern LINE = Pattern.compile("(read|write|admin)\\s+([!-~]{16,512})");
-    private static final String BEARER = "Bearer ";
 
-    private final Map<String, Access> byHash;
+    private final Map<String, Caller> byHash;
 
     /** A change to the file makes new {@code Tokens}, so a token that is withdrawn takes its tickets with it. */
     private final Tickets tickets = new Tickets(System::nanoTime);
@@ -41,7 +43,7 @@ public final class Tokens {
     /** What stands in for tokens, on a replica that has none. */
     private final @Nullable SameOriginPolicy withoutSecret;
 
-    private Tokens(Map<String, Access> byHash, @Nullable SameOriginPolicy withoutSecret) {
+    private Tokens(Map<String, Caller> byHash, @Nullable SameOriginPolicy withoutSecret) {
         this.byHash = byHash;
         this.withoutSecret = withoutSecret;
     }
@@ -52,8 +54,8 @@ public final class Tokens {
     }
 
     public static Tokens parse(Path file, String text) throws IOException {
-        Map<String, Access> byHash = new HashMap<>();
-        secretsIn(file, text).forEach((secret, access) -> byHash.put(hash(secret), access));
+        Map<String, Caller> byHash = new HashMap<>();
+        secretsIn(file, text).forEach((secret, access) -> byHash.put(hash(secret), Caller.anonymous(access)));
         return new Tokens(byHash, null);
     }
 
@@ -79,44 +81,34 @@ public final class Tokens {
         return secrets;
     }
 
-    /** @param ticket one that was given to a call which takes tickets */
-    public void admit(Request request, Access needed, @Nullable String ticket) {
-        if (needed == Access.PUBLIC) {
-            return;
-        }
-        if (withoutSecret != null) {
-            withoutSecret.admit(request);
-        } else if (ticket == null || needed != Access.READ) {
-            require(needed, request.header("Authorization"));
-        } else if (!tickets.isValid(ticket)) {
-            throw unauthorised("The ticket has expired, or is not this replica's. Get another from POST /v1/tickets.");
-        }
-    }
-
-    public Response issueTicket() {
+    /** A ticket stands for the token with which it was asked for. */
+    public Response issueTicket(Caller caller) {
         return JsonOutput.object(200, json -> {
-            json.writeStringField("ticket", tickets.issue());
+            json.writeStringField("ticket", tickets.issue(caller.token()));
             json.writeNumberField("expires_in_seconds", Tickets.LIFETIME.toSeconds());
         });
     }
 
-    private void require(Access needed, @Nullable String authorization) {
-        Access granted = authorization != null && authorization.regionMatches(true, 0, BEARER, 0, BEARER.length())
-                ? byHash.get(hash(authorization.substring(BEARER.length()).strip()))
-                : null;
-        if (granted == null) {
-            throw unauthorised("Send a valid token, as 'Authorization: Bearer TOKEN'.");
+    /** Null if this replica asks for tokens. Otherwise it throws for a page from another site. */
+    @Nullable
+    Caller callerWithoutToken(Request request) {
+        if (withoutSecret == null) {
+            return null;
         }
-        if (granted.compareTo(needed) < 0) {
-            throw new Problem(403, "Use a token with " + needed.name().toLowerCase(Locale.ROOT) + " access for this.");
-        }
+        withoutSecret.admit(request);
+        return Caller.anonymous(Access.ADMIN);
     }
 
-    private static Problem unauthorised(String advice) {
-        return new Problem(401, advice, Map.of("WWW-Authenticate", "Bearer realm=\"tideline\""));
+    @Nullable
+    Caller callerWith(String hash) {
+        return byHash.get(hash);
     }
 
-    private static String hash(String secret) {
+    Tickets tickets() {
+        return tickets;
+    }
+
+    static String hash(String secret) {
         return HexFormat.of().formatHex(Checksums.sha256().digest(secret.getBytes(UTF_8)));
     }
 }

@@ -7,10 +7,13 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.Tag;
 import tideline.record.Key;
 import tideline.record.Precondition;
+import tideline.record.range.RangeSet;
+import tideline.record.range.RecordRange;
 import tideline.server.api.auth.Authorisation;
 import tideline.server.api.json.InputChecks;
 import tideline.server.http.Request;
@@ -37,9 +40,50 @@ public record Call(Request request, RequestTarget target, Authorisation authoris
         return InputChecks.collection(target.path().get(2));
     }
 
-    /** For routes under /v1/records/{collection}. */
-    public Key key() {
-        return InputChecks.key(target.path().get(2), target.path().get(3));
+    /** For routes under /v1/records/{collection}. It is refused unless the caller may read that record. */
+    public Key readableKey() {
+        Key key = InputChecks.key(target.path().get(2), target.path().get(3));
+        authorisation.requireReadable(key);
+        return key;
+    }
+
+    /** The same for a write, so that it is refused before its body is read. */
+    public Key writableKey() {
+        Key key = InputChecks.writable(
+                InputChecks.key(target.path().get(2), target.path().get(3)));
+        authorisation.requireWritable(key);
+        return key;
+    }
+
+    /**
+     * The ranges to which a read of many records must be held. It is refused if it wants any that the caller may not read,
+     * unless it says {@code within=scope}.
+     */
+    public RangeSet readable(RangeSet wanted) {
+        return readable(wanted, _ -> false);
+    }
+
+    /** @param staysWithin whether the read would by itself find nothing outside some ranges */
+    public RangeSet readable(RangeSet wanted, Predicate<RangeSet> staysWithin) {
+        RangeSet allowed = authorisation.caller().rights().readable().intersect(wanted);
+        boolean isNarrowed =
+                isWithinScope() || (!allowed.isEmpty() && !allowed.equals(wanted) && staysWithin.test(allowed));
+        authorisation.requireReadable(isNarrowed ? allowed : wanted);
+        return allowed;
+    }
+
+    /** @param collection null for all */
+    public RangeSet readableIn(@Nullable String collection) {
+        return readable(collection == null ? RangeSet.ALL : RangeSet.of(RecordRange.ofCollection(collection)));
+    }
+
+    public boolean isWithinScope() {
+        return switch (text("within")) {
+            case "scope" -> true;
+            case "" -> false;
+            case String other ->
+                throw badRequest("The parameter 'within' can only be scope, not " + quote(other) + ".");
+        };
     }
 
     public @Nullable String collectionFilter() {

@@ -30,7 +30,7 @@ public final class PartialAnswers {
                 "so it cannot tell whether the record exists. Ask again with wait_for=current, or ask another replica.");
     }
 
-    private static Problem refusal(BlockingReplica replica, String consequence) {
+    static Problem refusal(BlockingReplica replica, String consequence) {
         String waits = replica.waitingFor().stream()
                 .limit(MOST_WAITS)
                 .map(wait -> " Held up: " + wait.message() + ".")

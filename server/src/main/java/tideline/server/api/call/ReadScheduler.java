@@ -14,6 +14,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tideline.base.budget.HeapShare;
 import tideline.query.ViewSource;
+import tideline.record.range.RangeSet;
 import tideline.server.http.Request;
 import tideline.server.http.SpoolSpace;
 import tideline.server.http.SpooledOutput;
@@ -55,6 +56,11 @@ public final class ReadScheduler {
     /** Makes an answer from one instant of the store. It may be abandoned part-way, and run again. */
     public interface Reading {
         void write(ViewSource views, OutputStream out) throws IOException;
+
+        /** The same reading, to which no record outside some ranges exists. */
+        default Reading within(RangeSet ranges) {
+            return (views, out) -> write(new RangeViews(views, ranges), out);
+        }
 
         /** For a reading to which any instant will do. */
         static Reading ofView(ViewReading reading) {

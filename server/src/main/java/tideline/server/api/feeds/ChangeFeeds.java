@@ -10,6 +10,7 @@ import tideline.base.budget.Limit;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.log.LogExtent;
+import tideline.record.range.RangeSet;
 import tideline.server.api.call.BlockingReplica;
 import tideline.server.api.call.Call;
 import tideline.server.http.Problem;
@@ -87,12 +88,12 @@ public final class ChangeFeeds {
     }
 
     public Response follow(Call call) {
-        String collection = call.collectionFilter();
+        RangeSet ranges = call.readableIn(call.collectionFilter());
         Cursor start = start(call);
         call.request().join(feeds);
         return Response.ofEvents(out -> {
             try (var events = SpooledOutput.streaming(spools, call.request(), out)) {
-                new FeedSubscription(replica, this, call.request(), collection, events).follow(start);
+                new FeedSubscription(replica, this, call, ranges, events).follow(start);
             }
         });
     }

@@ -6,21 +6,18 @@ import java.io.OutputStream;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 import tideline.clock.Lineage;
 import tideline.record.Write;
 import tideline.record.block.Block;
 import tideline.record.block.DecodedBlock;
+import tideline.record.range.RangeSet;
 import tideline.server.api.feeds.FeedSubscription.Place;
 import tideline.server.api.json.JsonOutput;
 import tideline.server.api.json.RecordWriter;
+import tideline.store.api.RangeView;
 
-/**
- * Turns a stretch of the log into {@code change} events.
- *
- * @param collection null for all of them
- */
-record ChangeWriter(Lineage lineage, @Nullable String collection, OutputStream out) {
+/** Turns the writes to some ranges, in a stretch of the log, into {@code change} events. */
+record ChangeWriter(Lineage lineage, RangeSet ranges, OutputStream out) {
     /** No further block is begun after so long. */
     private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
@@ -42,7 +39,7 @@ record ChangeWriter(Lineage lineage, @Nullable String collection, OutputStream o
                 for (int row = first; row < decoded.size(); row++) {
                     Write write = decoded.write(row);
                     place.passed().add(write, block);
-                    if (collection == null || collection.equals(write.key().collection())) {
+                    if (RangeView.shows(ranges, write.key())) {
                         json.writeRaw("id: " + place.id() + "\nevent: change\ndata: ");
                         writer.writeChange(write);
                         json.writeRaw("\n\n");

@@ -16,7 +16,10 @@ import tideline.log.LogExtent;
 import tideline.log.LogRead;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
+import tideline.record.range.RangeSet;
+import tideline.server.api.auth.Authorisation;
 import tideline.server.api.call.BlockingReplica;
+import tideline.server.api.call.Call;
 import tideline.server.api.feeds.ChangeFeeds.Cursor;
 import tideline.server.http.Request;
 import tideline.server.http.SpooledOutput;
@@ -59,23 +62,20 @@ final class FeedSubscription {
     private final Storage storage;
     private final ChangeFeeds changeFeeds;
     private final Request request;
+    private final Authorisation authorisation;
     private final ChangeWriter changes;
     private final SpooledOutput out;
     private final CausalContext nothing;
     private CausalContext readable;
     private long keptAliveAtNanos = System.nanoTime();
 
-    FeedSubscription(
-            BlockingReplica replica,
-            ChangeFeeds changeFeeds,
-            Request request,
-            @Nullable String collection,
-            SpooledOutput out) {
+    FeedSubscription(BlockingReplica replica, ChangeFeeds changeFeeds, Call call, RangeSet ranges, SpooledOutput out) {
         this.replica = replica;
         this.storage = replica.storage();
         this.changeFeeds = changeFeeds;
-        this.request = request;
-        this.changes = new ChangeWriter(storage.lineage(), collection, out);
+        this.request = call.request();
+        this.authorisation = call.authorisation();
+        this.changes = new ChangeWriter(storage.lineage(), ranges, out);
         this.out = out;
         this.nothing = new CausalContext(storage.lineage(), ClockMap.EMPTY);
         this.readable = nothing;
@@ -231,6 +231,7 @@ final class FeedSubscription {
 
     private void idle() throws IOException {
         request.requireClient();
+        authorisation.require();
         LockSupport.parkNanos(POLL_NANOS);
     }
 

@@ -6,17 +6,21 @@ import static tideline.server.http.Problem.badRequest;
 import static tideline.server.http.Problem.quote;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tideline.base.budget.Limit;
 import tideline.clock.Lineage;
 import tideline.clock.Tag;
+import tideline.query.InputNode;
 import tideline.query.index.IndexDefinition;
 import tideline.record.EntityTag;
 import tideline.record.Key;
 import tideline.record.Merge;
 import tideline.record.Op;
 import tideline.record.Precondition;
+import tideline.record.UserName;
+import tideline.record.range.RangeSet;
 
 /** Turns a client's words into checked values, or into a 400 that says what would have been right. */
 public final class InputChecks {
@@ -41,6 +45,31 @@ public final class InputChecks {
     public static String collection(String name) {
         if (!Key.isCollection(name)) {
             throw badRequest("A collection's name must match [a-z][a-z0-9_-]{0,63}, and " + quote(name) + " does not.");
+        }
+        return name;
+    }
+
+    /** @param list null for none */
+    public static List<String> ranges(@Nullable InputNode list, Limit most) {
+        if (list == null) {
+            return List.of();
+        }
+        list.requireWithin(most, list.elements().size());
+        for (InputNode range : list.elements()) {
+            String text = range.string();
+            try {
+                RangeSet.parse(List.of(text));
+            } catch (IllegalArgumentException e) {
+                throw range.wrong("this is not a range. " + e.getMessage());
+            }
+        }
+        return list.elements().stream().map(InputNode::string).toList();
+    }
+
+    public static String userName(String name) {
+        if (!UserName.isLegal(name)) {
+            throw badRequest(
+                    "The name of a user or a role must match " + UserName.FORM + ", and " + quote(name) + " does not.");
         }
         return name;
     }

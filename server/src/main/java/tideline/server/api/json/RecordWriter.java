@@ -30,6 +30,7 @@ public record RecordWriter(JsonGenerator json, Lineage lineage, Function<Field, 
     private static final SerializableString VALUE = new SerializedString("value");
     private static final SerializableString TAG = new SerializedString("tag");
     private static final SerializableString WRITTEN_AT = new SerializedString("written_at_millis");
+    private static final SerializableString WRITTEN_BY = new SerializedString("written_by");
 
     /** For answers whose path already names the collection. */
     public void write(Merged record) throws IOException {
@@ -55,20 +56,20 @@ public record RecordWriter(JsonGenerator json, Lineage lineage, Function<Field, 
 
     public void writeMembers(Merged record) throws IOException {
         writeContent(record, true);
-        writeTime(record.stamp());
+        writeOrigin(record.stamp(), record.author());
         if (!record.conflicts().isEmpty()) {
             writeWinners(record.conflicts());
         }
     }
 
-    private void writeContent(Merged record, boolean withTimes) throws IOException {
+    private void writeContent(Merged record, boolean withOrigins) throws IOException {
         json.writeStringField("id", record.key().id());
         writeBody(record.body());
         json.writeStringField("tag", lineage.format(record.tag()));
-        writeConflicts(record.conflicts(), withTimes);
+        writeConflicts(record.conflicts(), withOrigins);
     }
 
-    /** In the form of a batch's line, with the tag added. */
+    /** In the form of a batch's line, with the tag, the time and the user added. */
     public void writeChange(Write write) throws IOException {
         json.writeStartObject();
         json.writeStringField("op", write.op().name().toLowerCase(Locale.ROOT));
@@ -80,6 +81,7 @@ public record RecordWriter(JsonGenerator json, Lineage lineage, Function<Field, 
         }
         json.writeStringField("merge", write.merge().name().toLowerCase(Locale.ROOT));
         json.writeStringField("tag", lineage.format(write.tag()));
+        writeOrigin(write.stamp(), write.author());
         json.writeEndObject();
     }
 
@@ -107,7 +109,7 @@ public record RecordWriter(JsonGenerator json, Lineage lineage, Function<Field, 
         json.writeEndObject();
     }
 
-    private void writeConflicts(List<Merged.Conflict> conflicts, boolean withTimes) throws IOException {
+    private void writeConflicts(List<Merged.Conflict> conflicts, boolean withOrigins) throws IOException {
         json.writeObjectFieldStart("conflicts");
         String name = null;
         for (Merged.Conflict conflict : conflicts) {
@@ -126,8 +128,8 @@ public record RecordWriter(JsonGenerator json, Lineage lineage, Function<Field, 
             writeValue(part);
             json.writeFieldName(TAG);
             json.writeString(lineage.format(conflict.tag()));
-            if (withTimes) {
-                writeTime(conflict.stamp());
+            if (withOrigins) {
+                writeOrigin(conflict.stamp(), conflict.author());
             }
             json.writeEndObject();
         }
@@ -145,16 +147,20 @@ public record RecordWriter(JsonGenerator json, Lineage lineage, Function<Field, 
                 name = conflict.field().name();
                 json.writeObjectFieldStart(name);
                 json.writeStringField("tag", lineage.format(conflict.winnerTag()));
-                writeTime(conflict.winnerStamp());
+                writeOrigin(conflict.winnerStamp(), conflict.winnerAuthor());
                 json.writeEndObject();
             }
         }
         json.writeEndObject();
     }
 
-    private void writeTime(long stamp) throws IOException {
+    private void writeOrigin(long stamp, @Nullable String author) throws IOException {
         json.writeFieldName(WRITTEN_AT);
         json.writeNumber(Stamps.millis(stamp));
+        if (author != null) {
+            json.writeFieldName(WRITTEN_BY);
+            json.writeString(author);
+        }
     }
 
     private void writeValue(Field field) throws IOException {

@@ -14,6 +14,8 @@ import tideline.record.Key;
 import tideline.record.Merge;
 import tideline.record.Op;
 import tideline.record.Precondition;
+import tideline.record.range.RangeSet;
+import tideline.record.range.RecordRange;
 import tideline.server.api.call.Call;
 import tideline.server.api.json.JsonOutput;
 import tideline.server.api.records.RecordWrites;
@@ -38,11 +40,17 @@ public record IndexCalls(QueryEngine engine, RecordWrites writes) {
         return save(new Edit(Op.DELETE, Merge.LATEST, key(call), List.of(), List.of()), call);
     }
 
-    public Response list() {
+    /** An index's counts are of its whole collection, so they are shown only to a caller who may read all of that. */
+    public Response list(RangeSet readable) {
         List<IndexStatus> indexes = engine.refreshIndexes();
         return JsonOutput.object(200, json -> {
             json.writeArrayFieldStart("indexes");
             for (IndexStatus index : indexes) {
+                RangeSet collection =
+                        RangeSet.of(RecordRange.ofCollection(index.definition().collection()));
+                if (readable.intersect(collection).isEmpty()) {
+                    continue;
+                }
                 json.writeStartObject();
                 json.writeStringField("collection", index.definition().collection());
                 json.writeStringField("name", index.definition().name());
@@ -52,8 +60,10 @@ public record IndexCalls(QueryEngine engine, RecordWrites writes) {
                 }
                 json.writeEndArray();
                 json.writeStringField("state", index.phase().name().toLowerCase(Locale.ROOT));
-                json.writeNumberField("records_read", index.records());
-                json.writeNumberField("behind_writes", index.waitingChanges());
+                if (readable.contains(collection)) {
+                    json.writeNumberField("records_read", index.records());
+                    json.writeNumberField("behind_writes", index.waitingChanges());
+                }
                 json.writeEndObject();
             }
             json.writeEndArray();

@@ -88,6 +88,7 @@ final class LiveQuery {
         do {
             LockSupport.parkNanos(POLL_NANOS);
             call.request().requireClient();
+            call.authorisation().require();
             if (System.nanoTime() - sentNanos > KEEP_ALIVE_NANOS) {
                 client.write(": still here\n\n".getBytes(UTF_8));
                 flush();

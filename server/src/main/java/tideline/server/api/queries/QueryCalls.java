@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import tideline.base.budget.Limit;
 import tideline.clock.Lineage;
 import tideline.query.Bookmark;
+import tideline.query.CollectionScan;
 import tideline.query.Projection;
 import tideline.query.Query;
 import tideline.query.QueryExecutor;
@@ -21,6 +22,8 @@ import tideline.query.index.QueryEngine;
 import tideline.query.index.QueryEngine.IfBuilding;
 import tideline.query.index.QueryEngine.Result;
 import tideline.record.Key;
+import tideline.record.range.RangeSet;
+import tideline.record.range.RecordRange;
 import tideline.server.api.call.BlockingReplica;
 import tideline.server.api.call.Call;
 import tideline.server.api.call.ReadScheduler;
@@ -71,10 +74,11 @@ public final class QueryCalls {
         }
         request.releaseBody();
         var query = new PendingQuery(text, request, scheduler);
+        RangeSet ranges = readable(query, call);
         ReplicaState state = reads.awaitRestored(call);
         Receiver asObject = (members, out) -> JsonOutput.writeObject(out, members);
         return StateHeader.stamp(
-                Response.of(200, JsonOutput.JSON_TYPE, out -> run(query, request, asObject, out)), state);
+                Response.of(200, JsonOutput.JSON_TYPE, out -> run(query, ranges, request, asObject, out)), state);
     }
 
     public Response live(Call call) throws IOException {
@@ -84,9 +88,11 @@ public final class QueryCalls {
         Request request = call.request();
         request.join(liveQueries);
         var query = new PendingQuery(text.getBytes(UTF_8), request, scheduler);
+        RangeSet ranges = readable(query, call);
         return Response.ofEvents(client -> {
                     try (var out = KeptAliveStream.over(client, KeptAliveStream.INTERVAL)) {
-                        new LiveQuery(replica, call, out).follow(receiver -> run(query, request, receiver, out));
+                        new LiveQuery(replica, call, out)
+                                .follow(receiver -> run(query, ranges, request, receiver, out));
                     }
                 })
                 .header(KeptAliveStream.HEADER, Long.toString(KeptAliveStream.INTERVAL.toMillis()));
@@ -96,6 +102,7 @@ public final class QueryCalls {
         String collection = call.collectionFilter();
         Key after = conflictsAfter(call, collection);
         int limit = call.limit();
+        RangeSet ranges = call.readableIn(collection);
         ReplicaState state = reads.awaitRestored(call);
         engine.indexOfConflicts().await(() -> !call.request().clientHasGone());
         ReadScheduler.Reading reading = (views, out) -> engine.conflicts(
@@ -104,22 +111,38 @@ public final class QueryCalls {
                 (result, view) ->
                         JsonOutput.writeObject(out, json -> writeConflicts(result.found(), limit, view, json)));
         return StateHeader.stamp(
-                Response.of(200, JsonOutput.JSON_TYPE, out -> scheduler.run(reading, call.request(), out)), state);
+                Response.of(
+                        200, JsonOutput.JSON_TYPE, out -> scheduler.run(reading.within(ranges), call.request(), out)),
+                state);
+    }
+
+    private static RangeSet readable(PendingQuery pending, Call call) throws IOException {
+        return pending.inspect(query -> call.readable(
+                RangeSet.of(RecordRange.ofCollection(query.collection())),
+                ranges -> CollectionScan.staysWithin(query, ranges)));
     }
 
     /** An index can be lost between the wait and the search, to damage or a snapshot. A query waits again, but only once. */
-    private void run(PendingQuery query, Request request, Receiver receiver, OutputStream client) throws IOException {
+    private void run(PendingQuery query, RangeSet ranges, Request request, Receiver receiver, OutputStream client)
+            throws IOException {
         try {
-            run(query, IfBuilding.REFUSE, request, receiver, client);
+            run(query, ranges, IfBuilding.REFUSE, request, receiver, client);
         } catch (IndexBuildingException _) {
-            run(query, IfBuilding.SCAN, request, receiver, client);
+            run(query, ranges, IfBuilding.SCAN, request, receiver, client);
         }
     }
 
-    private void run(PendingQuery query, IfBuilding ifBuilding, Request request, Receiver receiver, OutputStream client)
+    private void run(
+            PendingQuery query,
+            RangeSet ranges,
+            IfBuilding ifBuilding,
+            Request request,
+            Receiver receiver,
+            OutputStream client)
             throws IOException {
         query.inspect(engine::indexesFor).await(() -> !request.clientHasGone());
-        query.run((views, out) -> search(query.parse(), ifBuilding, views, receiver, out), client);
+        ReadScheduler.Reading reading = (views, out) -> search(query.parse(), ifBuilding, views, receiver, out);
+        query.run(reading.within(ranges), client);
     }
 
     private void search(Query query, IfBuilding ifBuilding, ViewSource views, Receiver receiver, OutputStream out)

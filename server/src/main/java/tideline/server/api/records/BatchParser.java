@@ -17,6 +17,7 @@ import tideline.record.Key;
 import tideline.record.Merge;
 import tideline.record.Op;
 import tideline.record.Salvaged;
+import tideline.server.api.auth.Principal;
 import tideline.server.api.json.InputChecks;
 import tideline.server.api.json.JsonInput;
 import tideline.server.http.Problem;
@@ -109,7 +110,8 @@ final class BatchParser {
                 "resolves",
                 "if_match",
                 "if_none_match",
-                "salvaged");
+                "salvaged",
+                "written_by");
         private static final List<String> NOT_STRINGS = List.of("body", "nulls", "resolves", "salvaged");
 
         private @Nullable Op op;
@@ -122,6 +124,7 @@ final class BatchParser {
         private @Nullable String ifMatch;
         private @Nullable String ifNoneMatch;
         private @Nullable Salvaged salvaged;
+        private @Nullable String author;
         private boolean saysSalvaged;
 
         Line(Merge merge) {
@@ -163,6 +166,7 @@ final class BatchParser {
                 case "if_match" -> ifMatch = json.string();
                 case "if_none_match" -> ifNoneMatch = json.string();
                 case "salvaged" -> salvaged = SalvagedLines.read(json);
+                case "written_by" -> author = InputChecks.userName(json.string());
                 default -> resolves = tags(json);
             }
         }
@@ -205,6 +209,9 @@ final class BatchParser {
             if (saysSalvaged != (salvaged != null)) {
                 throw badRequest("A line has 'salvaged' if its 'op' begins with 'salvaged-', and not otherwise.");
             }
+            if (author != null && salvaged == null) {
+                throw badRequest("Leave out 'written_by'. A write is stamped with the user of its token.");
+            }
             if (op != Op.DELETE && body == null) {
                 throw badRequest("Give a put or a patch a 'body'.");
             }
@@ -212,7 +219,8 @@ final class BatchParser {
             if (op == Op.DELETE && !fields.isEmpty()) {
                 throw badRequest("A delete has no 'body'. To remove some fields, patch them to null.");
             }
-            Key key = InputChecks.key(collection, id);
+            var given = new Key(collection, id);
+            Key key = salvaged != null && Principal.isKey(given) ? given : InputChecks.key(collection, id);
             var edit = new Edit(
                     op,
                     merge,
@@ -224,7 +232,7 @@ final class BatchParser {
             if (salvaged != null) {
                 SalvagedLines.check(edit, salvaged);
             }
-            return edit;
+            return author == null ? edit : edit.withAuthor(author);
         }
     }
 }

@@ -19,6 +19,8 @@ import tideline.record.Key;
 import tideline.record.Merged;
 import tideline.record.entry.StoredRecord;
 import tideline.record.merge.RecordState;
+import tideline.record.range.RangeSet;
+import tideline.record.range.RecordRange;
 import tideline.server.api.call.BlockingReplica;
 import tideline.server.api.call.Call;
 import tideline.server.api.call.PartialAnswers;
@@ -71,7 +73,7 @@ public final class RecordReads {
     }
 
     public Response get(Call call) throws IOException {
-        Key key = call.key();
+        Key key = call.readableKey();
         ReplicaState state = awaitCondition(call);
         if (state != ReplicaState.RESTORING) {
             return get(key, state, OwnPut.NONE, call);
@@ -99,7 +101,8 @@ public final class RecordReads {
     public Response scan(Call call) throws IOException {
         String collection = call.collectionInPath();
         int limit = call.limit();
-        return object(call, (view, json) -> {
+        RangeSet ranges = call.readable(RangeSet.of(RecordRange.ofPrefix(collection, call.text("prefix"))));
+        return object(call, ranges, (view, json) -> {
             RecordCursor records = view.scan(collection, call.text("prefix"), call.text("after"));
             String last = null;
             json.writeArrayFieldStart("records");
@@ -113,6 +116,7 @@ public final class RecordReads {
     }
 
     public Response export(Call call) throws IOException {
+        RangeSet ranges = call.readable(RangeSet.ALL);
         ReplicaState state = awaitRestored(call);
         boolean marksEnd = MARKED_NDJSON.equals(call.request().header("Accept"));
         HttpHeaders headers = new DefaultHttpHeaders().set("Content-Type", marksEnd ? MARKED_NDJSON : NDJSON);
@@ -129,7 +133,8 @@ public final class RecordReads {
             }
         });
         return StateHeader.stamp(
-                new Response(200, headers, out -> scheduler.stream(reading, call.request(), out)), state);
+                new Response(200, headers, out -> scheduler.stream(reading.within(ranges), call.request(), out)),
+                state);
     }
 
     private static final class ByteCounter extends OutputStream {
@@ -148,6 +153,7 @@ public final class RecordReads {
 
     /** The SHA-256 of the export, so that anybody can check it. */
     public Response digest(Call call) throws IOException {
+        RangeSet ranges = call.readable(RangeSet.ALL);
         ReplicaState state = awaitCondition(call);
         Reading reading = asObject((view, json) -> {
             MessageDigest digest = Checksums.sha256();
@@ -156,11 +162,15 @@ public final class RecordReads {
             json.writeNumberField("records", count);
         });
         return StateHeader.stamp(
-                Response.of(200, JsonOutput.JSON_TYPE, out -> scheduler.stream(reading, call.request(), out)), state);
+                Response.of(
+                        200,
+                        JsonOutput.JSON_TYPE,
+                        out -> scheduler.stream(reading.within(ranges), call.request(), out)),
+                state);
     }
 
     public Response collections(Call call) throws IOException {
-        return object(call, (view, json) -> {
+        return object(call, call.readable(RangeSet.ALL), (view, json) -> {
             json.writeArrayFieldStart("collections");
             for (RecordCursor rest = view.all(null); rest.nextRecord() instanceof Merged first; ) {
                 String collection = first.key().collection();
@@ -214,9 +224,9 @@ public final class RecordReads {
     }
 
     /** An answer that is one object, made from one view once the call's condition holds. */
-    private Response object(Call call, Members members) throws IOException {
+    private Response object(Call call, RangeSet ranges, Members members) throws IOException {
         ReplicaState state = awaitRestored(call);
-        Reading reading = asObject(members);
+        Reading reading = asObject(members).within(ranges);
         return StateHeader.stamp(
                 Response.of(200, JsonOutput.JSON_TYPE, out -> scheduler.run(reading, call.request(), out)), state);
     }

@@ -43,23 +43,26 @@ public final class RecordWrites {
     private final PutsWhileRestoring ownPuts;
     private final Metrics metrics;
     private final RepeatedWrites repeats;
+    private final WriteRights rights;
 
     public RecordWrites(
             BlockingReplica replica,
             RepeatedWrites repeats,
+            WriteRights rights,
             PreconditionCost preconditions,
             PutsWhileRestoring ownPuts,
             Metrics metrics) {
         this.ownPuts = ownPuts;
         this.replica = replica;
         this.repeats = repeats;
+        this.rights = rights;
         this.lineage = replica.storage().lineage();
         this.preconditions = preconditions;
         this.metrics = metrics;
     }
 
     public Response one(Op op, Call call) throws IOException {
-        Key key = InputChecks.writable(call.key());
+        Key key = call.writableKey();
         Merge merge = InputChecks.merge(call.parameter("merge"));
         List<Tag> resolves = call.resolves();
         Precondition precondition = call.precondition();
@@ -71,20 +74,26 @@ public final class RecordWrites {
     }
 
     public Response one(Edit edit, Call call) throws IOException {
+        return inPlaceOf(edit, edit, call, _ -> {});
+    }
+
+    /**
+     * @param asked stands for the edit in telling whether a request with the same key is a copy
+     * @param more the answer's members beside the tag
+     */
+    public Response inPlaceOf(Edit asked, Edit edit, Call call, JsonOutput.Content more) throws IOException {
         Duration peerTimeout = peerTimeout(call);
-        Tag tag = save(List.of(edit), call).getFirst();
-        return JsonOutput.object(
-                statusAfterWaiting(tag, peerTimeout, call), json -> json.writeStringField("tag", lineage.format(tag)));
+        Tag tag = save(List.of(asked), List.of(edit), call).getFirst();
+        return JsonOutput.object(statusAfterWaiting(tag, peerTimeout, call), json -> {
+            json.writeStringField("tag", lineage.format(tag));
+            more.writeTo(json);
+        });
     }
 
     public Response batch(Call call) throws IOException {
         Merge merge = InputChecks.merge(call.parameter("merge"));
         Duration peerTimeout = peerTimeout(call);
-        List<Tag> tags = save(
-                admitted(
-                        BatchParser.parse(call.request().body(BatchParser.MAX_BYTES, BatchParser.TOO_LARGE), merge),
-                        call),
-                call);
+        List<Tag> tags = saveBatch(merge, call);
         int status = tags.isEmpty() ? 200 : statusAfterWaiting(tags.getLast(), peerTimeout, call);
         // These wait for however long the client takes to read them, outside any budget, so they are packed.
         long clock = tags.isEmpty() ? 0 : tags.getFirst().clock();
@@ -96,6 +105,12 @@ public final class RecordWrites {
             }
             json.writeEndArray();
         });
+    }
+
+    private List<Tag> saveBatch(Merge merge, Call call) throws IOException {
+        List<Edit> edits = admitted(
+                BatchParser.parse(call.request().body(BatchParser.MAX_BYTES, BatchParser.TOO_LARGE), merge), call);
+        return save(edits, edits, call);
     }
 
     /** Salvaged lines choose their own stamps, and each batch of them adds a clock to the fleet's lineage. */
@@ -139,16 +154,25 @@ public final class RecordWrites {
         }
     }
 
-    private List<Tag> save(List<Edit> edits, Call call) throws IOException {
+    private List<Tag> save(List<Edit> asked, List<Edit> edits, Call call) throws IOException {
         if (edits.isEmpty()) {
             return List.of();
         }
-        return repeats.saveOnce(call, edits, identity -> commit(edits, identity, call));
+        rights.require(edits, call);
+        return repeats.saveOnce(call, signed(asked, call), identity -> commit(signed(edits, call), identity, call));
+    }
+
+    /** A salvaged line keeps the user of its original. */
+    private static List<Edit> signed(List<Edit> edits, Call call) {
+        String user = call.authorisation().caller().user();
+        return user == null || isSalvaged(edits)
+                ? edits
+                : edits.stream().map(edit -> edit.withAuthor(user)).toList();
     }
 
     private List<Tag> commit(List<Edit> edits, @Nullable String identity, Call call) throws IOException {
         preconditions.admit(edits, call.request());
-        call.authorisation().require();
+        rights.requireStill(edits, call);
         ReplicaState state = replica.state();
         if (PartialAnswers.areWithheld(state, call) && edits.stream().anyMatch(RecordWrites::isConditional)) {
             throw PartialAnswers.refusal(replica);

@@ -55,7 +55,8 @@ final class RequestIdentity {
                         field.json() instanceof byte[] json ? new Field(field.name(), CanonicalJson.of(json)) : field)
                 .toList();
         var resolves = List.copyOf(new TreeSet<>(edit.resolves()));
-        return new Edit(edit.op(), edit.merge(), edit.key(), fields, resolves, edit.precondition(), edit.salvaged());
+        return new Edit(edit.op(), edit.merge(), edit.key(), fields, resolves, edit.precondition(), edit.salvaged())
+                .withAuthor(edit.author());
     }
 
     private static String hashOf(Stream<Edit> edits) {
@@ -79,6 +80,10 @@ final class RequestIdentity {
         }
         if (edit.salvaged() != null) {
             out.string(edit.salvaged().toString());
+        }
+        // So that one user's keys mean nothing for another.
+        if (edit.author() != null) {
+            out.string(edit.author());
         }
     }
 

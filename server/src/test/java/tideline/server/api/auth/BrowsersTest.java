@@ -90,13 +90,13 @@ class BrowsersTest {
     void aTicketExpiresAndCannotBeRedated() {
         var nanos = new AtomicLong(-5);
         var tickets = new Tickets(nanos::get);
-        String ticket = tickets.issue();
+        String ticket = tickets.issue(null);
 
         nanos.addAndGet(Tickets.LIFETIME.toNanos());
         assertTrue(tickets.isValid(ticket));
         nanos.incrementAndGet();
         assertFalse(tickets.isValid(ticket));
-        assertFalse(tickets.isValid(tickets.issue().substring(0, 16) + ticket.substring(16)));
+        assertFalse(tickets.isValid(tickets.issue(null).substring(0, 16) + ticket.substring(16)));
         assertFalse(tickets.isValid("x"));
     }
 

@@ -22,6 +22,7 @@ import tideline.record.Op;
 import tideline.record.Write;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
+import tideline.record.range.RangeSet;
 import tideline.server.api.feeds.FeedSubscription.Place;
 
 class ChangeWriterTest {
@@ -32,10 +33,11 @@ class ChangeWriterTest {
         lineage.add(new Clock(1, "depot-1", List.of()));
         List<Block> blocks = List.of(block(1, 5), block(6, 7));
         var out = new ByteArrayOutputStream();
-        var writer = new ChangeWriter(lineage, null, out);
+        var writer = new ChangeWriter(lineage, RangeSet.ALL, out);
         var looks = new AtomicInteger();
         // Or loading the classes would use up the first stretch's time.
-        new ChangeWriter(lineage, null, OutputStream.nullOutputStream()).write(blocks, 0, atStart(), () -> false);
+        new ChangeWriter(lineage, RangeSet.ALL, OutputStream.nullOutputStream())
+                .write(blocks, 0, atStart(), () -> false);
 
         for (Place place = atStart(); place.passed().position() < 7; ) {
             int first = place.passed().position() < 5 ? 0 : 1;

@@ -23,6 +23,9 @@ import tideline.clock.Clock;
 import tideline.clock.ClockMap;
 import tideline.clock.Tag;
 import tideline.server.TestServer;
+import tideline.server.api.auth.Authorisation;
+import tideline.server.api.auth.Caller;
+import tideline.server.api.auth.Tokens.Access;
 import tideline.server.api.call.BlockingReplica;
 import tideline.server.api.call.Call;
 import tideline.server.http.BodyBudget;
@@ -86,7 +89,8 @@ class FeedSubscriptionTest implements Handler {
 
     @Override
     public Response handle(Request request) {
-        return feeds.follow(new Call(request, request.target(), null));
+        return feeds.follow(new Call(
+                request, request.target(), new Authorisation(() -> Caller.anonymous(Access.READ), Access.READ)));
     }
 
     @Override

@@ -71,7 +71,8 @@ class StolenTrainTest extends Script {
         depot.restartWith(depot.settings());
         assertEquals(ReplicaState.RESTORING, depot.state());
 
-        for (Forgery forgery : List.of(Forgery.NEXT_TICK, Forgery.NEW_CLOCK, Forgery.PARCEL, Forgery.SNAPSHOT)) {
+        for (Forgery forgery :
+                List.of(Forgery.NEXT_TICK, Forgery.NEW_CLOCK, Forgery.PARCEL, Forgery.SNAPSHOT, Forgery.USER)) {
             tryAt(depot, forgery, ProtocolVersions.NEWEST);
         }
         finish();
@@ -154,6 +155,9 @@ class StolenTrainTest extends Script {
                 Forgery.PARCEL,
                 Forgery.NEW_CLOCK,
                 Forgery.TAKEN_CLOCK_ID,
+                Forgery.USER,
+                Forgery.USER_UNDER_OWN_SIGNATURE,
+                Forgery.USER_IN_PARCEL,
                 Forgery.SELF_SIGNED_MAP)) {
             startAfresh();
             Machine depot = fleet.addDepot("depot-1");

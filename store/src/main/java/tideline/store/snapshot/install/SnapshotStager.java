@@ -67,6 +67,7 @@ public final class SnapshotStager implements SnapshotInstaller {
     private long blocksBytes;
     private @Nullable ChunkStager snapshot;
     private CheckedTombstones tombstones;
+    private UsersGuard users = new UsersGuard();
     private ClockMap reclaimed = ClockMap.EMPTY;
     private long highestStamp;
     private boolean closed;
@@ -101,8 +102,9 @@ public final class SnapshotStager implements SnapshotInstaller {
             reclaimed = reclaimed.join(snapshot.reclaimed(), lineage);
         }
         tombstones = new CheckedTombstones(target.watch());
+        users = new UsersGuard();
         StagedTables tables =
-                new StagedTables(staging, lineage, held.join(floor, lineage), target.listener(), tombstones);
+                new StagedTables(staging, lineage, held.join(floor, lineage), target.listener(), tombstones, users);
         snapshot = new ChunkStager(map, tables, jobs, target::view, mergeBytes);
     }
 
@@ -114,6 +116,11 @@ public final class SnapshotStager implements SnapshotInstaller {
     @Override
     public void checkTombstonesWith(TombstoneListener check) {
         tombstones.check = check;
+    }
+
+    @Override
+    public void refuseUsersWith(Runnable refuse) {
+        users.refuseWith(refuse);
     }
 
     @Override
@@ -144,6 +151,7 @@ public final class SnapshotStager implements SnapshotInstaller {
     public void addWrites(List<Block> more) {
         jobs.awaitRoom();
         for (Block block : more) {
+            users.check(block);
             target.listener().stageUnseen();
             blocks.add(block);
             blocksBytes += block.rawBytes();

@@ -23,12 +23,18 @@ import tideline.store.row.StoreListener.StagedRows;
  *     ends; and what earlier passes have staged, which may also lack a tombstone that their source had reclaimed
  */
 record StagedTables(
-        StagedFiles staging, Lineage lineage, ClockMap held, StoreListener listener, TombstoneListener watch) {
+        StagedFiles staging,
+        Lineage lineage,
+        ClockMap held,
+        StoreListener listener,
+        TombstoneListener watch,
+        UsersGuard users) {
 
     /** @param name stands for these rows and no others */
     void write(String name, Supplier<RowCursor> rows) {
         boolean wasCached = staging.writeCached(
-                "%s-%x".formatted(name, held.hashCode()), () -> new ObservedCursor(rows.get(), listener.stageFile()));
+                "%s-%x".formatted(name, held.hashCode()),
+                () -> new ObservedCursor(users.check(rows.get()), listener.stageFile()));
         List<StagedRows> watchers = wasCached ? listener.stageFile() : List.of();
         if (!watchers.isEmpty()) {
             new ObservedCursor(rows.get(), watchers).showAll();

@@ -9,7 +9,7 @@ import tideline.sync.host.Environment;
 /**
  * Keeps a snapshot that is taken on a train's own word from doing more than that train's writes could. The installer refuses
  * entries that the snapshot's map does not cover, and drops those of writes that the store holds. So it is enough that the map
- * stands for no other new writes, that the snapshot removes no value by leaving it out, and that its tombstones reach no
+ * stands for no other new writes, that the snapshot changes no user and removes no value by leaving it out, and that its tombstones reach no
  * write of another's that the store has yet to get.
  */
 final class Confinement {
@@ -34,6 +34,7 @@ final class Confinement {
         installer.checkClocksWith(
                 clock -> require(env.lineage().knows(clock.id()) || ownClocks.isOwn(writer, clock.id(), clock)));
         installer.checkTombstonesWith(this::checkTombstone);
+        installer.refuseUsersWith(() -> require(false));
     }
 
     /** After each chunk. */

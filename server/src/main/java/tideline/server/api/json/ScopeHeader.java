@@ -1,0 +1,22 @@
+package tideline.server.api.json;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
+import java.net.URLEncoder;
+import tideline.record.range.RangeSet;
+
+/** The header in which an answer to {@code within=scope} names the ranges that it covers. */
+public final class ScopeHeader {
+    public static final String NAME = "Tideline-Scope";
+
+    private ScopeHeader() {}
+
+    /** A prefix is any text, so it is percent-encoded. */
+    public static String valueOf(RangeSet ranges) {
+        return ranges.texts().stream()
+                .map(range ->
+                        URLEncoder.encode(range, UTF_8).replace("+", "%20").replace("%2F", "/"))
+                .collect(joining(", "));
+    }
+}

@@ -1,0 +1,2 @@
+/** The calls on users and their tokens. */
+package tideline.server.api.users;
