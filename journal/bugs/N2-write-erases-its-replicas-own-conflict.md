@@ -1,6 +1,6 @@
 # N2. A write erases its own replica's conflicting value, unseen
 
-Status: partly mended
+Status: mended
 
 ## How it showed
 
@@ -20,7 +20,9 @@ The first mend changed no merge rule, and made the commit again under a new cloc
 
 Both clients' `update` had a like mistake: the caller sees only the body, but a `null`, or TypeScript's `merge: "latest"`, also took the conflicts. They now refuse that with 409. A plain patch to `null`, a put without the field and a delete still remove every value that the replica holds, as they promise that the field is gone. The crews' page and the status page name or check every value already.
 
-## What is left
+## What was left in 0.4.0
+
+Both cases are gone, the first because this release links with no older build.
 
 **Until every member is upgraded,** the first mend's limits remain. Once a fleet has 1,000 clocks, a process opens at most eight a day for writes without a condition, and beyond that such a write replaces its running clock's hidden value. Conditional writes open clocks without limit. `OwnConflictsTest.beforeTheUpgradeAPlainWriteSpares…` shows the loss, and is expected to fail. Lifting the limit would stop it, but every replica keeps every clock for ever, and programs that contend for one field could open several a second for the weeks of an upgrade. We kept the limit.
 
