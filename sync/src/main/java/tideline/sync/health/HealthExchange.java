@@ -1,5 +1,6 @@
 package tideline.sync.health;
 
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.MalformedException;
 import tideline.sync.host.Environment;
@@ -22,14 +23,19 @@ public final class HealthExchange implements LinkFeature {
     private final Environment env;
     private final HealthTable table;
     private final Link link;
+
+    /** The tree brings a far peer every change, which would otherwise cross each of the mesh's links. */
+    private final BooleanSupplier isFar;
+
     private @Nullable ReplicaHealth told;
     private long changesTold;
     private long nextMillis = Long.MIN_VALUE;
 
-    public HealthExchange(Environment env, HealthTable table, Link link) {
+    public HealthExchange(Environment env, HealthTable table, Link link, BooleanSupplier isFar) {
         this.env = env;
         this.table = table;
         this.link = link;
+        this.isFar = isFar;
     }
 
     @Override
@@ -63,7 +69,10 @@ public final class HealthExchange implements LinkFeature {
     }
 
     private void tellChanges() {
-        if (changesTold != table.changes() && env.nowMillis() >= nextMillis && link.isWritable()) {
+        if (changesTold != table.changes()
+                && env.nowMillis() >= nextMillis
+                && link.isWritable()
+                && !isFar.getAsBoolean()) {
             var changes = new HealthChanges(table.changedAfter(changesTold));
             changesTold = table.changes();
             nextMillis = env.nowMillis() + BATCH_MILLIS;
