@@ -53,10 +53,15 @@ final class SlowDepots {
                 depots.stream().mapToLong(SlowDepots::delayMillis).sorted().toArray()[(depots.size() - 1) / 2];
         for (Session depot : depots) {
             if (delayMillis(depot) > 3 * usualMillis + MARGIN_MILLIS
-                    || depot.outbound().unconfirmedMillis() > 3 * usualMillis + CONFIRMING_MARGIN_MILLIS) {
+                    || unconfirmedMillis(depot) > 3 * usualMillis + CONFIRMING_MARGIN_MILLIS) {
                 slowUntilMillis.put(depot.run(), nowMillis + MEMORY_MILLIS);
             }
         }
+    }
+
+    /** A receiver may end a stream without a word, and what was sent on it is then never confirmed. */
+    private static long unconfirmedMillis(Session depot) {
+        return depot.isStreaming() ? depot.outbound().unconfirmedMillis() : 0;
     }
 
     private static long delayMillis(Session depot) {

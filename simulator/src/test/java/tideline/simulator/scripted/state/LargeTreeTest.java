@@ -7,11 +7,13 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
+import tideline.base.bytes.ByteWriter;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
 import tideline.sync.model.ReplicaHealth;
 import tideline.sync.model.ReplicaStatus;
 import tideline.sync.wire.HealthMessage.HealthChanges;
+import tideline.sync.wire.Message;
 
 class LargeTreeTest extends LargeFleetScript {
     @RepeatedTest(SEEDS)
@@ -36,6 +38,21 @@ class LargeTreeTest extends LargeFleetScript {
 
         assertTrue(depot(7).shown().containsAll(slow.held()));
         assertEquals(List.of("depot-2"), streamsOf(slow));
+    }
+
+    /** A receiver that must wait its turn for a backlog sends no cancel. Here every cancel names another stream. */
+    @RepeatedTest(SEEDS)
+    void aStreamThatEndedWithoutAWordMakesNobodySlowForEver() {
+        fleet.network()
+                .rewrite((_, message, frame) -> message instanceof Message.Cancel
+                        ? new ByteWriter().raw(frame, 0, 1).varLong(999).toBytes()
+                        : frame);
+        keepWriting(depot(4));
+        keepInTunnel(ofSeconds(6), depot(2));
+
+        fleet.runFor(ofSeconds(70));
+
+        depots.forEach(depot -> assertEquals(List.of(), depot.status().stragglers()));
     }
 
     @RepeatedTest(SEEDS)
