@@ -62,12 +62,15 @@ class SignalledRevertTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
-    void twoRevertsOfADepotToOneSnapshotOpenDifferentClocks() {
+    void twoRevertsOfADepotToOneSnapshotShareNeitherAClockNorARollCall() {
         var revert = new Revert(fleet, depot, 0);
         revert.write("first", 5);
+        Set<String> diskIds = new HashSet<>();
         for (String label : List.of("second", "third")) {
             fleet.runUntil(() -> revert.areAllAnswered() && revert.isAtEveryDepot());
             goBackAndWrite(revert, label);
+            fleet.runFor(ofSeconds(1));
+            assertTrue(diskIds.add(depot.replica().retryWindow().orElseThrow().diskId()));
         }
 
         finish();
