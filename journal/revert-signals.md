@@ -23,8 +23,10 @@ Looking before a commit is not enough, since a snapshot can fall between the loo
 Three things that we had not planned for:
 
 - **Two reverts to one snapshot give the same generation.** Firecracker adds one to the saved number. The new clock's id must differ all the same, and so must the disk id of the roll call, or the first call's answers would end the second. Both are salted with a seed from the kernel and the nanosecond clock. Java's usual `SecureRandom` keeps a buffer, which is reverted too.
-- **A request that was queued at the snapshot was answered long ago.** Under the old clock its second save had the same tag. Under a new one it would be a second write, which could undo a later delete. It now gets 503. One that the replica has yet to read at the snapshot is refused only if it has a key.
+- **A request that was queued at the snapshot was answered long ago.** Under the old clock its second save had the same tag. Under a new one it would be a second write, which could undo a later delete. It is not saved, and gets 500. We first answered 503 and "send it again", but a model that read this pointed out that a client inside the machine is reverted too, and would obey. One that the replica has yet to read at the snapshot is refused only if it has a key.
 - **The loop may take half a second to notice.** So the state and the [retry window](retry-window.md) read the counter themselves.
+
+A look takes 125 ns, and a commit has two. Reading the counter alone, as each request does, takes 3 ns. Both were timed in a loop on the stand-in file.
 
 ## Bounding false alarms
 
@@ -44,4 +46,4 @@ The kernel lets only root read the device, and the service has a private `/dev`,
 
 ## Tests
 
-`SignalledRevertTest` has the case that the repair cannot mend, in which the first set has left no trace and the writer restarts. A quarter of the simulator's random reverts have a signal, and `Revert` then fails if any tag names two writes.
+`SignalledRevertTest` has the case that the repair cannot mend, in which the first set has left no trace and the writer restarts. A quarter of the simulator's random reverts have a signal, and `Revert` then fails if any tag names two writes. Each case of that test failed with its rule taken out. No test shows the need for the salt in a clock's id, because the simulator cannot set the steady clock back. Nor does one place a sign inside a blind commit, an admission or a draft.

@@ -10,7 +10,7 @@ Found by: a model that tested 7f750409, on real processes.
 
 ## Cause
 
-A socket's time-out bounds only reads. Two more limits were the libraries' and not ours. The Java client left a TLS handshake to its library's default. Node's `fetch` ends any call after five minutes of silence, although the TypeScript client states no limit.
+A socket's time-out bounds only reads. Two more limits were the libraries' and not ours. The Java client gave a TLS handshake only the 5 s of the connection, which is its library's default. We had guessed three minutes. Node's `fetch` ends any call after five minutes of silence, although the TypeScript client states no limit.
 
 ## Mend
 
@@ -18,4 +18,4 @@ A socket's time-out bounds only reads. Two more limits were the libraries' and n
 
 ## Test
 
-`FrozenReplicaTest`, and `limits.test.ts`.
+The first case of `FrozenReplicaTest`, and `limits.test.ts`, fail without the mend. The case of the handshake shows only that it has some limit. The finder's script passes.

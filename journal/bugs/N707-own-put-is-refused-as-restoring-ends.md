@@ -18,4 +18,4 @@ The period of restoring now keeps its id until the state changes, and a read loo
 
 ## Test
 
-`RestoringSpellTest` covers the first cause. The second is a race between threads, which only the finder's script tries.
+`RestoringSpellTest` covers the first cause. The second is a race between threads, which only the finder's script tries. It passes.

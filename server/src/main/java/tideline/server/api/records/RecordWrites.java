@@ -201,9 +201,10 @@ public final class RecordWrites {
                 throw Problem.unavailable(
                         "Nothing was saved, because this replica is being refilled after damage, and cannot check a condition until that is over. Try again, or try another replica.");
             case WriteOutcome.Failed(RevertedException _) ->
-                throw Problem.unavailable(
-                        "Nothing was saved, because this replica's virtual machine was saved and resumed"
-                                + " while the request was under way. Send it again.");
+                throw new Problem(
+                        500,
+                        "This replica's virtual machine has gone back to a state from while this request was under way."
+                                + " The write was not saved now, but may have been then. Read the record once the replica is current.");
             case WriteOutcome.Failed(ParkedOriginalsException _) ->
                 throw new Problem(
                         409,
