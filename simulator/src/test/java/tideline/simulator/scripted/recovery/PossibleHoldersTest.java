@@ -8,6 +8,8 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
+import tideline.base.bytes.ByteWriter;
+import tideline.base.bytes.FieldWriter;
 import tideline.log.outbox.Parcel;
 import tideline.record.Field;
 import tideline.record.Merge;
@@ -15,6 +17,8 @@ import tideline.record.Op;
 import tideline.simulator.scripted.Script;
 import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Machine;
+import tideline.sync.wire.GatherMessage.Gathered;
+import tideline.sync.wire.GatherMessage.Heard;
 
 /** A scrapped train's first write is gone, and its second is parked. Whom must {@code accept-loss} hear before it copies that? */
 class PossibleHoldersTest extends Script {
@@ -29,6 +33,8 @@ class PossibleHoldersTest extends Script {
         first = fleet.addTrain("train-1", "depot-1");
         second = fleet.addTrain("train-2", "depot-2");
         Machine gone = fleet.addTrain("gone", "depot-1");
+        fleet.converge();
+        save(depot, 1);
         fleet.converge();
         fleet.network().isolate(gone);
         save(gone, 1);
@@ -78,6 +84,45 @@ class PossibleHoldersTest extends Script {
 
         assertEquals(List.of("train-2"), first.replica().unheardMembers());
         assertNull(read(first, "parked"));
+    }
+
+    @RepeatedTest(SEEDS)
+    void aDepotOfThePreviousReleaseVouchesOnlyForItself() {
+        rewriteAnswersOf(fleet.at("depot-2"), List.of());
+
+        parkAndAcceptLossAt(depot);
+
+        assertEquals(List.of("train-2"), depot.replica().unheardMembers());
+    }
+
+    @RepeatedTest(SEEDS)
+    void aTrainCannotVouchForAnotherThatListsADepot() {
+        fleet.network().isolate(second);
+        rewriteAnswersOf(first, List.of(new Heard("train-1", false), new Heard("train-2", false)));
+
+        parkAndAcceptLossAt(depot);
+
+        assertEquals(List.of("train-2"), depot.replica().unheardMembers());
+    }
+
+    /** The names are the last field of the frame. */
+    private void rewriteAnswersOf(Machine sender, List<Heard> heard) {
+        fleet.network().rewrite((from, message, frame) -> {
+            if (from != sender || !(message instanceof Gathered answer)) {
+                return frame;
+            }
+            return new ByteWriter()
+                    .raw(frame, 0, frame.length - fieldOf(answer.heard()).length)
+                    .raw(fieldOf(heard))
+                    .toBytes();
+        });
+    }
+
+    private static byte[] fieldOf(List<Heard> heard) {
+        var out = new ByteWriter();
+        new FieldWriter(out)
+                .values(4, heard, (member, to) -> to.string(member.name()).bool(member.isRestoring()));
+        return out.toBytes();
     }
 
     private void parkAndAcceptLossAt(Machine machine) {
