@@ -10,7 +10,9 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.RepeatedTest;
 import tideline.base.disk.DiskFullException;
 import tideline.clock.CausalContext;
+import tideline.clock.ClockMap;
 import tideline.clock.Tag;
+import tideline.log.SalvagedLog;
 import tideline.record.Edit;
 import tideline.record.Field;
 import tideline.record.Key;
@@ -24,6 +26,8 @@ import tideline.sync.model.WriteOutcome;
 
 /** One write fails, to a file that can be made again. A replica that stopped for it would fail the simulation. */
 class FailedWriteTest extends Script {
+    private static final Tag ORIGINAL = new Tag(7, 1);
+
     private boolean wasWithdrawn;
 
     @RepeatedTest(SEEDS)
@@ -63,8 +67,7 @@ class FailedWriteTest extends Script {
     /** Or the note would fall due, and remove originals that have no copies. */
     @RepeatedTest(SEEDS)
     void noOtherWriteGetsTheTagOfACopyThatWasNotedAndNeverLogged() {
-        Machine depot = addDepotWithWitness();
-        fleet.converge();
+        Machine depot = addDepotThatHasGivenUpALog();
         List<Tag> noted = new ArrayList<>();
         List<WriteOutcome> outcomes = importOneLine(depot, lastCopy -> {
             noted.add(lastCopy);
@@ -82,13 +85,27 @@ class FailedWriteTest extends Script {
 
     @RepeatedTest(SEEDS)
     void theNoteStaysIfAFailedFsyncMayHaveLeftItsCopiesInTheLog() {
-        Machine depot = addDepotWithWitness();
-        fleet.converge();
+        Machine depot = addDepotThatHasGivenUpALog();
 
         importOneLine(depot, _ -> depot.failNextSync());
         fleet.runUntil(() -> !depot.isUp());
 
         assertFalse(wasWithdrawn);
+    }
+
+    /** Only then may it import a write of that log. */
+    private Machine addDepotThatHasGivenUpALog() {
+        Machine depot = addDepotWithWitness();
+        fleet.converge();
+        depot.damageLog(log -> {
+            log.list().stream()
+                    .filter(name -> name.matches("[0-9].*|open-spans"))
+                    .forEach(log::delete);
+            SalvagedLog.standIn(log, ClockMap.of(List.of(ORIGINAL)));
+            new SalvagedLog(log).abandon();
+        });
+        fleet.converge();
+        return depot;
     }
 
     private List<WriteOutcome> importOneLine(Machine machine, Consumer<Tag> onNote) {
@@ -112,7 +129,7 @@ class FailedWriteTest extends Script {
                 return clock == notedClock;
             }
         });
-        var original = new Salvaged(new Tag(7, 1), 5, List.of(), List.of(), false);
+        var original = new Salvaged(ORIGINAL, 5, List.of(), List.of(), false);
         var copy = new Edit(Op.PATCH, Merge.KEEP, new Key("notes", "1"), List.of(Field.of("a", "1")), original);
         List<WriteOutcome> outcomes = new ArrayList<>();
         machine.process().loop().run(() -> machine.replica().write(List.of(copy), outcomes::add));
