@@ -1,10 +1,10 @@
 # W3. `current` after half a catch-up
 
-Status: partly mended
+Status: mended
 
 Found by: the search for bugs at the start of the round. The full Btrfs by an attacker of its mend, and a memo that fails with an IO error by its author, in review.
 
-Scripts: `full-btrfs-with-no-marks-forgets-a-backlog`
+Regression scripts: `full-btrfs-with-no-marks-forgets-a-backlog`, `full-btrfs-with-no-marks-forgets-a-backlog late`
 
 The scripts for the parts that are mended are not kept in the project: `current-after-half-a-catch-up`, `full-btrfs-forgets-a-backlog`.
 
@@ -92,4 +92,4 @@ A backlog is now [a target](../roster.md), saved in room that is reserved for th
 
 ## Attempt to refute
 
-Another model [reviewed the argument](../checks/refutations.md#w3) that the rest cannot be prevented. It found a design that is still to be tried.
+Another model [reviewed the argument](../checks/refutations.md#w3) that the rest cannot be prevented. It found a design, which is now built as [the record of links](../record-of-links.md), and which ends the part that the sections above call impossible.

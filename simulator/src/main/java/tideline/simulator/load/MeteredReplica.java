@@ -105,6 +105,7 @@ final class MeteredReplica implements Processors, Signatures {
                 List.of(),
                 List.of(),
                 List.of(),
+                List.of(),
                 false);
         return new ReplicaMetadata(
                 new Membership(Membership.Stage.COMMITTED, "railway", List.of()),

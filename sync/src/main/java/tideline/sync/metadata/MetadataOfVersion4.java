@@ -88,6 +88,7 @@ final class MetadataOfVersion4 {
                 List.of(),
                 backlogs,
                 ownWrites,
+                List.of(),
                 hasUnnamedDepot || depots.contains(UNNAMED_DEPOT));
         // The rest said which writes had left the replica. Those that are in doubt are now compared instead.
         in.skip(in.remaining());

@@ -1,5 +1,6 @@
 package tideline.sync.metadata;
 
+import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +58,11 @@ public final class MetadataSaver {
     /** Whether a crash now would bring the replica back as restoring, though the disk has room to say otherwise. */
     public boolean stillSaysRestoring() {
         return !failed && (saved == null || saved.restoring());
+    }
+
+    /** Whether the disk has refused to record the present links to depots. */
+    public boolean cannotRecord(List<List<String>> links) {
+        return failed && !links.equals(saved == null ? List.of() : saved.state().links());
     }
 
     /** Whether a crash now would keep what the replica knew of its gaps at that revision. */

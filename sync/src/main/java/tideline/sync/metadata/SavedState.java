@@ -17,6 +17,7 @@ import tideline.sync.wire.Target;
  *
  * @param backlogs the targets that depots have announced
  * @param ownWrites writes of this replica's name that peers hold, and that its disk lacks
+ * @param links the depots that it was linked to, in groups of which any one member knows what it was told
  * @param hasUnnamedDepot whether release 0.1.0 had met other depots, whose names it did not save
  */
 public record SavedState(
@@ -26,12 +27,13 @@ public record SavedState(
         List<Answer> answers,
         List<Target> backlogs,
         List<Target> ownWrites,
+        List<List<String>> links,
         boolean hasUnnamedDepot) {
     static final int ROSTER_FIELD = 9;
 
     /** For a folder that has no metadata. */
     public static final SavedState BLANK =
-            new SavedState(OwnDisk.UNKNOWN, Losses.NONE, List.of(), List.of(), List.of(), List.of(), false);
+            new SavedState(OwnDisk.UNKNOWN, Losses.NONE, List.of(), List.of(), List.of(), List.of(), List.of(), false);
 
     /**
      * @param entry this replica's in the roster; null if the disk is empty, restored or copied, and so needs a new id
@@ -76,7 +78,8 @@ public record SavedState(
 
     /** For a disk that was restored or copied. It may be far older than its fleet, so it may no longer found one. */
     SavedState ofUnknownAge() {
-        return new SavedState(OwnDisk.UNKNOWN, losses, roster, List.of(), backlogs, ownWrites, hasUnnamedDepot);
+        return new SavedState(
+                OwnDisk.UNKNOWN, losses, roster, List.of(), backlogs, ownWrites, List.of(), hasUnnamedDepot);
     }
 
     /** The answers stood for writes that may now be gone. */
@@ -89,6 +92,7 @@ public record SavedState(
                 List.of(),
                 backlogs,
                 ownWrites,
+                links,
                 hasUnnamedDepot);
     }
 
@@ -107,7 +111,8 @@ public record SavedState(
                 .groups(12, ownWrites, (target, to) -> target.writeTo(to, ClockMap.EMPTY))
                 .flag(13, hasUnnamedDepot)
                 .flag(20, disk.expectsLateWrites())
-                .number(24, disk.joiningId());
+                .number(24, disk.joiningId())
+                .groups(30, links, (group, to) -> to.values(1, group, (name, value) -> value.string(name)));
     }
 
     static SavedState readFrom(FieldReader in) {
@@ -125,6 +130,7 @@ public record SavedState(
                 in.values(10, any, Answer::readFrom),
                 in.groups(11, any, from -> Target.readFrom(from, ClockMap.EMPTY)),
                 in.groups(12, any, from -> Target.readFrom(from, ClockMap.EMPTY)),
+                in.groups(30, any, group -> group.values(1, any, ByteReader::string)),
                 in.flag(13));
     }
 }

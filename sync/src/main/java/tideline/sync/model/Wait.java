@@ -127,6 +127,21 @@ public record Wait(Reason reason, @Nullable String peer, String message) {
         return new Wait(Reason.BACKLOG, holder, "it lacks writes that " + holder + " holds. " + waysOut(holder));
     }
 
+    public static Wait forEarlierLink(String depot) {
+        return new Wait(
+                Reason.DEPOT,
+                depot,
+                "it stopped abruptly while linked to %s, which is out of reach, and may have announced writes that it could not record. %s"
+                        .formatted(depot, waysOut(depot)));
+    }
+
+    public static Wait forRecordOfLinks() {
+        return new Wait(
+                Reason.DEPOT,
+                null,
+                "its disk cannot record its links to depots, so it would forget after a restart what they have announced. Make room on the disk, or repair it");
+    }
+
     public static Wait forOwnWrites(String holder) {
         return new Wait(
                 Reason.OWN_WRITES, holder, "it lacks writes of its own that " + holder + " holds. " + waysOut(holder));

@@ -55,6 +55,16 @@ public final class DepotRuns {
                 && (hearsLaterRun(awaited) || reachesLaterRun(awaited) || wasRetiredSince(awaited));
     }
 
+    /** Whether some run of that depot has brought its targets here, or has been in reach for longer than a dead one seems to be. */
+    public boolean isInReach(String name) {
+        return heard.stream()
+                        .anyMatch(depot ->
+                                depot.name().equals(name) && depot.state().isBriefed())
+                || inReach.values().stream()
+                        .anyMatch(run ->
+                                run.depot().equals(name) && run.sinceMillis() + STALE_REPORT_MILLIS <= reportedMillis);
+    }
+
     private boolean hearsLaterRun(AwaitedRun awaited) {
         return heard.stream()
                 .anyMatch(depot ->

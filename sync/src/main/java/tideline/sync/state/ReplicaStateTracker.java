@@ -55,6 +55,7 @@ public final class ReplicaStateTracker {
     private volatile long vmGeneration;
 
     private boolean relaysWrites;
+    private boolean cannotRecordLinks;
     private @Nullable ReplicaState reported;
     private @Nullable Long currentAsOfMillis;
 
@@ -143,6 +144,15 @@ public final class ReplicaStateTracker {
         return new Report(state(), serving, isCutOff(), freshness.lags(around));
     }
 
+    /** A replica that would forget its links in a crash is offline, so that it has nothing to forget. */
+    public void noteRecording(boolean hasFailed) {
+        cannotRecordLinks = hasFailed;
+    }
+
+    public boolean cannotRecordLinks() {
+        return cannotRecordLinks;
+    }
+
     /** Once, before anybody asks for the state. */
     public void open(Surroundings around) {
         update(around, false);
@@ -200,6 +210,10 @@ public final class ReplicaStateTracker {
             waits.add(Pending.restoring(Wait::forSaving));
         }
         freshness.list(around, waits);
+        memory.links().list(waits);
+        if (cannotRecordLinks && !around.depots().isEmpty()) {
+            waits.add(new Pending(OFFLINE, Pending.ALREADY, Wait::forRecordOfLinks));
+        }
         if (forks.isMending() && !memory.damage().lacksWrites()) {
             waits.add(FORK);
         }

@@ -50,6 +50,7 @@ public final class StateMemory {
     private final DepotRuns runs;
     private final FullMesh mesh;
     private final Stragglers stragglers;
+    private final LinkRecord links;
     private final Targets backlogs;
     private final Targets ownWrites;
     private final Damage damage;
@@ -104,6 +105,7 @@ public final class StateMemory {
         runs = new DepotRuns(roster);
         mesh = new FullMesh(run);
         stragglers = new Stragglers(env, depots);
+        links = new LinkRecord(env, roster, runs, saved.links());
         backlogs = new Targets(env, roster, readable, this::hasEnded, saved.backlogs());
         ownWrites = new Targets(env, roster, readable, this::hasEnded, saved.ownWrites());
         damage = new Damage(env, lost, owesRemovals, salvageChore, saved);
@@ -148,6 +150,10 @@ public final class StateMemory {
 
     public DepotRuns runs() {
         return runs;
+    }
+
+    public LinkRecord links() {
+        return links;
     }
 
     public Stragglers stragglers() {
@@ -203,6 +209,7 @@ public final class StateMemory {
         List<Long> parts = List.of(
                 backlogs.revision(),
                 ownWrites.revision(),
+                links.revision(),
                 damage.lacksWrites() ? 1L : 0L,
                 own.entry().sequence(),
                 restoreId,
@@ -224,6 +231,7 @@ public final class StateMemory {
                 rollCalls.takenAfter(0),
                 backlogs.all(),
                 ownWrites.all(),
+                links.groups(),
                 depots.hasUnnamed());
     }
 
@@ -280,6 +288,10 @@ public final class StateMemory {
         if (!joining.unanswered().isEmpty()) {
             givenUp.add("the answers to its roll call from " + String.join(", ", joining.unanswered()));
         }
+        if (!links.awaitedDepots().isEmpty()) {
+            givenUp.add("any writes that were announced before its last start by "
+                    + String.join(", ", links.awaitedDepots()));
+        }
         if (wasRestoring) {
             givenUp.add("any other writes that this disk once held, and that no replica brings back");
         }
@@ -299,6 +311,7 @@ public final class StateMemory {
         ownWrites.removeIf(isGivenUp);
         expectsLateWrites |= own.isCalling();
         joining.giveUp();
+        links.giveUp();
         env.changed();
     }
 
@@ -344,6 +357,7 @@ public final class StateMemory {
             }
         }
         backlogs.review(isHeard);
+        links.review(depots.linked(), linked);
         if (!env.isDepot() && !own.followsRetirement()) {
             around.linked().stream().filter(peer -> !peer.isDepot()).forEach(this::dateOwnWritesAt);
         }

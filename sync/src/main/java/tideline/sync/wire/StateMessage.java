@@ -207,6 +207,32 @@ public sealed interface StateMessage extends Message.Tagged {
         }
     }
 
+    /** From a train, on link version 8: the depots that it was linked to when it last stopped abruptly. */
+    record DepotsSought(List<String> names) implements StateMessage {
+        @Override
+        public int kind() {
+            return 7;
+        }
+
+        @Override
+        public void writeTo(FieldWriter out, ClockMap base) {
+            out.values(1, names, (name, to) -> to.string(name));
+        }
+    }
+
+    /** The answer, for each of those as soon as it is in reach. */
+    record DepotFound(String name) implements StateMessage {
+        @Override
+        public int kind() {
+            return 8;
+        }
+
+        @Override
+        public void writeTo(FieldWriter out, ClockMap base) {
+            out.value(1, to -> to.string(name));
+        }
+    }
+
     /** @param writes what the receiver must hold before it takes these answers */
     record Answers(List<Answer> answers, ClockMap writes) implements StateMessage {
         public static final int MOST_ANSWERS = 100_000;
@@ -246,6 +272,8 @@ public sealed interface StateMessage extends Message.Tagged {
                         in.values(1, Answers.MOST_ANSWERS, Answer::readFrom),
                         in.value(2, from -> WireFields.readMap(base, from)));
             case 6 -> new ShareMoved(in.value(1, from -> WireFields.bounded(ClockMap.readFrom(from))));
+            case 7 -> new DepotsSought(in.values(1, Membership.MOST_DEPOTS, Clock::readWriter));
+            case 8 -> new DepotFound(in.value(1, Clock::readWriter));
             default -> throw new MalformedException("unknown message about the state");
         };
     }

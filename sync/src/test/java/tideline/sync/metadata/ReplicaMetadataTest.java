@@ -37,6 +37,7 @@ class ReplicaMetadataTest {
                     List.of(new Answer(-1, -3, true)),
                     List.of(new Target("depot-1", 4, -9, "c3", WRITES)),
                     List.of(),
+                    List.of(List.of("depot-1", "depot-2"), List.of("depot-3")),
                     true),
             new SavedForks(WRITES, WRITES, ClockMap.EMPTY));
 
